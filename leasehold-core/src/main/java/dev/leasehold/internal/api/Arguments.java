@@ -1,6 +1,8 @@
 package dev.leasehold.internal.api;
 
 import dev.leasehold.Codec;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.codec.json.LastingForm;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.value.Value;
@@ -20,12 +22,26 @@ import java.util.zip.CRC32C;
 record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values) {
   /** Returns a fingerprint by which equal arguments match, in every JVM and across a deploy. */
   long fingerprint() {
+    return fingerprintIn(LastingForm.BY_NAME);
+  }
+
+  boolean hadOtherForms() {
+    return codec instanceof JsonCodec;
+  }
+
+  /** Returns what earlier releases have stored for these arguments. */
+  List<Long> earlierFingerprints() {
+    return List.of(
+        fingerprintIn(LastingForm.WITHOUT_DEFAULTS), fingerprintIn(LastingForm.WITHOUT_ZEROS));
+  }
+
+  private long fingerprintIn(LastingForm form) {
     List<Value> canonical = new ArrayList<>(values.size());
     List<Value> lasting = new ArrayList<>(values.size());
     for (Value value : values) {
       Value sorted = value.canonical(codec);
       canonical.add(sorted);
-      lasting.add(Objects.requireNonNullElse(value.lasting(codec), sorted));
+      lasting.add(Objects.requireNonNullElse(value.lasting(codec, form), sorted));
     }
     long encodedCrc = checksum(values);
     long canonicalCrc = canonical.equals(values) ? encodedCrc : checksum(canonical);

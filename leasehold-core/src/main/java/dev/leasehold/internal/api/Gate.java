@@ -124,9 +124,12 @@ public final class Gate {
     return new Gate(env, settings, calls, watches, entrance, nanos, fast, bulk);
   }
 
-  /** Stamps a write. All but the id are its {@link Arguments}. */
   Stamp stamp(
       @Nullable RequestId id, String call, List<Key> keys, Codec<?> codec, Value... values) {
+    return stamp(id, new Arguments(call, keys, codec, List.of(values)));
+  }
+
+  Stamp stamp(@Nullable RequestId id, Arguments arguments) {
     if (id == null) {
       return new Stamp(
           new RequestId("", entrance.member(), calls.nextNumber(), clock.wallMillis()), false, 0);
@@ -135,7 +138,7 @@ public final class Gate {
       throw new IllegalArgumentException(
           "Request id " + id + " is dated more than an hour ahead of this machine's clock");
     }
-    return new Stamp(id, true, new Arguments(call, keys, codec, List.of(values)).fingerprint());
+    return new Stamp(id, true, arguments.fingerprint());
   }
 
   /** Whether this process has registered other code under a procedure's name and version. */

@@ -10,6 +10,7 @@ import dev.leasehold.Page;
 import dev.leasehold.Procedure;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.call.Change;
+import dev.leasehold.internal.call.EarlierReceipt;
 import dev.leasehold.internal.call.FailFast;
 import dev.leasehold.internal.call.LocateCall;
 import dev.leasehold.internal.call.PlaceCall;
@@ -167,13 +168,14 @@ final class TableCalls<V> {
 
   PreparedCall<Value, Void> set(Key key, Value value, @Nullable RequestId id) {
     String call = value.bytes() == null ? "delete" : "put";
-    Stamp stamp = gate.stamp(id, "=set", List.of(key), codec, value);
+    Arguments arguments = new Arguments("=set", List.of(key), codec, List.of(value));
+    Stamp stamp = gate.stamp(id, arguments);
     if (value.bytes() == null || (lifeMillis == 0 && !codec.keepsUnknownFields())) {
       return write(call, "", Change.setting(key, codec, stamp, value), unused -> null);
     }
     requireRoomForExpiry(value);
     Change put = running(key, stamp, table.puts().put, value, Puts.putting(value));
-    return write(call, "", put.resulting(Value.ABSENT, null), unused -> null);
+    return write(call, "", put.resulting(Value.ABSENT, null), arguments, unused -> null);
   }
 
   /** Refuses a value with no room for its time now. The time itself is set when the write runs. */
@@ -200,11 +202,13 @@ final class TableCalls<V> {
     Value before = encode(codec, expected, expected);
     Value after = encode(codec, value, expected);
     requireRoomForExpiry(after);
-    Stamp stamp = gate.stamp(id, "=compareAndSet", List.of(key), codec, before, after);
+    Arguments arguments =
+        new Arguments("=compareAndSet", List.of(key), codec, List.of(before, after));
+    Stamp stamp = gate.stamp(id, arguments);
     Value pair = Puts.pair(before, Sameness.hasOrder(codec, expected), after);
     Puts puts = table.puts();
     Change change = running(key, stamp, puts.compareAndSet, pair, puts.comparing(pair));
-    return write(call, "", change.resulting(Puts.YES, Puts.NO), Puts::wasSet);
+    return write(call, "", change.resulting(Puts.YES, Puts.NO), arguments, Puts::wasSet);
   }
 
   PreparedCall<Value, V> update(String name, UnaryOperator<V> update, @Nullable RequestId id) {
@@ -239,7 +243,9 @@ final class TableCalls<V> {
       @Nullable RequestId id) {
     Text.check("A procedure's name", procedure.name(), Limits.MAX_NAME_BYTES);
     Value encoded = encode(procedure.argument(), argument);
-    Stamp stamp = gate.stamp(id, procedure.name(), keys, procedure.argument(), encoded);
+    Arguments arguments =
+        new Arguments(procedure.name(), keys, procedure.argument(), List.of(encoded));
+    Stamp stamp = gate.stamp(id, arguments);
     Signature signature = gate.hasNamesakeOf(procedure) ? null : Signature.of(procedure);
     Change change =
         Change.running(keys, codec, stamp, signature, encoded, Logic.of(procedure, encoded));
@@ -247,6 +253,7 @@ final class TableCalls<V> {
         call,
         procedure.name(),
         lives.isEmpty() ? change : change.living(lives),
+        arguments,
         result -> Results.decode(gate, keys.get(0), result, procedure.result()));
   }
 
@@ -351,6 +358,15 @@ final class TableCalls<V> {
 
   private <T> PreparedCall<Value, T> write(
       String name, String procedure, Change change, Function<Value, T> decode) {
+    return write(name, procedure, change, null, decode);
+  }
+
+  private <T> PreparedCall<Value, T> write(
+      String name,
+      String procedure,
+      Change change,
+      @Nullable Arguments arguments,
+      Function<Value, T> decode) {
     long thread = gate.env.callingThread();
     return new PreparedCall<>(
         table.name,
@@ -358,6 +374,9 @@ final class TableCalls<V> {
         procedure,
         (router, done) -> {
           WriteCall call = new WriteCall(router, change, thread, done);
+          if (change.stamp().supplied() && arguments != null && arguments.hadOtherForms()) {
+            call.earlierReceipt = new EarlierReceipt(arguments::earlierFingerprints);
+          }
           return gate.failsFast ? FailFast.guard(call) : call;
         },
         decode,

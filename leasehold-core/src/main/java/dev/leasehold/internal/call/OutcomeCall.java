@@ -32,12 +32,12 @@ public final class OutcomeCall extends Inquiry<RequestOutcome> {
               router.context.store(),
               id,
               keys,
-              (outcome, waitNanos) -> {
-                found = outcome;
+              result -> {
+                found = result.outcome();
                 if (hasEnded()) {
                   return;
-                } else if (waitNanos > 0) {
-                  router.pause(this, waitNanos);
+                } else if (result.waitNanos() > 0) {
+                  router.pause(this, result.waitNanos());
                 } else {
                   attempt();
                 }

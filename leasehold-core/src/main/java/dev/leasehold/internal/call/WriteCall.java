@@ -53,6 +53,9 @@ public final class WriteCall extends PendingCall {
   /** Whether it may end {@linkplain FailFast long before its deadline} with a copy unanswered. */
   boolean failsFast;
 
+  /** Null unless earlier releases gave its request another fingerprint. */
+  public @Nullable EarlierReceipt earlierReceipt;
+
   private Change change;
   private final Completion<Value> completion;
 
@@ -406,6 +409,11 @@ public final class WriteCall extends PendingCall {
       inDoubt = true;
       router.giveUp(
           this, "The request is too old to tell whether it has run, so it was not run again");
+    } else if (result instanceof Result.Reused
+        && earlierReceipt != null
+        && !earlierReceipt.wasSought()) {
+      endAttempt();
+      earlierReceipt.seek(this, change.stamp(), result);
     } else if (Endings.covers(result)) {
       endWithOutcome();
       dropSwap();
@@ -520,6 +528,9 @@ public final class WriteCall extends PendingCall {
 
   @Override
   void ended() {
+    if (earlierReceipt != null) {
+      earlierReceipt.cancel();
+    }
     endAttempt();
     router.leaveOrder(this);
   }

@@ -7,8 +7,8 @@ import dev.leasehold.store.Receipt;
  *
  * <p>They hold the checksums of two forms of the arguments, and two requests match if they share
  * one. The canonical form has its sets and maps sorted. The other is the lasting form, which an
- * added field or a cipher does not change; where that is the canonical one, it is the encoded
- * bytes.
+ * added field, the order of fields or a cipher does not change; where that is the canonical one, it
+ * is the encoded bytes.
  *
  * <pre>
  * bits 0-32   the CRC-32C of the other form, plus 1; 0 matches any request

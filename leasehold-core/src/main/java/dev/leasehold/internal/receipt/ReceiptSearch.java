@@ -3,34 +3,35 @@ package dev.leasehold.internal.receipt;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestOutcome;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the store what became of a request, on the engine's thread. It needs no owner. */
 public final class ReceiptSearch implements Call {
-  /** Hears the result of a search. */
-  @FunctionalInterface
-  public interface Listener {
-    /**
-     * Takes the outcome.
-     *
-     * @param waitNanos how long to hold it back, since an owner may show the older value till then
-     */
-    void found(RequestOutcome outcome, long waitNanos);
-  }
+  /**
+   * The result of a search.
+   *
+   * @param present the value of the key that has the receipt
+   * @param waitNanos how long to hold it back, since an owner may show the older value till then
+   */
+  public record Found(
+      RequestOutcome outcome, @Nullable Receipt receipt, Value present, long waitNanos) {}
 
   private final Store store;
   private final RequestId id;
-  private final Listener listener;
+  private final Consumer<Found> listener;
   private final List<Call> calls = new ArrayList<>();
   private int keysLeft;
   private boolean pastHorizon;
 
-  private ReceiptSearch(Store store, RequestId id, int keys, Listener listener) {
+  private ReceiptSearch(Store store, RequestId id, int keys, Consumer<Found> listener) {
     this.store = store;
     this.id = id;
     this.listener = listener;
@@ -38,7 +39,7 @@ public final class ReceiptSearch implements Call {
   }
 
   /** Looks on all keys, since a transaction under one of the library's ids marks only one. */
-  public static Call start(Store store, RequestId id, List<Key> keys, Listener listener) {
+  public static Call start(Store store, RequestId id, List<Key> keys, Consumer<Found> listener) {
     ReceiptSearch search = new ReceiptSearch(store, id, keys.size(), listener);
     keys.forEach(search::lookInRow);
     return search;
@@ -68,14 +69,19 @@ public final class ReceiptSearch implements Call {
     }
     pastHorizon |= Receipts.mayBeForgotten(id, lookup);
     if (--keysLeft == 0) {
-      listener.found(pastHorizon ? RequestOutcome.UNKNOWN : RequestOutcome.NOT_SO_FAR, 0);
+      RequestOutcome none = pastHorizon ? RequestOutcome.UNKNOWN : RequestOutcome.NOT_SO_FAR;
+      listener.accept(new Found(none, null, Value.ABSENT, 0));
     }
   }
 
   private void found(Receipt receipt, Store.Reading reading) {
     cancel();
-    listener.found(
-        Receipts.outcome(receipt.effect()), Math.max(0, Timing.surelyAfter(reading.waitNanos())));
+    listener.accept(
+        new Found(
+            Receipts.outcome(receipt.effect()),
+            receipt,
+            Value.of(reading.row().value()),
+            Math.max(0, Timing.surelyAfter(reading.waitNanos()))));
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.JsonForms;
+import dev.leasehold.internal.codec.json.LastingForm;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import java.lang.ref.WeakReference;
@@ -340,7 +341,7 @@ public final class Value {
    * Returns bytes that stand for this value in a build that has added fields to it, too, and
    * although its codec writes it differently each time. Returns null if its canonical ones do.
    */
-  public <V> @Nullable Value lasting(Codec<V> codec) {
+  public <V> @Nullable Value lasting(Codec<V> codec, LastingForm form) {
     V value = decode(codec);
     if (value == null) {
       return null;
@@ -352,7 +353,7 @@ public final class Value {
               of(bytes).decode(codec), Sameness.keptBy(codec), codec instanceof JsonCodec);
       return digest.isEmpty() ? null : ofDigest(digest.getAsLong());
     }
-    return codec instanceof JsonCodec<V> json ? of(JsonForms.lasting(json, value)) : null;
+    return codec instanceof JsonCodec<V> json ? of(JsonForms.lasting(json, value, form)) : null;
   }
 
   private static Value ofDigest(long digest) {

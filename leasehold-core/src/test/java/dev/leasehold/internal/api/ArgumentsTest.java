@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
@@ -31,6 +32,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Currency;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +41,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.spi.ToolProvider;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -300,18 +304,127 @@ class ArgumentsTest {
     requireAllDiffer(before, of(new Gold(6, parts)));
   }
 
+  record CountFirst(int count, String item, List<ItemFirst> extras) {}
+
+  record ItemFirst(List<CountFirst> extras, String item, int count) {
+    @JsonProperty
+    String getLabel() {
+      return count + " " + item;
+    }
+  }
+
+  @Test
+  void neitherTheOrderOfFieldsNorAStoredGetterMakesAnotherRequest() {
+    long before = of(new CountFirst(2, "axe", List.of(new ItemFirst(null, "bow", 1))));
+    List<CountFirst> extras = List.of(new CountFirst(1, "bow", null));
+    assertThat(Fingerprints.match(before, of(new ItemFirst(extras, "axe", 2)))).isTrue();
+    requireAllDiffer(
+        before,
+        of(new ItemFirst(extras, "axe", 1)),
+        of(new ItemFirst(List.of(new CountFirst(2, "axe", null)), "bow", 1)));
+  }
+
+  static final class Pass {
+    private Set<String> days = new LinkedHashSet<>();
+
+    public List<String> getDays() {
+      return new ArrayList<>(days);
+    }
+
+    public void setDays(List<String> given) {
+      days = new LinkedHashSet<>(given);
+    }
+  }
+
+  private static long pass(String... days) {
+    Pass pass = new Pass();
+    pass.setDays(List.of(days));
+    return of(pass);
+  }
+
+  @Test
+  void aSetHasNoOrderThoughItsGetterShowsAList() {
+    assertThat(Fingerprints.match(pass("a", "b", "c"), pass("c", "a", "b"))).isTrue();
+    requireAllDiffer(pass("a", "b", "c"), pass("a", "b"), pass("a", "b", "d"));
+  }
+
+  static final class Belt {
+    private Map<Integer, String> slots = new HashMap<>();
+    private Set<String> runes = new HashSet<>();
+
+    public List<String> getSlots() {
+      return IntStream.range(0, slots.size()).mapToObj(slots::get).toList();
+    }
+
+    public void setSlots(List<String> given) {
+      slots = new HashMap<>();
+      for (String item : given) {
+        slots.put(slots.size(), item);
+      }
+    }
+
+    public String getRunes() {
+      return String.join(",", runes);
+    }
+
+    public void setRunes(String given) {
+      runes = new HashSet<>(List.of(given.split(",", -1)));
+    }
+  }
+
+  private static long belt(String runes, String... slots) {
+    Belt belt = new Belt();
+    belt.setRunes(runes);
+    belt.setSlots(List.of(slots));
+    return of(belt);
+  }
+
+  /** "Aa" and "BB" have one hash code, so a hash set shows them as they came. */
+  @Test
+  void anOrderCountsOnlyIfTheStateHoldsIt() {
+    assertThat(Fingerprints.match(belt("Aa,BB", "axe", "bow"), belt("BB,Aa", "axe", "bow")))
+        .isTrue();
+    requireAllDiffer(
+        belt("Aa,BB", "axe", "bow"), belt("Aa,BB", "bow", "axe"), belt("Aa,C", "axe", "bow"));
+  }
+
+  record Odds(double value) {}
+
+  record Digits(@JsonSerialize(using = AsNumber.class) String value) {}
+
+  static final class AsNumber extends JsonSerializer<String> {
+    @Override
+    public void serialize(String digits, JsonGenerator out, SerializerProvider unused)
+        throws IOException {
+      out.writeNumber(digits);
+    }
+  }
+
+  /** JDK 17 prints this number as 1.9999999999999998E23, and later ones as 2.0E23. */
+  @Test
+  void aFractionIsTheSameOnEveryJdk() {
+    assertThat(
+            Fingerprints.match(of(new Odds(Double.parseDouble("2e23"))), of(new Digits("2.0E23"))))
+        .isTrue();
+    requireAllDiffer(of(new Odds(Double.parseDouble("2e23"))), of(new Odds(Math.nextUp(2e23))));
+  }
+
   /** The numbers are what release 0.6.0 stored for the first order of each row. */
   @Test
   void storedFingerprintsMatchTheirRetries() {
-    Map<Long, List<Long>> retries =
+    Map<Long, List<Object>> retries =
         Map.of(
-            3366156178L, List.of(oldOrder(""), newOrder("")),
-            7169816490640971879L, List.of(oldOrder("abc"), oldOrder("bac"), newOrder("bac")),
-            318882305L, List.of(newOrder("")),
-            7013275002435718010L, List.of(newOrder("abc"), newOrder("bac"), newOrder("cba")));
+            3366156178L, List.of(older(""), newer("")),
+            7169816490640971879L, List.of(older("abc"), older("bac"), newer("bac")),
+            318882305L, List.of(newer("")),
+            7013275002435718010L, List.of(newer("abc"), newer("bac"), newer("cba")));
     retries.forEach(
         (stored, same) -> {
-          assertThat(same).allMatch(retry -> Fingerprints.match(retry, stored));
+          assertThat(same)
+              .allSatisfy(
+                  retry ->
+                      assertThat(argumentsOf(retry).earlierFingerprints())
+                          .anyMatch(earlier -> Fingerprints.match(earlier, stored)));
           requireAllDiffer(stored, newOrder("ab"));
         });
   }
@@ -327,24 +440,40 @@ class ArgumentsTest {
   }
 
   private static long oldOrder(String coupons) {
-    return of(new OldBuild.Order(new OldBuild.Item("sword"), letters(coupons)));
+    return of(older(coupons));
+  }
+
+  private static OldBuild.Order older(String coupons) {
+    return new OldBuild.Order(new OldBuild.Item("sword"), letters(coupons));
   }
 
   private static long newOrder(String coupons) {
-    return of(new NewBuild.Order(null, SWORD, letters(coupons), 0, null));
+    return of(newer(coupons));
+  }
+
+  private static NewBuild.Order newer(String coupons) {
+    return new NewBuild.Order(null, SWORD, letters(coupons), 0, null);
   }
 
   private static Set<String> letters(String text) {
     return new LinkedHashSet<>(text.chars().mapToObj(Character::toString).toList());
   }
 
-  @SuppressWarnings("unchecked") // It is the value's own class.
-  private static <V> long of(V value) {
-    return of(Codecs.json((Class<V>) value.getClass()), value);
+  private static long of(Object value) {
+    return argumentsOf(value).fingerprint();
   }
 
   private static <V> long of(Codec<V> codec, V value) {
+    return argumentsOf(codec, value).fingerprint();
+  }
+
+  @SuppressWarnings("unchecked") // It is the value's own class.
+  private static <V> Arguments argumentsOf(V value) {
+    return argumentsOf(Codecs.json((Class<V>) value.getClass()), value);
+  }
+
+  private static <V> Arguments argumentsOf(Codec<V> codec, V value) {
     List<Key> keys = List.of(new Key("gold", "ada"));
-    return new Arguments("buy", keys, codec, List.of(Value.encode(codec, value))).fingerprint();
+    return new Arguments("buy", keys, codec, List.of(Value.encode(codec, value)));
   }
 }

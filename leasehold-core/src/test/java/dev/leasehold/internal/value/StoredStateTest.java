@@ -27,6 +27,7 @@ import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.codec.json.LastingForm;
 import dev.leasehold.internal.codec.json.Outline;
 import java.time.Duration;
 import java.time.Instant;
@@ -385,7 +386,9 @@ class StoredStateTest {
   }
 
   private static <V> byte[] lasting(Class<V> type, V order) {
-    return Value.encode(Codecs.json(type), order).lasting(Codecs.json(type)).bytes();
+    return Value.encode(Codecs.json(type), order)
+        .lasting(Codecs.json(type), LastingForm.BY_NAME)
+        .bytes();
   }
 
   @Test

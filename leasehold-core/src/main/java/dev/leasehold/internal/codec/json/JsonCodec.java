@@ -110,11 +110,11 @@ public final class JsonCodec<V> implements Schema<V> {
         : bytes;
   }
 
-  private interface Step<T> {
+  interface Step<T> {
     T run() throws IOException;
   }
 
-  private <T> T writing(Step<T> step) {
+  <T> T writing(Step<T> step) {
     try {
       return step.run();
     } catch (IOException | RuntimeException e) {
@@ -197,6 +197,10 @@ public final class JsonCodec<V> implements Schema<V> {
 
   Node trace(Object value) {
     return writing(() -> binding.traceRequest(value).tree(true));
+  }
+
+  Node traceState(Object value) {
+    return writing(() -> binding.traceState(value).tree(true));
   }
 
   /** Returns a number that two builds share only if they know the same fields, or 0 if unsure. */

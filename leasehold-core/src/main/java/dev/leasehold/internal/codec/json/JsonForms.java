@@ -26,14 +26,27 @@ public final class JsonForms {
    * would write it. A field with aliases has the first of its names, which is the same before and
    * after a rename.
    */
-  public static byte[] lasting(JsonCodec<?> codec, Object value) {
-    Node tree = codec.trace(value);
+  public static byte[] lasting(JsonCodec<?> codec, Object value, LastingForm form) {
+    Node tree = form == LastingForm.BY_NAME ? codec.traceState(value) : codec.trace(value);
     for (Node object : objectsIn(tree)) {
-      object.children.removeIf(field -> isUnset(codec, object, field));
       BoundClass bound = codec.binding.bound(object.type());
+      object.children.removeIf(
+          field ->
+              switch (form) {
+                case WITHOUT_ZEROS -> isZero(bound, field) && isUnset(codec, object, field);
+                case WITHOUT_DEFAULTS -> isUnset(codec, object, field);
+                case BY_NAME -> bound.shown.contains(field.name) || isUnset(codec, object, field);
+              });
+      if (form == LastingForm.BY_NAME) {
+        object.children.replaceAll(field -> withoutOrder(codec, object, field));
+      }
       object.children.replaceAll(field -> field.named(bound.firstName(field.name)));
     }
     normalize(codec, tree);
+    if (form == LastingForm.BY_NAME) {
+      objectsIn(tree)
+          .forEach(object -> object.children.sort(Comparator.comparing(field -> field.name)));
+    }
     return tree.toBytes();
   }
 
@@ -60,6 +73,14 @@ public final class JsonForms {
     return tree.all().filter(node -> node.kind == Node.Kind.OBJECT && node.source != null).toList();
   }
 
+  private static Node withoutOrder(JsonCodec<?> codec, Node object, Node field) {
+    ObjectShape shape = codec.binding.objects.get(object.type());
+    return shape != null && shape.byName.get(field.name) instanceof Property own
+        ? codec.writing(
+            () -> ShownSets.withoutOrder(own, Objects.requireNonNull(object.source), field))
+        : field;
+  }
+
   private static boolean isUnset(JsonCodec<?> codec, Node object, Node field) {
     ObjectShape shape = codec.binding.objects.get(object.type());
     for (ObjectShape part :
@@ -72,7 +93,11 @@ public final class JsonForms {
         return unset.isHeldBy(field);
       }
     }
-    BoundClass.Property property = codec.binding.bound(object.type()).readable.get(field.name);
+    return isZero(codec.binding.bound(object.type()), field);
+  }
+
+  private static boolean isZero(BoundClass bound, Node field) {
+    BoundClass.Property property = bound.readable.get(field.name);
     return property != null
         && (field.kind == Node.Kind.NULL || (property.type().isPrimitive() && field.isEmpty()));
   }

@@ -1,0 +1,41 @@
+# A retry was known by how its argument was written, and not by its state
+
+A true retry was told that its id was reused in five cases. Nothing ran twice, but the caller did not get its first result.
+
+| Between the tries | What differed in the fingerprint's bytes |
+|---|---|
+| A deploy reordered a record's components | The order of the fields |
+| A deploy added a getter that asks to be stored | Its result |
+| Another JVM, and a `HashSet` of enums behind a getter that returns a list | The order of the list |
+| JDK 17, then JDK 25 | `2e23` is printed as `1.9999999999999998E23` by the first |
+| An upgrade from 0.7.2, then a new field beside one whose default is not 0 | 0.7.2 kept that default in its lasting form, and 0.8.0 did not |
+
+## Cause
+
+The lasting form was the class's JSON, with some of its accidents taken out one by one. It could not change further, since a receipt has room for two sums, both were taken, and stored receipts must match.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A third sum in the receipt | Five bits are free. More would change the ledger, the shards' records and PostgreSQL's tables |
+| The new form in place of the canonical sum | The canonical one alone matches after a field has gained an alias or another default, and it is what older members compare |
+| The new form in place of the lasting one, and a day's wait after the upgrade before any argument changes | No code, but a wrong answer for whoever does not wait |
+| The same, and send the call again under the old fingerprint once it is told "reused" | The receipt can expire between the two. The call would then run behind its thread's later writes |
+| **The same, and read the receipt once the call is told "reused"** | Chosen (`EarlierReceipt`). A read cannot run anything, and no message changes |
+
+`LastingForm.BY_NAME` is the state with its fields sorted by name, no computed getter, and Jackson's own digits for fractions.
+The two earlier forms are worked out only for a call that was told "reused", so other calls pay nothing for them. An id that really is reused now costs a read of the store.
+
+The first idea was to sort whatever a getter makes from a set or a map. That would take two requests for one: a `Map<Integer, Item>` shown as a list has its keys in the order.
+`ShownSets` sorts a list only if it has the set's very elements, and otherwise takes a digest of the field.
+
+## What still differs
+
+A member of an earlier release matches a new receipt only by the canonical sum. So an argument's class must not change in the deploy that upgrades the library.
+A fraction that is a map's key, or that a user's serializer prints, still has its JDK's digits.
+
+## Tests
+
+Four cases of `ArgumentsTest` failed with the form of 0.8.0. `ReleasedReceiptsTest` has members of 0.7.2 and 0.8.0 make the receipts, and both cases failed without `EarlierReceipt`.
+`storedFingerprintsMatchTheirRetries` now compares its four stored numbers with the earlier forms, as the product does.

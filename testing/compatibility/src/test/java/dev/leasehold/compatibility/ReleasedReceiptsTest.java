@@ -1,0 +1,91 @@
+package dev.leasehold.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.Codecs;
+import dev.leasehold.Command;
+import dev.leasehold.Leasehold;
+import dev.leasehold.RequestId;
+import dev.leasehold.RequestIdReusedException;
+import dev.leasehold.processes.Commands;
+import dev.leasehold.processes.Releases;
+import dev.leasehold.testkit.EmbeddedCluster;
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A request that a released member made is retried after its argument has gained a field. */
+class ReleasedReceiptsTest {
+  static class Order {
+    public String item = "sword";
+    public int count;
+    public boolean wrapped = true;
+    public String coupon;
+  }
+
+  static final class NotedOrder extends Order {
+    public String note;
+  }
+
+  /** It also runs on a release's jars. */
+  static final class Shop {
+    private Shop() {}
+
+    static <A extends Order> long buy(Leasehold member, Class<A> type, int count, String id)
+        throws ReflectiveOperationException {
+      A order = type.getDeclaredConstructor().newInstance();
+      order.item = "axe";
+      order.count = count;
+      Command<Long, A, Long> buy =
+          new Command<>(
+              "buy",
+              1,
+              Codecs.json(type),
+              Codecs.int64(),
+              (gold, unused) -> {
+                gold.set((gold.get() == null ? 100 : gold.get()) - 30);
+                return gold.get();
+              });
+      return member.table("gold", Codecs.int64()).apply("ada", buy, order, RequestId.parse(id));
+    }
+
+    public static void main(String[] args) throws ReflectiveOperationException {
+      try (Leasehold member = Leasehold.builder().coordinators(args[0]).start()) {
+        System.out.println("left " + buy(member, Order.class, 2, args[1]));
+      }
+    }
+  }
+
+  @Test
+  void aReceiptOf072MatchesOnlyItsRetry() throws Exception {
+    retryRequestMadeWith(Releases.classPath("0.7.2"));
+  }
+
+  @Test
+  void aReceiptOf080MatchesOnlyItsRetry() throws Exception {
+    retryRequestMadeWith(Releases.classPath("0.8.0"));
+  }
+
+  private static void retryRequestMadeWith(String jars) throws Exception {
+    Path tests = Path.of(Shop.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    String id = RequestId.of("order-1", Instant.now()).toString();
+    try (EmbeddedCluster cluster = EmbeddedCluster.start()) {
+      List<String> first =
+          Commands.java(
+              tests + File.pathSeparator + jars,
+              List.of(),
+              Shop.class,
+              List.of(cluster.coordinators(), id));
+      assertThat(Commands.run(first)).contains("left 70");
+
+      Leasehold member = cluster.member();
+      assertThat(Shop.buy(member, NotedOrder.class, 2, id)).isEqualTo(70);
+      assertThatThrownBy(() -> Shop.buy(member, NotedOrder.class, 3, id))
+          .isInstanceOf(RequestIdReusedException.class);
+      assertThat(member.table("gold", Codecs.int64()).get("ada")).isEqualTo(70);
+    }
+  }
+}
