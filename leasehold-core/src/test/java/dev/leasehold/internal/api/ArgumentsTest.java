@@ -406,7 +406,9 @@ class ArgumentsTest {
     assertThat(
             Fingerprints.match(of(new Odds(Double.parseDouble("2e23"))), of(new Digits("2.0E23"))))
         .isTrue();
-    requireAllDiffer(of(new Odds(Double.parseDouble("2e23"))), of(new Odds(Math.nextUp(2e23))));
+    requireAllDiffer(
+        of(new Odds(Double.parseDouble("2e23"))),
+        of(new Odds(Math.nextUp(Double.parseDouble("2e23")))));
   }
 
   /** The numbers are what release 0.6.0 stored for the first order of each row. */
