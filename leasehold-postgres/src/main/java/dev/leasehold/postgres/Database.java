@@ -50,12 +50,25 @@ final class Database {
   interface Connector {
     Connection connect() throws SQLException;
 
+    /** Returns a connector for one session, which may remember where that has been. */
+    default Connector forSession() {
+      return this;
+    }
+
+    /** Returns which of the hosts a session's connector chose last. */
+    default int host() {
+      return 0;
+    }
+
     /** Returns the hosts among which it looks for the primary, if it knows them. */
     default List<Host> hosts() {
       return List.of();
     }
   }
 
-  /** One of a URL's hosts, and whether the last search for the primary ended there. */
+  /**
+   * One of a URL's hosts, or one DataSource, and whether the last search for the primary ended
+   * there.
+   */
   record Host(Connector connector, BooleanSupplier isPrimary) {}
 }

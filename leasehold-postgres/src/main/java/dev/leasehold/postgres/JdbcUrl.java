@@ -38,8 +38,6 @@ final class JdbcUrl {
       throw malformed();
     }
     settings.setProperty("ApplicationName", "leasehold");
-    // A deposed primary that still runs must not be the only host that is ever tried.
-    settings.setProperty("loadBalanceHosts", "true");
     settings.setProperty("connectTimeout", "2");
     settings.setProperty("socketTimeout", Integer.toString(Link.PATIENCE_SECONDS));
     StringJoiner kept = new StringJoiner("&", "?", "").setEmptyValue("");

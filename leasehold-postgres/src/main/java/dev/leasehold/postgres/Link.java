@@ -37,13 +37,7 @@ class Link implements AutoCloseable {
   private static final int ELEMENT_BYTES = 48;
 
   /** Runs what may block for as long as the system keeps a dead connection. */
-  static final ExecutorService HELPERS =
-      Executors.newCachedThreadPool(
-          task -> {
-            Thread thread = new Thread(task, "leasehold-postgres-helper");
-            thread.setDaemon(true);
-            return thread;
-          });
+  static final ExecutorService HELPERS = Executors.newCachedThreadPool(Link::helperThread);
 
   /** A firewall may drop an idle connection without a word, so such a one is tried before use. */
   private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -63,6 +57,12 @@ class Link implements AutoCloseable {
   Link(Database.Connector connector, boolean preparesStatements) {
     this.connector = connector;
     this.preparesStatements = preparesStatements;
+  }
+
+  static Thread helperThread(Runnable task) {
+    Thread thread = new Thread(task, "leasehold-postgres-helper");
+    thread.setDaemon(true);
+    return thread;
   }
 
   <T> T query(Class<T> answer, String sql, @Nullable Object... arguments) throws SQLException {
@@ -103,6 +103,7 @@ class Link implements AutoCloseable {
 
   private Object run(Connection open, String sql, @Nullable Object[] arguments)
       throws SQLException {
+    Future<?> cancellation = Cancellation.schedule(open);
     try (PreparedStatement statement = open.prepareStatement(sql)) {
       // A named statement would be lost when a pooler changes the server connection.
       if (!preparesStatements) {
@@ -117,6 +118,8 @@ class Link implements AutoCloseable {
         result.next();
         return result.getObject(1);
       }
+    } finally {
+      cancellation.cancel(false);
     }
   }
 
@@ -135,8 +138,13 @@ class Link implements AutoCloseable {
   }
 
   void execute(String sql) throws SQLException {
-    try (Statement statement = connection().createStatement()) {
+    Connection open = connection();
+    Future<?> cancellation = Cancellation.schedule(open);
+    try (Statement statement = open.createStatement()) {
       statement.execute(sql);
+      checkWarnings(statement.getWarnings());
+    } finally {
+      cancellation.cancel(false);
     }
   }
 
@@ -152,7 +160,12 @@ class Link implements AutoCloseable {
             warning instanceof PSQLWarning w ? w.getServerErrorMessage() : null;
         String file = said == null ? null : said.getFile();
         if (file == null || file.endsWith("syncrep.c")) {
-          throw warning;
+          throw new SQLException(
+              "The synchronous standby has not acknowledged the last call ("
+                  + warning.getMessage()
+                  + ").",
+              warning.getSQLState(),
+              warning);
         }
         if (System.nanoTime() - quietUntilNanos >= 0) {
           quietUntilNanos = System.nanoTime() + WARNING_GAP_NANOS;
@@ -164,6 +177,11 @@ class Link implements AutoCloseable {
 
   boolean isConnected() {
     return connection != null;
+  }
+
+  /** Returns which of the database's hosts it connected to last. */
+  int host() {
+    return connector.host();
   }
 
   /** Connects, unless it is connected. */

@@ -10,9 +10,11 @@ import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -38,13 +40,11 @@ public final class PostgresStore implements Store.Provider {
       Pattern.compile("0800[0136]|01...|57...|55P03|25006|53300|08P01|LH002");
 
   private static final List<String> DECLARABLE =
-      List.of(
-          "fsync",
-          "full_page_writes",
-          StandbyCheck.UNASKED,
-          UnaskedStandby.EVERY_STANDBY,
-          UnaskedStandby.STANDBY_NAMES,
-          UnaskedStandby.MINOR_RELEASE);
+      List.of("fsync", "full_page_writes", "standby_fsync");
+
+  /** Earlier releases needed these for set-ups that are now safe as they are. */
+  private static final List<String> NEEDLESS =
+      List.of("every_standby", "standby_names", "minor_release");
 
   private static final int MOST_CONNECTIONS = 32;
 
@@ -80,12 +80,28 @@ public final class PostgresStore implements Store.Provider {
     if (password != null) {
       settings.setProperty("password", password);
     }
-    return new PostgresStore(new Primary(parsed.hosts, settings), "", 2, false);
+    return new PostgresStore(Primary.among(parsed.hosts, settings), "", 2, false);
   }
 
-  /** Takes connections from a source, and keeps them until they fail or the member closes. */
+  /**
+   * Takes connections from a source, and keeps them until they fail or the member closes. A
+   * database with a synchronous standby needs {@link #from(DataSource, DataSource...)}.
+   */
   public static PostgresStore from(DataSource source) {
-    return new PostgresStore(source::getConnection, "", 2, false);
+    return from(source, new DataSource[0]);
+  }
+
+  /**
+   * Takes connections from a source for each server, as {@link #at(String)} does from a URL's
+   * hosts. It uses whichever leads to the primary, and follows a promotion. If the primary has a
+   * synchronous standby, each answer waits until one of the others says that it has the call.
+   */
+  public static PostgresStore from(DataSource primary, DataSource... standbys) {
+    List<Database.Connector> hosts =
+        Stream.concat(Stream.of(primary), Stream.of(standbys))
+            .<Database.Connector>map(source -> source::getConnection)
+            .toList();
+    return new PostgresStore(new Primary(hosts, true), "", 2, false);
   }
 
   /**
@@ -93,17 +109,15 @@ public final class PostgresStore implements Store.Provider {
    * does its job in another way: on ordinary PostgreSQL a crash or a promotion then loses
    * acknowledged writes.
    *
-   * @param settings {@code fsync} or {@code full_page_writes}, which may then be off; {@code
-   *     standby_fsync}, for a service whose synchronous standby cannot be reached, so that it is
-   *     not asked whether it has each call on its disk. {@code fsync} includes that. With such a
-   *     standby: {@code every_standby}, so that a commit may wait for only some; {@code
-   *     standby_names}, so that a wildcard may stand for them; {@code minor_release}, so that the
-   *     server may be from before May 2025
+   * @param settings {@code fsync} or {@code full_page_writes}, which may then be off on any server,
+   *     or {@code standby_fsync}, so that {@code fsync} may be off on a standby. A synchronous
+   *     standby is asked for each call whatever is named here.
    */
   public PostgresStore durableWithout(String... settings) {
     List<String> names =
         Stream.of(settings)
             .map(name -> name.strip().toLowerCase(Locale.ROOT).replace('-', '_'))
+            .filter(name -> !NEEDLESS.contains(name))
             .toList();
     if (!DECLARABLE.containsAll(names)) {
       throw new IllegalArgumentException(
@@ -152,7 +166,7 @@ public final class PostgresStore implements Store.Provider {
     // The store goes on with this connection, which may be the only one that it can have.
     Session first = sessions.get(0);
     try {
-      admission.require(first);
+      admitToAnyPrimary(admission, first);
       return new OpenStore(database, sessions, admission, engine);
     } catch (RuntimeException e) {
       first.close();
@@ -166,10 +180,41 @@ public final class PostgresStore implements Store.Provider {
       if (reason.contains("SSL") && !isBrokenConnection(e)) {
         throw new IllegalStateException(message + TLS_HINT, e);
       }
-      throw OUTAGES.matcher(String.valueOf(e.getSQLState())).matches()
+      throw isOutage(e)
           ? new UncheckedIOException(message, new IOException(e))
           : new IllegalStateException(message, e);
     }
+  }
+
+  /** Tries each host that calls itself a primary, since a deposed one may still be running. */
+  private static void admitToAnyPrimary(Admission admission, Session session) throws SQLException {
+    Set<Integer> tried = new HashSet<>();
+    SQLException failure = null;
+    session.connect();
+    do {
+      tried.add(session.host());
+      try {
+        admission.require(session);
+        return;
+      } catch (SQLException e) {
+        failure = failure != null && isOutage(failure) ? failure : e;
+      }
+    } while (reconnects(session) && !tried.contains(session.host()));
+    throw failure;
+  }
+
+  private static boolean reconnects(Session session) {
+    session.discard();
+    try {
+      session.connect();
+      return true;
+    } catch (SQLException noOtherPrimary) {
+      return false;
+    }
+  }
+
+  private static boolean isOutage(SQLException failure) {
+    return OUTAGES.matcher(String.valueOf(failure.getSQLState())).matches();
   }
 
   private static AnchorKeeper keeperOf(ClusterMemory memory, Duration retention) {

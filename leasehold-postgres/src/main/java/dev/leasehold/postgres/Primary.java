@@ -4,16 +4,15 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Properties;
+import java.util.stream.IntStream;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 
 /**
- * Connects to whichever of a URL's hosts is the primary, by asking each server. The driver would go
- * by the greeting, which a pooler repeats from memory long after a promotion.
+ * Connects to whichever of a database's hosts is the primary, by asking each server. The driver
+ * would go by the greeting, which a pooler repeats from memory long after a promotion.
  */
 final class Primary implements Database.Connector {
   private static final String QUESTION =
@@ -23,50 +22,80 @@ final class Primary implements Database.Connector {
   /** A pooler greets for a server that is gone, and then keeps the question waiting. */
   private static final int ANSWER_MILLIS = 2000;
 
-  private final List<String> hosts;
-  private final Properties settings;
+  private final List<Database.Connector> hosts;
+  private final boolean mayPrepareBehindPooler;
 
-  private volatile String primaryHost = "";
+  private volatile int lastFound = -1;
 
-  Primary(List<String> hosts, Properties settings) {
+  Primary(List<Database.Connector> hosts, boolean mayPrepareBehindPooler) {
     this.hosts = hosts;
-    this.settings = settings;
+    this.mayPrepareBehindPooler = mayPrepareBehindPooler;
+  }
+
+  static Primary among(List<String> urls, Properties settings) {
     settings.setProperty("targetServerType", "any");
+    return new Primary(
+        urls.stream()
+            .<Database.Connector>map(url -> () -> new Driver().connect(url, settings))
+            .toList(),
+        settings.containsKey("prepareThreshold"));
   }
 
   @Override
   public Connection connect() throws SQLException {
-    List<String> order = new ArrayList<>(hosts);
-    if (Boolean.parseBoolean(settings.getProperty("loadBalanceHosts"))) {
-      Collections.shuffle(order);
-    }
-    SQLException failure = new SQLException("None of the URL's hosts is a primary.", "08001");
-    for (String host : order) {
-      try {
-        Opened opened = open(host);
-        if (opened.takesWrites) {
-          primaryHost = host;
-          return opened.connection;
-        }
-        opened.connection.close();
-      } catch (SQLException e) {
-        failure = e;
-      }
-    }
-    throw failure;
+    return forSession().connect();
+  }
+
+  @Override
+  public Database.Connector forSession() {
+    return new Search();
   }
 
   @Override
   public List<Database.Host> hosts() {
-    return hosts.stream()
-        .map(host -> new Database.Host(() -> open(host).connection, () -> host.equals(primaryHost)))
+    return IntStream.range(0, hosts.size())
+        .mapToObj(host -> new Database.Host(() -> open(host).connection, () -> host == lastFound))
         .toList();
+  }
+
+  /**
+   * One session's search. It connects anew only after a failure, so it goes on from the next host.
+   * A deposed primary that still runs can then not keep it from the true one.
+   */
+  private final class Search implements Database.Connector {
+    private int host = -1;
+
+    @Override
+    public Connection connect() throws SQLException {
+      int first = host < 0 ? Math.max(0, lastFound) : host + 1;
+      SQLException failure = new SQLException("None of the store's hosts is a primary.", "08001");
+      for (int i = 0; i < hosts.size(); i++) {
+        int next = (first + i) % hosts.size();
+        try {
+          Opened opened = open(next);
+          if (opened.takesWrites) {
+            host = next;
+            lastFound = next;
+            return opened.connection;
+          }
+          Link.discard(opened.connection);
+        } catch (SQLException e) {
+          failure = e;
+        }
+      }
+      throw failure;
+    }
+
+    @Override
+    public int host() {
+      return host;
+    }
   }
 
   private record Opened(Connection connection, boolean takesWrites) {}
 
-  private Opened open(String host) throws SQLException {
-    Connection connection = new Driver().connect(host, settings);
+  private Opened open(int host) throws SQLException {
+    Connection connection = hosts.get(host).connect();
     try {
       return new Opened(connection, examine(connection));
     } catch (SQLException | RuntimeException | Error e) {
@@ -77,6 +106,7 @@ final class Primary implements Database.Connector {
 
   /** Returns whether the server takes writes, and prepares no statement if a pooler is between. */
   private boolean examine(Connection connection) throws SQLException {
+    connection.setAutoCommit(true);
     connection.setNetworkTimeout(Runnable::run, ANSWER_MILLIS);
     try (Statement statement = connection.createStatement()) {
       statement.execute(QUESTION);
@@ -84,8 +114,8 @@ final class Primary implements Database.Connector {
       answer.next();
       PGConnection driver = connection.unwrap(PGConnection.class);
       // A pooler makes up the process id in its greeting. Unless it is set to pass named statements
-      // on, it mixes up those of its clients, so only the URL can ask for them.
-      if (answer.getInt(2) != driver.getBackendPID() && !settings.containsKey("prepareThreshold")) {
+      // on, it mixes up those of its clients, so only the user can ask for them.
+      if (answer.getInt(2) != driver.getBackendPID() && !mayPrepareBehindPooler) {
         driver.setPrepareThreshold(0);
       }
       return !answer.getBoolean(1);

@@ -36,7 +36,7 @@ final class Session extends Link {
   private long answeredNanos = System.nanoTime();
 
   Session(Database database) {
-    super(database.connector, database.preparesStatements);
+    super(database.connector.forSession(), database.preparesStatements);
     this.database = database;
   }
 

@@ -15,19 +15,14 @@ import org.jspecify.annotations.Nullable;
  * Hears from a standby itself that it has a call on its disk. The primary's word is not enough: it
  * takes an acknowledgement from whatever bears the standby's name, and at times waits for none.
  *
- * <p>Each of the URL's hosts has a thread and a connection, so one that hangs holds up no other.
- * One query asks about all the calls that wait.
+ * <p>Each of the database's hosts has a thread and a connection, so one that hangs holds up no
+ * other. One query asks about all the calls that wait.
  */
 final class StandbyCheck implements AutoCloseable {
-  /** What an operator declares if the standby cannot be asked. */
-  static final String UNASKED = "standby_fsync";
-
   private static final String HOW_TO_REACH =
-      " List the synchronous standby in the URL. If it cannot be reached, or the store has a"
-          + " DataSource, declare durable-without="
-          + UNASKED
-          + ".";
-  private static final String QUESTION = Link.forAnyServer("SELECT leasehold.standby_has(?)");
+      " List the synchronous standby in the URL, as in jdbc:postgresql://db1,db2/game, or give"
+          + " PostgresStore.from a DataSource for it too. No declaration takes its place.";
+  private static final String QUESTION = Link.forAnyServer("SELECT leasehold.standby_has(?, ?)");
   private static final String FSYNC_IS_OFF = "LH003";
 
   /** Replay is usually a few microseconds behind, but a report can hold it up for long. */
@@ -36,17 +31,15 @@ final class StandbyCheck implements AutoCloseable {
   private static final long LONGEST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long PAUSE_AFTER_FAILURE_MILLIS = 200;
 
-  private final List<String> declared;
-  private final boolean isDeclaredAway;
+  private final String durableWithout;
   private final List<Asker> askers = new ArrayList<>();
   private final Map<Anchor.Call, CountDownLatch> waiting = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   StandbyCheck(Database database) {
-    declared = List.of(database.durableWithout.split(",", -1));
-    isDeclaredAway = declared.contains(UNASKED) || declared.contains("fsync");
+    durableWithout = database.durableWithout;
     List<Database.Host> hosts = database.connector.hosts();
-    if (!isDeclaredAway && hosts.size() > 1) {
+    if (hosts.size() > 1) {
       hosts.forEach(host -> askers.add(new Asker(host, database.preparesStatements)));
     }
     askers.forEach(asker -> asker.thread.start());
@@ -57,9 +50,7 @@ final class StandbyCheck implements AutoCloseable {
    */
   void requireProof(Link primary) throws SQLException {
     String names = primary.query(String.class, "SHOW synchronous_standby_names");
-    if (!names.isEmpty() && isDeclaredAway) {
-      UnaskedStandby.check(primary, names, declared);
-    } else if (!names.isEmpty() && askers.isEmpty()) {
+    if (!names.isEmpty() && askers.isEmpty()) {
       throw new SQLException(
           "synchronous_standby_names is set, so each answer needs the standby's own word."
               + HOW_TO_REACH);
@@ -68,7 +59,7 @@ final class StandbyCheck implements AutoCloseable {
 
   /** Returns once a standby has the call, if its server is meant to have one. */
   void await(Server server, Anchor.Call call) throws SQLException {
-    if (isDeclaredAway || !server.hasStandby()) {
+    if (!server.hasStandby()) {
       return;
     }
     CountDownLatch found = new CountDownLatch(1);
@@ -78,7 +69,10 @@ final class StandbyCheck implements AutoCloseable {
         asker.wake();
       }
       if (!found.await(Link.PATIENCE_SECONDS, TimeUnit.SECONDS)) {
-        throw noWord();
+        SQLException failure = noWord();
+        // A name or a pool may by now lead to another standby than the one that is connected.
+        askers.forEach(asker -> asker.link.abort());
+        throw failure;
       }
     } catch (InterruptedException e) {
       throw Admission.stopping(e);
@@ -166,7 +160,7 @@ final class StandbyCheck implements AutoCloseable {
 
     /** Returns whether the host has any of the calls. */
     private boolean ask(List<Anchor.Call> calls) throws SQLException {
-      String has = link.query(String.class, QUESTION, (Object) Columns.pairs(calls));
+      String has = link.query(String.class, QUESTION, Columns.pairs(calls), durableWithout);
       failure = null;
       for (int i = 0; i < calls.size(); i++) {
         CountDownLatch found = has.charAt(i) == '1' ? waiting.remove(calls.get(i)) : null;

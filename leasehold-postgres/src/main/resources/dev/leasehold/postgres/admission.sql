@@ -39,12 +39,18 @@ BEGIN
     RAISE SQLSTATE 'LH002' USING MESSAGE = 'Another cluster has just taken this database.';
   END IF;
   UPDATE leasehold.last_server SET name = leasehold.server() WHERE only_row AND name <> leasehold.server();
+  IF leasehold.lacks(anchored) THEN
+    -- A deposed primary has no standby to wait for. If this is a restore, the next call waits.
+    SET LOCAL synchronous_commit = local;
+  END IF;
   COMMIT;
 END $$;
 
 -- Asked of the URL's other hosts. Takes pairs as lacks does, and answers 1 or 0 for each. A standby
 -- replays only what it has flushed, so a call that it shows is on its disk.
-CREATE OR REPLACE FUNCTION leasehold.standby_has(asked bigint[]) RETURNS text LANGUAGE plpgsql
+DROP FUNCTION IF EXISTS leasehold.standby_has(bigint[]);
+CREATE OR REPLACE FUNCTION leasehold.standby_has(asked bigint[], declared text DEFAULT '')
+RETURNS text LANGUAGE plpgsql
 SET enable_seqscan = off SET enable_bitmapscan = off SET plan_cache_mode = force_generic_plan SET jit = off
 AS $$
 DECLARE
@@ -55,7 +61,7 @@ BEGIN
   END LOOP;
   IF NOT pg_is_in_recovery() THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'One of its hosts is not a standby.';
-  ELSIF current_setting('fsync') = 'off' THEN
+  ELSIF current_setting('fsync') = 'off' AND NOT string_to_array(declared, ',') && '{fsync,standby_fsync}' THEN
     RAISE SQLSTATE 'LH003' USING MESSAGE =
       'A standby has fsync = off, so it can lose acknowledged writes. Set it to on and run sync there, or '
       'declare durable-without=standby_fsync if this service''s storage makes up for it.';

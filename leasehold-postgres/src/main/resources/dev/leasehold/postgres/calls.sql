@@ -134,6 +134,9 @@ BEGIN
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   answer := NOT pg_is_in_recovery() AND leasehold.lacks(ticket[6:]);
   IF answer THEN
+    -- A deposed primary has no standby to wait for, and the caller's batch waits for this.
+    SET LOCAL synchronous_commit = local;
+    SET LOCAL lock_timeout = '100ms';
     PERFORM set_config('leasehold.entered', 'yes', true);
     UPDATE leasehold.store SET halted = true WHERE only_row AND lineage = known_lineage;
   END IF;

@@ -29,8 +29,8 @@ public final class DatabaseOptions {
       split = ",",
       paramLabel = "SETTING",
       description =
-          "What the database's service is durable without: fsync, full_page_writes, standby_fsync,"
-              + " every_standby, standby_names or minor_release.")
+          "The settings that may be off, since the database's service is durable without them:"
+              + " fsync, full_page_writes or standby_fsync.")
   List<String> durableWithout = new ArrayList<>();
 
   /** Whether the option or the environment names a database. */

@@ -57,7 +57,7 @@ public record LeaseholdProperties(
    * @param username The user, if it is not in the URL.
    * @param password The password, if it is not in the URL.
    * @param durableWithout The safeguards whose job the service does in another way: fsync,
-   *     full_page_writes, standby_fsync, every_standby, standby_names, minor_release.
+   *     full_page_writes, standby_fsync.
    */
   public record Postgres(
       @Nullable String url,

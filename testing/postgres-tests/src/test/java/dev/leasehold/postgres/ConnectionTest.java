@@ -162,10 +162,12 @@ class ConnectionTest {
   void aConnectionThatFailedDoesNotComeBackFromAPool() throws Exception {
     PGSimpleDataSource pool = new KeepingPool();
     pool.setUrl(SERVER.postgres.url());
+    PGSimpleDataSource standby = TestServer.source(SERVER.postgres.standbyPort());
+    // So only the pool leads to the promoted server.
+    standby.setTargetServerType("secondary");
+    standby.setHostRecheckSeconds(0);
     TestMember member =
-        new TestMember(
-            SERVER.connect(
-                PostgresStore.from(pool).durableWithout("standby_fsync").connections(1)));
+        new TestMember(SERVER.connect(PostgresStore.from(pool, standby).connections(1)));
     member.create("ada", "1");
 
     // The old primary runs on, and refuses every call.

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** Nothing acknowledged is lost, and nothing is shown that could be. */
 @Timeout(180)
@@ -135,16 +136,21 @@ class DurabilityTest {
   }
 
   @Test
-  void resendsLeaveNoPileOfServerProcessesWhileTheStandbyIsAway() throws Exception {
-    TestMember owner = SERVER.member("owner");
+  void resendsLeaveNoServerProcessBehindWhileTheStandbyIsAway() throws Exception {
+    TestMember owner = SERVER.member("resender");
     SERVER.postgres.stopStandby();
     // It fails its check, so it holds no row's lock for its resends to queue behind.
     var commit = owner.commit(write("unclaimed", 1, 1, "new"));
-    String commits =
-        "select wait_event from pg_stat_activity where query like 'CALL leasehold.commit%'";
-    TestServer.await(() -> SERVER.sql(commits).containsAll(List.of("SyncRep", "advisory")));
-    assertThat(SERVER.sql(commits)).containsOnlyOnce("SyncRep");
-    SERVER.postgres.startStandby();
+    String processes = "select pid from pg_stat_activity where application_name = 'resender'";
+    String commits = processes + " and query like 'CALL leasehold.commit%'";
+    try {
+      Set<String> seen = new HashSet<>();
+      TestServer.await(() -> seen.addAll(SERVER.sql(commits)) && seen.size() > 2);
+      assertThat(SERVER.sql(commits + " and state = 'active'")).hasSizeLessThan(2);
+      TestServer.await(() -> SERVER.sql(processes).size() <= 2);
+    } finally {
+      SERVER.postgres.startStandby();
+    }
     assertThat(commit.get()).isFalse();
   }
 
@@ -269,9 +275,13 @@ class DurabilityTest {
     String promoted =
         deposed.replace(":" + SERVER.postgres.primaryPort(), ":" + SERVER.postgres.standbyPort());
     TestMemory memory = new TestMemory();
-    TestMember left =
-        new TestMember(
-            SERVER.connect(memory.of(PostgresStore.at(deposed).durableWithout("standby_fsync"))));
+    // This member cannot follow the promotion: its second source takes only a standby.
+    PGSimpleDataSource standby = TestServer.source(SERVER.postgres.standbyPort());
+    standby.setTargetServerType("secondary");
+    standby.setHostRecheckSeconds(0);
+    PostgresStore stuck =
+        PostgresStore.from(TestServer.source(SERVER.postgres.primaryPort()), standby);
+    TestMember left = new TestMember(SERVER.connect(memory.of(stuck)));
     left.create("ada", "old");
     // Now the row is old enough for reads that do not wait for the standby.
     TestServer.await(() -> left.client().read(TestMember.key("ada")).waitNanos() == 0);

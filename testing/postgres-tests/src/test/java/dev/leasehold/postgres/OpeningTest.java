@@ -147,7 +147,8 @@ class OpeningTest {
     Callable<TestMember> start =
         () ->
             new TestMember(
-                SERVER.connect(PostgresStore.from(source).durableWithout("standby_fsync")));
+                SERVER.connect(
+                    PostgresStore.from(source, TestServer.source(SERVER.postgres.standbyPort()))));
     ExecutorService threads = Executors.newCachedThreadPool();
     List<Future<TestMember>> members = threads.invokeAll(Collections.nCopies(8, start));
     threads.shutdown();
@@ -202,6 +203,6 @@ class OpeningTest {
     assertThat(member.client().findReceipt(TestMember.key("ada"), order).receipt().result())
         .containsExactly(9);
     assertThat(member.commit(TestMember.write("ada", 7, 2, "shield")).get()).isTrue();
-    assertThat(SERVER.sql("select leasehold.revision()")).containsExactly("8");
+    assertThat(SERVER.sql("select leasehold.revision()")).containsExactly("9");
   }
 }

@@ -19,17 +19,22 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class PgBouncerContractTest extends StoreContract {
   @RegisterExtension static final TestServer SERVER = new TestServer();
   private static PgBouncer pool;
+  private static PgBouncer standbyPool;
 
   @BeforeAll
   static void startPgBouncer() throws Exception {
     pool =
         PgBouncer.before(
             SERVER.folder, SERVER.postgres.primaryPort(), "server_reset_query_always = 1");
+    standbyPool =
+        PgBouncer.before(
+            SERVER.folder, SERVER.postgres.standbyPort(), "server_reset_query_always = 1");
   }
 
   @AfterAll
   static void stopPgBouncer() {
     pool.close();
+    standbyPool.close();
   }
 
   @Test
@@ -42,7 +47,12 @@ class PgBouncerContractTest extends StoreContract {
 
   @Override
   protected StoreClient connect(Duration retention) {
-    String url = "jdbc:postgresql://127.0.0.1:" + pool.port() + "/postgres?user=postgres";
-    return SERVER.connect(PostgresStore.at(url).durableWithout("standby_fsync"), retention);
+    String url =
+        "jdbc:postgresql://127.0.0.1:"
+            + pool.port()
+            + ",127.0.0.1:"
+            + standbyPool.port()
+            + "/postgres?user=postgres";
+    return SERVER.connect(PostgresStore.at(url), retention);
   }
 }

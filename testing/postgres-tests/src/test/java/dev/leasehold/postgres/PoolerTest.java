@@ -55,7 +55,7 @@ class PoolerTest {
   private static boolean prepares(String url) throws Exception {
     JdbcUrl parsed = new JdbcUrl(url);
     try (Session session =
-        new Session(new Database(new Primary(parsed.hosts, parsed.settings()), "", true))) {
+        new Session(new Database(Primary.among(parsed.hosts, parsed.settings()), "", true))) {
       long named = 0;
       for (int i = 0; i < 10; i++) {
         named = session.query(Long.class, "select count(*) from pg_prepared_statements");

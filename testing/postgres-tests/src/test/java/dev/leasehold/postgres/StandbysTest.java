@@ -1,6 +1,9 @@
 package dev.leasehold.postgres;
 
 import static dev.leasehold.postgres.TestMember.write;
+import static dev.leasehold.postgres.TestServer.configure;
+import static dev.leasehold.postgres.TestServer.source;
+import static dev.leasehold.postgres.TestServer.url;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +11,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,21 +91,14 @@ class StandbysTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "*, standby_names",
-    "'ANY 1 (walreceiver, b)', every_standby",
-    "'walreceiver,b', every_standby"
-  })
-  void whereNoStandbyIsAskedAWildcardOrASpareMustBeDeclared(String names, String name)
-      throws Exception {
-    PostgresStore unasked = store().durableWithout("standby_fsync");
-    TestMember running = new TestMember(SERVER.connect(unasked));
-    configure(SERVER.postgres.primaryPort(), NAMES, names);
+  @Test
+  void aSourceForEachServerFollowsAPromotion() throws Exception {
+    TestMember member = new TestMember(SERVER.connect(storeOfSources()));
+    member.create("ada", "1");
 
-    assertThatThrownBy(() -> SERVER.connect(unasked)).hasMessageContaining("without=" + name);
-    running.expectNoAnswer(running.claim("ada", 1));
-    new TestMember(SERVER.connect(store().durableWithout("standby_fsync", name))).create("bo", "1");
+    SERVER.postgres.promoteStandby();
+
+    assertThat(member.commit(write("ada", 1, 2, "2")).get()).isTrue();
   }
 
   @Test
@@ -133,14 +130,22 @@ class StandbysTest {
     assertThat(commit.get()).isTrue();
   }
 
-  @Test
-  void aStandbyThatCannotBeAskedMustBeDeclaredAndThatExcusesNoPrimary() throws Exception {
-    PostgresStore primaryOnly = PostgresStore.at(url(SERVER.postgres.primaryPort()));
-    assertThatThrownBy(() -> SERVER.connect(primaryOnly))
-        .isInstanceOf(IllegalStateException.class)
-        .hasMessageContaining("durable-without=standby_fsync");
+  @ParameterizedTest
+  @ValueSource(strings = {"full_page_writes", "standby_fsync", "fsync"})
+  void aStandbyThatCannotBeAskedIsRefusedWhateverIsDeclared(String declared) throws Exception {
+    int port = SERVER.postgres.primaryPort();
+    for (PostgresStore primaryOnly :
+        List.of(PostgresStore.at(url(port)), PostgresStore.from(source(port)))) {
+      assertThatThrownBy(() -> SERVER.connect(primaryOnly.durableWithout(declared)))
+          .isInstanceOf(IllegalStateException.class)
+          .hasMessageContainingAll("List the synchronous standby in the URL", "DataSource");
+    }
+    assertThat(SERVER.sql("select 1 from pg_namespace where nspname = 'leasehold'")).isEmpty();
+  }
 
-    PostgresStore declared = primaryOnly.durableWithout("standby_fsync");
+  @Test
+  void whatIsDeclaredOfTheStandbyExcusesNoPrimary() throws Exception {
+    PostgresStore declared = store().durableWithout("standby_fsync");
     SERVER.connect(declared);
     try {
       configure(SERVER.postgres.primaryPort(), "fsync", "off");
@@ -151,10 +156,19 @@ class StandbysTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"*, archive", "walreceiver, walreceiver"})
-  void anArchiverOfTheLogDoesNotStandInForTheStandby(String names, String name) throws Exception {
+  @CsvSource({
+    "*, archive, full_page_writes, url",
+    "walreceiver, walreceiver, full_page_writes, url",
+    "walreceiver, walreceiver, fsync, url",
+    "walreceiver, walreceiver, standby_fsync, url",
+    "walreceiver, walreceiver, standby_fsync, sources"
+  })
+  void anArchiverOfTheLogDoesNotStandInForTheStandby(
+      String names, String name, String declared, String way) throws Exception {
     configure(SERVER.postgres.primaryPort(), NAMES, names);
-    TestMember running = new TestMember(SERVER.connect(storeOfNewUser("beside_" + name)));
+    PostgresStore store =
+        way.equals("url") ? storeOfNewUser(name + "_" + declared) : storeOfSources();
+    TestMember running = new TestMember(SERVER.connect(store.durableWithout(declared)));
     running.create("ada", "1");
     CompletableFuture<Boolean> commit;
     SERVER.postgres.stopStandby();
@@ -233,13 +247,8 @@ class StandbysTest {
     return PostgresStore.at(SERVER.postgres.url());
   }
 
-  private static String url(int port) {
-    return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=postgres";
-  }
-
-  private static void configure(int port, String name, String value) throws Exception {
-    TestServer.run(url(port), "alter system set %s = '%s'".formatted(name, value));
-    TestServer.run(url(port), "select pg_reload_conf()");
-    TestServer.await(() -> TestServer.run(url(port), "show " + name).contains(value));
+  private static PostgresStore storeOfSources() {
+    return PostgresStore.from(
+        source(SERVER.postgres.primaryPort()), source(SERVER.postgres.standbyPort()));
   }
 }

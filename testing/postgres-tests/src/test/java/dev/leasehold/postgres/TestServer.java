@@ -25,6 +25,7 @@ import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.util.PSQLState;
 
 /**
@@ -115,11 +116,32 @@ final class TestServer
 
   /** Returns the one session of a process that has no upkeep. It connects to the database named. */
   Session session(TestMemory memory, Supplier<String> name) {
-    Database database =
-        new Database(
-            () -> DriverManager.getConnection(postgres.url(name.get())), "standby_fsync", false);
+    List<Database.Connector> hosts = new ArrayList<>();
+    hosts.add(() -> DriverManager.getConnection(postgres.url(name.get())));
+    if (servers > 1) {
+      hosts.add(source(postgres.standbyPort())::getConnection);
+    }
+    Database database = new Database(new Primary(hosts, false), "", false);
     database.guardWith(new Admission(database, memory, memory, CLUSTER));
     return new Session(database);
+  }
+
+  /** Returns the URL of one server or pooler. */
+  static String url(int port) {
+    return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=postgres";
+  }
+
+  static PGSimpleDataSource source(int port) {
+    PGSimpleDataSource source = new PGSimpleDataSource();
+    source.setUrl(url(port));
+    return source;
+  }
+
+  /** Changes one server's setting, and waits until it holds. */
+  static void configure(int port, String name, String value) throws Exception {
+    run(url(port), "alter system set %s = '%s'".formatted(name, value));
+    run(url(port), "select pg_reload_conf()");
+    await(() -> run(url(port), "show " + name).contains(value));
   }
 
   /** Runs a statement as an operator, and returns the first column of its rows. */
