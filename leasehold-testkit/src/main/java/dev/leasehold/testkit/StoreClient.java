@@ -3,6 +3,8 @@ package dev.leasehold.testkit;
 import dev.leasehold.RequestId;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.HistoryQuery;
+import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
 import dev.leasehold.store.Store;
@@ -77,6 +79,23 @@ public record StoreClient(Store store, Executor engine) {
 
   public Scan.Page scan(Scan scan) {
     return call(reply -> store.scan(scan, reply));
+  }
+
+  public HistorySetting setHistory(HistorySetting setting) {
+    return call(reply -> store.setHistory(setting, reply));
+  }
+
+  public List<HistorySetting> historySettings() {
+    return call(store::historySettings);
+  }
+
+  public HistoryQuery.Page readHistory(HistoryQuery query) {
+    return call(reply -> store.readHistory(query, reply));
+  }
+
+  public void eraseArguments(Key erased, long upToVersion) {
+    this.<Boolean>call(
+        reply -> store.eraseArguments(erased, upToVersion, () -> reply.accept(true)));
   }
 
   private <T> T call(Function<Consumer<T>, Call> call) {

@@ -17,6 +17,10 @@ import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.shard.HistoryMessages.HistoryRead;
+import dev.leasehold.internal.shard.HistoryMessages.HistorySettings;
+import dev.leasehold.internal.shard.HistoryMessages.ListHistory;
+import dev.leasehold.internal.shard.HistoryMessages.ReadHistory;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.Claimed;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
@@ -26,6 +30,7 @@ import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
@@ -71,6 +76,10 @@ final class StubServers implements Actor {
       return new KeyRead(new Store.Reading(BLANK, 0, 0));
     } else if (request instanceof FindReceipt) {
       return new ReceiptFound(new Store.Lookup(null, 0));
+    } else if (request instanceof ReadHistory read) {
+      return new HistoryRead(HistoryQuery.Page.none(read.query().key().table()), false);
+    } else if (request instanceof ListHistory) {
+      return new HistorySettings(List.of());
     } else if (request instanceof Join) {
       return new Joined(++lastNumber, layout);
     } else if (request instanceof Renew || request instanceof Leave) {

@@ -2,8 +2,10 @@ package dev.leasehold.internal.shard;
 
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
@@ -20,22 +22,59 @@ public enum CommitForm {
   /** Each write ends with its margins. */
   PATCHES,
   /** Each write ends with its margins and a byte of flags. */
-  FLAGGED;
+  FLAGGED,
+  /**
+   * Each write ends with its margins, its flags, and a list of attachments that start with a kind.
+   */
+  ATTACHED;
+
+  /** The kind of {@link Attachment.Records}. */
+  private static final int RECORDS = 0;
 
   private static final int ERASES = 1;
   private static final int CLAIMS = 2;
 
   public static CommitForm of(Commit commit) {
+    if (commit.hasAttachments()) {
+      return ATTACHED;
+    }
     return commit.erases() || commit.claims() ? FLAGGED : commit.hasPatch() ? PATCHES : WHOLE;
   }
 
   /** Returns the tag, of one for each form, that goes with a commit. */
-  public static int tag(Commit commit, int whole, int patches, int flagged) {
+  public static int tag(Commit commit, int whole, int patches, int flagged, int attached) {
     return switch (of(commit)) {
       case WHOLE -> whole;
       case PATCHES -> patches;
       case FLAGGED -> flagged;
+      case ATTACHED -> attached;
     };
+  }
+
+  /** Whether a process or a group of this level knows the commit's form. */
+  public static boolean isReadable(Commit commit, Level level) {
+    return level.has(Level.V0_9) || !commit.hasAttachments();
+  }
+
+  /**
+   * Returns a commit without its attachments. A store that cannot read records has no table that
+   * keeps history, and so would drop them.
+   */
+  public static Commit detached(Commit commit) {
+    List<Commit.Write> writes =
+        commit.writes().stream()
+            .map(
+                w ->
+                    new Commit.Write(
+                        w.key(),
+                        w.epoch(),
+                        w.row(),
+                        w.archive(),
+                        w.margins(),
+                        w.erases(),
+                        w.claims()))
+            .toList();
+    return new Commit(commit.member(), commit.sequence(), commit.showOldMillis(), writes);
   }
 
   /** Writes a commit in its own form. */
@@ -69,9 +108,28 @@ public enum CommitForm {
     if (this != WHOLE) {
       Encodings.putMargins(out, write.margins());
     }
-    if (this == FLAGGED) {
+    if (hasFlags()) {
       out.writeByte((write.erases() ? ERASES : 0) | (write.claims() ? CLAIMS : 0));
     }
+    if (this == ATTACHED) {
+      Wire.putList(out, write.attachments(), CommitForm::putAttachment);
+    }
+  }
+
+  private boolean hasFlags() {
+    return this == FLAGGED || this == ATTACHED;
+  }
+
+  private static void putAttachment(Buffer out, Attachment attachment) {
+    HistoryForm.putRecords(out.writeByte(RECORDS), ((Attachment.Records) attachment).records());
+  }
+
+  private static Attachment getAttachment(Buffer in, long version) {
+    int kind = in.readUnsignedByte();
+    if (kind != RECORDS) {
+      throw new MalformedException("an attachment of the kind " + kind);
+    }
+    return new Attachment.Records(HistoryForm.getRecords(in, version));
   }
 
   private Commit.Write getWrite(Buffer in) {
@@ -80,11 +138,20 @@ public enum CommitForm {
     Row row = Encodings.getRow(in);
     List<Receipt> archive = Wire.getList(in, Encodings::getReceipt);
     Margins margins = this == WHOLE ? Margins.NONE : Encodings.getMargins(in);
-    int flags = this == FLAGGED ? in.readUnsignedByte() : 0;
+    int flags = hasFlags() ? in.readUnsignedByte() : 0;
     if ((flags & ~(ERASES | CLAIMS)) != 0 || ((flags & ERASES) != 0 && margins.bytes() > 0)) {
       throw new MalformedException("a write with the flags " + flags);
     }
+    List<Attachment> attachments =
+        this == ATTACHED ? Wire.getList(in, item -> getAttachment(item, row.version())) : List.of();
     return new Commit.Write(
-        key, epoch, row, archive, margins, (flags & ERASES) != 0, (flags & CLAIMS) != 0);
+        key,
+        epoch,
+        row,
+        archive,
+        margins,
+        (flags & ERASES) != 0,
+        (flags & CLAIMS) != 0,
+        attachments);
   }
 }

@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.GatewayMessages.Gateways;
 import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.Probe;
@@ -18,6 +19,7 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +61,11 @@ final class GatewayStore extends RemoteStore {
   @Override
   Call call(Key key, Message request, Consumer<Message> reply) {
     return call(request, reply);
+  }
+
+  @Override
+  Call callAll(Function<RangeMap, Message> request, Consumer<List<Message>> reply) {
+    return call(request.apply(layout.shardMap()), answer -> reply.accept(List.of(answer)));
   }
 
   private Call call(Message body, Consumer<Message> reply) {

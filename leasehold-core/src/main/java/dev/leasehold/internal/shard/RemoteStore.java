@@ -2,7 +2,11 @@ package dev.leasehold.internal.shard;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.HistoryMessages.EraseArguments;
+import dev.leasehold.internal.shard.HistoryMessages.HistoryRead;
+import dev.leasehold.internal.shard.HistoryMessages.ReadHistory;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.Claimed;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
@@ -14,9 +18,13 @@ import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.HistoryQuery;
+import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** A store that a member reaches by messages: the bundled one, or another through gateways. */
 public abstract class RemoteStore implements Store {
@@ -34,6 +42,9 @@ public abstract class RemoteStore implements Store {
 
   /** Sends a request to whoever serves the key. */
   abstract Call call(Key key, Message request, Consumer<Message> reply);
+
+  /** Sends a request to enough servers that their answers cover each key once. */
+  abstract Call callAll(Function<RangeMap, Message> request, Consumer<List<Message>> reply);
 
   @Override
   public Call claim(Key key, long epoch, Consumer<Claim> reply) {
@@ -67,6 +78,39 @@ public abstract class RemoteStore implements Store {
   @Override
   public boolean canErase() {
     return true;
+  }
+
+  @Override
+  public boolean keepsHistory() {
+    return true;
+  }
+
+  @Override
+  public Call setHistory(HistorySetting setting, Consumer<HistorySetting> reply) {
+    return HistoryCalls.set(this::callAll, setting, reply);
+  }
+
+  @Override
+  public Call historySettings(Consumer<List<HistorySetting>> reply) {
+    return HistoryCalls.list(this::callAll, reply);
+  }
+
+  @Override
+  public Call readHistory(HistoryQuery query, Consumer<HistoryQuery.Page> reply) {
+    Key key = query.key();
+    return call(
+        key,
+        new ReadHistory(query),
+        m ->
+            reply.accept(
+                m instanceof KeyRead
+                    ? HistoryQuery.Page.none(key.table())
+                    : ((HistoryRead) m).page()));
+  }
+
+  @Override
+  public Call eraseArguments(Key erased, long upToVersion, Runnable reply) {
+    return callAll(map -> new EraseArguments(erased, upToVersion, map), answers -> reply.run());
   }
 
   /** Does nothing: the transport writes each turn's messages together. */

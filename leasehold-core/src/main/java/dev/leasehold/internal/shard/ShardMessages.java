@@ -3,6 +3,7 @@ package dev.leasehold.internal.shard;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
@@ -25,8 +26,10 @@ public final class ShardMessages {
   private static final int COMMIT_PATCHES = 98;
   private static final int COMMIT_FLAGGED = 100;
   private static final int CLAIMABLE_READ = 102;
+  private static final int COMMIT_ATTACHED = 103;
 
-  private static final Message.Reader DECLARED = ScanMessages.READER.or(WitnessMessages.READER);
+  private static final Message.Reader DECLARED =
+      ScanMessages.READER.or(WitnessMessages.READER).or(HistoryMessages.READER);
 
   /** Reads these messages. A shard needs its role's reader, which reads more. */
   public static final Message.Reader READER =
@@ -42,6 +45,7 @@ public final class ShardMessages {
             case COMMIT_WRITES -> new CommitWrites(CommitForm.WHOLE.get(in));
             case COMMIT_PATCHES -> new CommitWrites(CommitForm.PATCHES.get(in));
             case COMMIT_FLAGGED -> new CommitWrites(CommitForm.FLAGGED.get(in));
+            case COMMIT_ATTACHED -> new CommitWrites(CommitForm.ATTACHED.get(in));
             case VERDICT -> new Verdict(in.readBoolean());
             case READ_KEY -> new ReadKey(Encodings.getKey(in));
             case KEY_READ ->
@@ -104,7 +108,14 @@ public final class ShardMessages {
   public record CommitWrites(Commit commit) implements Message {
     @Override
     public int tag() {
-      return CommitForm.tag(commit, COMMIT_WRITES, COMMIT_PATCHES, COMMIT_FLAGGED);
+      return CommitForm.tag(commit, COMMIT_WRITES, COMMIT_PATCHES, COMMIT_FLAGGED, COMMIT_ATTACHED);
+    }
+
+    @Override
+    public Message at(Level level) {
+      return CommitForm.isReadable(commit, level)
+          ? this
+          : new CommitWrites(CommitForm.detached(commit));
     }
 
     @Override

@@ -5,15 +5,21 @@ import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.Routes;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.HistoryMessages.HistoryRead;
+import dev.leasehold.internal.shard.HistoryMessages.ReadHistory;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
+import dev.leasehold.store.HistoryQuery;
+import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The bundled store, as a member sees it. A commit goes whole to the shard of its first key, which
- * brings in the other shards; that key is never locked, so the most contended one should be first.
+ * brings in the other shards.
  */
 public final class ShardedStore extends RemoteStore {
   private final Routes shards;
@@ -36,6 +42,43 @@ public final class ShardedStore extends RemoteStore {
   @Override
   public Call scan(Scan scan, Consumer<Scan.Page> reply) {
     return MergedScan.start(shards, scan, reply);
+  }
+
+  /**
+   * The first round changes no setting. It waits until every shard can keep history, and leaves
+   * each of them knowing that others may have records.
+   */
+  @Override
+  public Call setHistory(HistorySetting setting, Consumer<HistorySetting> reply) {
+    HistoryCalls.Rounds rounds = new HistoryCalls.Rounds();
+    rounds.next(
+        super.setHistory(
+            HistorySetting.none(setting.table()),
+            unused -> rounds.next(super.setHistory(setting, reply))));
+    return rounds;
+  }
+
+  /** In a cluster that has never kept history, this needs no shard but the key's own. */
+  @Override
+  public Call eraseArguments(Key erased, long upToVersion, Runnable reply) {
+    HistoryCalls.Rounds rounds = new HistoryCalls.Rounds();
+    rounds.next(
+        call(
+            erased,
+            new ReadHistory(new HistoryQuery(erased, null, 0)),
+            answer -> {
+              if (answer instanceof HistoryRead read && read.inUse()) {
+                rounds.next(super.eraseArguments(erased, upToVersion, reply));
+              } else {
+                reply.run();
+              }
+            }));
+    return rounds;
+  }
+
+  @Override
+  Call callAll(Function<RangeMap, Message> request, Consumer<List<Message>> reply) {
+    return shards.callAll(request, reply);
   }
 
   @Override

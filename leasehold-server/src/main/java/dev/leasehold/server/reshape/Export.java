@@ -7,6 +7,7 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.reshape.MoveMessages.Abandon;
 import dev.leasehold.server.reshape.MoveMessages.Adopt;
 import dev.leasehold.server.reshape.MoveMessages.Begin;
+import dev.leasehold.server.reshape.MoveMessages.ExpectHistory;
 import dev.leasehold.server.reshape.MoveMessages.Learn;
 import dev.leasehold.server.reshape.MoveMessages.Order;
 import dev.leasehold.server.reshape.MoveMessages.Page;
@@ -80,6 +81,9 @@ final class Export {
   /** Whether a page of the scan is. The scan reads ahead while the target takes the page before. */
   private boolean scanning;
 
+  /** Whether the target has been sent {@link ExpectHistory}. Nothing follows until it answers. */
+  private boolean announcedHistory;
+
   private List<Item> unsent = new ArrayList<>();
   private long unsentBytes;
 
@@ -139,7 +143,14 @@ final class Export {
   }
 
   private void copy(boolean scanned) {
-    if (unsentBytes >= LEAST_PAGE_BYTES || (scanned && !unsent.isEmpty())) {
+    if (mustAnnounceHistory()) {
+      LOG.info(
+          "Group {} has history, so its move goes on once all servers of group {} run 0.9.0 or later",
+          move.from(),
+          move.to());
+      announcedHistory = true;
+      send(new ExpectHistory());
+    } else if (unsentBytes >= LEAST_PAGE_BYTES || (scanned && !unsent.isEmpty())) {
       sendPage(unsent);
       unsent = new ArrayList<>();
       unsentBytes = 0;
@@ -154,6 +165,10 @@ final class Export {
       restBytes = Math.min(restBytes + REST_GROWTH_BYTES, MOST_REST_BYTES);
       sendPage(changes.take(null, Math.max(PAGE_BYTES, restBytes)));
     }
+  }
+
+  private boolean mustAnnounceHistory() {
+    return cargo.hasHistory() && !announcedHistory;
   }
 
   private void readAhead(Cargo.Scan records) {
@@ -179,7 +194,9 @@ final class Export {
 
   private long finish(long now) {
     Predicate<Key> moving = move::takes;
-    if (!cargo.isUnsettled(moving) && changes.bytes() <= 2 * restBytes + PAGE_BYTES) {
+    if (!cargo.isUnsettled(moving)
+        && !mustAnnounceHistory()
+        && changes.bytes() <= 2 * restBytes + PAGE_BYTES) {
       state = State.DECIDING;
       send(
           new Adopt(

@@ -2,12 +2,14 @@ package dev.leasehold.server.reshape;
 
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.wire.Fixed;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** What the two groups of a move say to each other, and what they log. These have tags 178-187. */
+/** What the two groups of a move say to each other, and what they log. */
 public final class MoveMessages {
   public static final Message.Reader READER = Messages.declaredIn(MoveMessages.class);
 
@@ -22,6 +24,15 @@ public final class MoveMessages {
   /** Opens a session, and closes any other. A resend has the same nonce. */
   @Tag(178)
   record Begin(long nonce, @Fixed int target, RangeMap base) implements Order {}
+
+  /** Changes nothing. It is answered only once all of the target's replicas can keep history. */
+  @Tag(105)
+  public record ExpectHistory() implements Order {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_9) ? this : null;
+    }
+  }
 
   /** Carries records. The pages of a session are numbered from zero. */
   @Tag(179)

@@ -168,6 +168,9 @@ final class Attempts {
     for (Commit.Write write : commit.writes()) {
       byte[] value = write.row().value();
       bytes += 256 + write.row().ledger().length + (value == null ? 0 : value.length);
+      for (int i = 0; i < write.attachments().size(); i++) {
+        bytes += write.attachments().get(i).bytes();
+      }
     }
     return bytes;
   }

@@ -1,11 +1,13 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.wire.Fixed;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.server.store.Storage.Entry;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the backup and restore commands ask of a shard. A refusal is a negative verdict. */
 final class BackupMessages {
@@ -68,4 +70,13 @@ final class BackupMessages {
    */
   @Tag(207)
   record Loaded(boolean used) implements Message {}
+
+  /** Gives a shard that is loading a backup its tables' settings, before any record of history. */
+  @Tag(198)
+  record LoadHistory(@Fixed long backup, HistoryTables tables) implements Message {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_9) ? this : null;
+    }
+  }
 }

@@ -114,7 +114,9 @@ final class BackupSource {
       viewUsedNanos = env.clock().nanos();
       Storage.View scanned = view;
       Tasks.then(
-          scanned.scan(scan.from(), Records.END), env, page -> answer(caller, scanned, page));
+          scanned.scan(scan.from(), Records.endFrom(scan.from())),
+          env,
+          page -> answer(caller, scanned, page));
     }
   }
 
@@ -125,12 +127,17 @@ final class BackupSource {
       return;
     }
     long horizonMillis = viewHorizonMillis;
+    boolean history = !page.isEmpty() && Records.hasReachedHistory(page.get(0).key());
     Tasks.then(
-        scanned.get(Archive.marksFor(page)),
+        scanned.get(history ? ShardHistory.marksFor(page) : Archive.marksFor(page)),
         env,
         marks -> {
           scanning = false;
-          caller.reply(new Page(Archive.withoutErased(page, marks, horizonMillis)));
+          caller.reply(
+              new Page(
+                  history
+                      ? ShardHistory.withoutErased(page, marks)
+                      : Archive.withoutErased(page, marks, horizonMillis)));
         });
   }
 

@@ -74,18 +74,23 @@ public final class Backups {
       for (int shard : cut.map().owners()) {
         floors.versionFloor = Math.max(floors.versionFloor, cut.summary(shard).versionFloor);
         floors.horizonMillis = Math.max(floors.horizonMillis, cut.summary(shard).horizonMillis);
-        rows += copy(cut, shard, file);
+        floors.history.merge(cut.summary(shard).history);
+        rows += copy(cut, shard, Records.KEYS, file);
+        if (cut.summary(shard).history.inUse()) {
+          copy(cut, shard, Records.HISTORY, file);
+        }
       }
       file.end(floors);
       return rows;
     }
   }
 
-  private static long copy(BackupCut cut, int shard, BackupFile file) throws IOException {
+  private static long copy(BackupCut cut, int shard, byte[] from, BackupFile file)
+      throws IOException {
     Holdings holdings = cut.holdings(shard);
     WholeRows wholeRows = new WholeRows();
     long rows = 0;
-    List<Entry> page = cut.page(shard, Records.KEYS);
+    List<Entry> page = cut.page(shard, from);
     while (!page.isEmpty()) {
       rows += file.add(wholeRows.of(own(holdings, page)));
       page = cut.page(shard, page.get(page.size() - 1).nextKey());
@@ -100,6 +105,10 @@ public final class Backups {
   private static List<Entry> own(Holdings holdings, List<Entry> page) throws IOException {
     List<Entry> own = new ArrayList<>();
     for (Entry entry : page) {
+      if (entry.value().length == 0) {
+        // The record has been erased, and comes only so that the next page can start after it.
+        continue;
+      }
       if (holdings.has(Records.keyOf(entry.key()))) {
         own.add(entry);
       } else if (Records.isRow(entry.key()) && !holdings.holdsOthers()) {

@@ -23,6 +23,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
@@ -168,6 +169,15 @@ final class Database implements AutoCloseable {
     try (ReadOptions options = new ReadOptions().setFillCache(false);
         RocksIterator records = rocks.newIterator(options)) {
       return reader.apply(new RocksCursor(records));
+    }
+  }
+
+  long bytesIn(Range range) {
+    try (Slice from = new Slice(range.from);
+        Slice to = new Slice(range.to)) {
+      return rocks
+          .getApproximateSizes(
+              List.of(new org.rocksdb.Range(from, to)), SizeApproximationFlag.INCLUDE_FILES)[0];
     }
   }
 

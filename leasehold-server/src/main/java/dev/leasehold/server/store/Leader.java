@@ -4,6 +4,10 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.HistoryMessages.EraseArguments;
+import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
+import dev.leasehold.internal.shard.HistoryMessages.ListHistory;
+import dev.leasehold.internal.shard.HistoryMessages.ReadHistory;
 import dev.leasehold.internal.shard.ScanMessages.ScanKeys;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.Claimed;
@@ -23,15 +27,18 @@ import dev.leasehold.server.reshape.Handovers;
 import dev.leasehold.server.reshape.Leadership;
 import dev.leasehold.server.reshape.MapMemory;
 import dev.leasehold.server.reshape.MoveMessages;
+import dev.leasehold.server.reshape.MoveMessages.ExpectHistory;
 import dev.leasehold.server.reshape.PlanMessages.Survey;
 import dev.leasehold.server.reshape.Reshaping;
 import dev.leasehold.server.store.BackupMessages.Load;
+import dev.leasehold.server.store.BackupMessages.LoadHistory;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.SpanMessages.FirmVote;
 import dev.leasehold.server.store.SpanMessages.Poll;
 import dev.leasehold.server.store.SpanMessages.Prepare;
 import dev.leasehold.server.store.SpanMessages.Resolve;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.Key;
 import java.time.Duration;
 import java.util.HashSet;
@@ -65,7 +72,10 @@ final class Leader implements Leadership {
 
   private final Queries queries;
   private final RowReads rowReads;
+  private final RangeReads rangeReads;
   private final Scans scans;
+  private final HistoryRequests history;
+  private final HistoryUpkeep historyUpkeep;
 
   private final Claims waitingClaims = new Claims();
 
@@ -108,7 +118,10 @@ final class Leader implements Leadership {
         new Attempts(state, proposals, lockWaits, handovers, rpc.book().sightings(), env);
     this.queries = new Queries(log);
     this.rowReads = new RowReads(state, env);
-    this.scans = new Scans(state, lockWaits, env);
+    this.rangeReads = new RangeReads(state, lockWaits, env);
+    this.scans = new Scans(state.holdings, rangeReads);
+    this.history = new HistoryRequests(state, proposals, rangeReads, env.clock(), () -> leading);
+    this.historyUpkeep = new HistoryUpkeep(state, proposals, env, () -> leading);
     this.upkeep = new Upkeep(state, proposals, env, retention, () -> leading);
     this.backups = new BackupSource(state, proposals, attempts, env);
     long now = env.clock().nanos();
@@ -130,6 +143,8 @@ final class Leader implements Leadership {
     if (request instanceof AskFence || request instanceof Fence) {
       fence(caller, request);
     } else if (awaitsFence() && !(request instanceof Survey)) {
+      caller.busy();
+    } else if (bringsHistory(request) && !log.level().has(Level.V0_9)) {
       caller.busy();
     } else if (request instanceof Reshaping reshaping) {
       reshape(caller, reshaping);
@@ -156,10 +171,16 @@ final class Leader implements Leadership {
                   state.rows.findReceipt(find.key(), find.id(), upkeep.horizonMillis())));
     } else if (request instanceof ScanKeys scan) {
       queries.add(caller, () -> scans.add(caller, scan));
+    } else if (request instanceof ReadHistory read) {
+      readHistory(caller, read.query());
+    } else if (request instanceof ListHistory list) {
+      queries.add(caller, () -> history.list(caller, list));
     } else if (proposals.isFull() || state.storage.congested()) {
       turnAway(caller);
     } else if (request instanceof Load load) {
       load(caller, load);
+    } else if (request instanceof LoadHistory) {
+      proposals.propose(request, outcome -> caller.verdict(outcome.accepted()));
     } else if (state.summary.loading) {
       caller.busy();
     } else if (request instanceof CommitWrites commit) {
@@ -183,6 +204,10 @@ final class Leader implements Leadership {
       }
     } else if (request instanceof Finish finish) {
       lockWaits.finish(finish, () -> caller.verdict(true));
+    } else if (request instanceof KeepHistory keep) {
+      history.keep(caller, keep);
+    } else if (request instanceof EraseArguments erase) {
+      queries.add(caller, () -> history.eraseArguments(caller, erase));
     } else {
       backups.handle(caller, request);
     }
@@ -206,6 +231,26 @@ final class Leader implements Leadership {
       proposals.propose(request, outcome -> caller.reply(state.describeFence()));
     } else {
       queries.add(caller, () -> caller.reply(state.describeFence()));
+    }
+  }
+
+  /**
+   * Every other step about history follows one of these, so only they wait for the group's level.
+   */
+  private static boolean bringsHistory(Message request) {
+    return request instanceof KeepHistory
+        || request instanceof LoadHistory
+        || request instanceof ExpectHistory;
+  }
+
+  private void readHistory(Caller caller, HistoryQuery query) {
+    Key key = query.key();
+    if (query.limit() == 0) {
+      query(caller, key, () -> history.settingOf(key));
+    } else {
+      queries.add(
+          caller,
+          () -> history.read(caller, query, () -> state.rows.read(key, upkeep.horizonMillis())));
     }
   }
 
@@ -379,13 +424,14 @@ final class Leader implements Leadership {
       lockWaits.resolveOverdue(now);
       backups.closeIdleView(now);
       upkeep.run(now);
+      historyUpkeep.run();
     }
     long movesNanos = handovers.run(now);
     waitingClaims.release(now, this::claim, this::turnAway);
     state.lookahead.load();
     boolean moreQueries = queries.endTurn();
     rowReads.endTurn();
-    scans.endTurn();
+    rangeReads.endTurn();
     proposals.endTurn();
 
     return Math.min(moreQueries ? now : choresNanos, Math.min(movesNanos, rpc.endTurn()));

@@ -78,6 +78,13 @@ public final class MemoryStorage implements Storage {
   }
 
   @Override
+  public long bytesIn(byte[] from, byte[] to) {
+    return entries(records.subMap(from, to))
+        .mapToLong(e -> (long) e.key().length + e.value().length)
+        .sum();
+  }
+
+  @Override
   public View view() {
     TreeMap<byte[], byte[]> copy = new TreeMap<>(records);
     return new View() {

@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.shard.CommitForm;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
@@ -46,9 +47,10 @@ final class Proposals {
 
   /**
    * Proposes the claims that a commit carries, and returns the commit without them. As steps of
-   * their own they need no rule of their own.
+   * their own they need no rule of their own. The result is in a form that all replicas can read.
    */
-  Commit claimFor(Commit commit) {
+  Commit claimFor(Commit given) {
+    Commit commit = CommitForm.isReadable(given, log.level()) ? given : CommitForm.detached(given);
     if (!commit.claims()) {
       return commit;
     }
@@ -64,7 +66,9 @@ final class Proposals {
               write.row(),
               write.archive(),
               write.margins(),
-              write.erases()));
+              write.erases(),
+              false,
+              write.attachments()));
     }
     return new Commit(commit.member(), commit.sequence(), commit.showOldMillis(), plain);
   }

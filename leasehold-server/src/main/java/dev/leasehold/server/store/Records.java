@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * 1 key 3                       the version that last erased the key; see {@link Archive}
  * 2 issue-time key request-id   an archived receipt; the expired ones form one range
  * 3 period key name             the issue time of a caller's id; see {@link NameIndex}
+ * 4, 5                          history; see {@link HistoryLayout}
  * </pre>
  */
 final class Records {
@@ -32,8 +33,11 @@ final class Records {
   static final byte[] RECEIPTS = {2};
   static final byte[] NAMES = {3};
 
-  /** The end of the records that moves and backups carry. */
+  /** The end of the keys and receipts. Moves and backups carry those, and then the history. */
   static final byte[] END = NAMES;
+
+  static final byte[] HISTORY = {4};
+  static final byte[] HISTORY_END = {6};
 
   private static final byte CLAIM = 0;
   private static final byte ROW = 1;
@@ -46,11 +50,11 @@ final class Records {
 
   private Records() {}
 
-  private static Buffer scratch() {
+  static Buffer scratch() {
     return SCRATCH.get().clear();
   }
 
-  private static byte[] written(Buffer out) {
+  static byte[] written(Buffer out) {
     return Arrays.copyOf(out.array(), out.writerIndex());
   }
 
@@ -124,12 +128,30 @@ final class Records {
     return recordKey[0] == RECEIPTS[0];
   }
 
+  /** Whether a record is in one of history's periods. */
+  static boolean isHistory(byte[] recordKey) {
+    return recordKey[0] == HISTORY[0];
+  }
+
+  /** Whether a move or a backup that has come to this key is past the keys and receipts. */
+  static boolean hasReachedHistory(byte[] cursor) {
+    return Arrays.compareUnsigned(cursor, HISTORY) >= 0;
+  }
+
+  /** Returns where a move or a backup stops reading from this key. */
+  static byte[] endFrom(byte[] cursor) {
+    return hasReachedHistory(cursor) ? HISTORY_END : END;
+  }
+
   private static boolean isOfKind(byte[] recordKey, byte kind) {
     return recordKey[0] == KEYS[0] && recordKey[recordKey.length - 1] == kind;
   }
 
-  /** Returns the key that a claim, row or receipt record is about. */
+  /** Returns the key that a record moves with. */
   static Key keyOf(byte[] recordKey) {
+    if (isHistory(recordKey)) {
+      return HistoryLayout.Place.of(recordKey).key();
+    }
     int prefix = recordKey[0] == RECEIPTS[0] ? 1 + Long.BYTES : 1;
     return Encodings.getKey(new Buffer(recordKey).skipBytes(prefix));
   }

@@ -8,6 +8,7 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.store.BackupFile.Contents;
 import dev.leasehold.server.store.BackupFile.Origin;
 import dev.leasehold.server.store.BackupMessages.Load;
+import dev.leasehold.server.store.BackupMessages.LoadHistory;
 import dev.leasehold.server.store.BackupMessages.Loaded;
 import dev.leasehold.server.store.Records.ClaimRecord;
 import dev.leasehold.server.store.Records.RowRecord;
@@ -49,7 +50,8 @@ final class Restore {
           "Shards have been added to this cluster or removed. Make a new cluster with init, and restore into that");
     }
     // The whole file is checked before any shard is touched.
-    Origin origin = BackupFile.read(source, page -> {}).origin();
+    Contents checked = BackupFile.read(source, page -> {});
+    Origin origin = checked.origin();
     if (origin.clusterId().equals(clusterId)) {
       throw new IllegalArgumentException(
           "The backup was taken from this cluster, whose members may hold newer values. Make a"
@@ -59,6 +61,9 @@ final class Restore {
     long jump = ageMillis * VERSIONS_PER_MILLISECOND;
     List<Integer> unfinished = unfinished(origin);
     load(unfinished, shard -> new Load(origin.id(), List.of(), Load.Stage.ADD, 0, 0));
+    if (checked.floors().history.inUse()) {
+      loadHistory(unfinished, new LoadHistory(origin.id(), checked.floors().history));
+    }
     // A backup that 0.3.0 wrote holds patches.
     WholeRows wholeRows = new WholeRows();
     Contents contents =
@@ -87,6 +92,15 @@ final class Restore {
         shard ->
             new Load(origin.id(), List.of(), Load.Stage.LAST, versionFloor, floors.horizonMillis));
     return contents.rows();
+  }
+
+  private void loadHistory(List<Integer> which, LoadHistory request) throws IOException {
+    try {
+      load(which, shard -> request);
+    } catch (IOException e) {
+      throw new IOException(
+          "The backup has history, so every server must run 0.9.0 or later. " + e.getMessage(), e);
+    }
   }
 
   private static boolean expires(Entry entry) {

@@ -239,6 +239,11 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
+  public long bytesIn(byte[] from, byte[] to) {
+    return database.bytesIn(new Database.Range(from, to));
+  }
+
+  @Override
   public View view() {
     CompletableFuture<Snapshot> pinned = whenDrained(true, () -> database.pin());
     return new View() {

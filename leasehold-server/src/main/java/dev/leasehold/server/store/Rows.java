@@ -22,17 +22,26 @@ final class Rows {
   private final Storage storage;
   private final Summary summary;
   private final Heads heads;
+  private final ShardHistory history;
   private final Clock clock;
   private final Audit audit;
 
   /** When keys last came from another shard. Their last commits had landed by then. */
   private long adoptedNanos;
 
-  Rows(Storage storage, Summary summary, Heads heads, NameIndex names, Clock clock, Audit audit) {
+  Rows(
+      Storage storage,
+      Summary summary,
+      Heads heads,
+      NameIndex names,
+      ShardHistory history,
+      Clock clock,
+      Audit audit) {
     this.archive = new Archive(storage, summary, names);
     this.storage = storage;
     this.summary = summary;
     this.heads = heads;
+    this.history = history;
     this.clock = clock;
     this.audit = audit;
   }
@@ -43,7 +52,7 @@ final class Rows {
 
   /** Hears that a move has written or deleted a record. */
   void replaced(byte[] recordKey) {
-    if (!Records.isReceipt(recordKey)) {
+    if (recordKey[0] == Records.KEYS[0]) {
       heads.forget(Records.claimKey(Records.keyOf(recordKey)));
     }
   }
@@ -121,6 +130,7 @@ final class Rows {
         storage.delete(Records.patchKey(claimKey));
       }
       archive.write(write);
+      history.write(write);
     }
     audit.committed(index, commit);
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What moves with a shard's keys: all of their {@link Records} as they are, so rows, epochs,
- * receipts and erasures alike.
+ * receipts, erasures and history alike.
  */
 final class ShardCargo implements Cargo {
   private final ShardState state;
@@ -68,12 +68,19 @@ final class ShardCargo implements Cargo {
     state.summary.use = Summary.Use.WRITTEN;
     state.advance(source.timeMillis, source.horizonMillis);
     state.rows.adopted();
+    state.history.adopted();
   }
 
   private static void raise(Summary summary, Summary other) {
     summary.epochFloor = Math.max(summary.epochFloor, other.epochFloor);
     summary.versionFloor = Math.max(summary.versionFloor, other.versionFloor);
     summary.hasErased |= other.hasErased;
+    summary.history.merge(other.history);
+  }
+
+  @Override
+  public boolean hasHistory() {
+    return state.summary.history.inUse();
   }
 
   @Override
@@ -113,11 +120,16 @@ final class ShardCargo implements Cargo {
 
     @Override
     public void next(Consumer<List<Item>> page) {
+      byte[] from = Objects.requireNonNull(cursor);
       Tasks.then(
-          view.scan(Objects.requireNonNull(cursor), Records.END),
+          view.scan(from, Records.endFrom(from)),
           env,
           entries -> {
-            cursor = entries.isEmpty() ? null : entries.get(entries.size() - 1).nextKey();
+            if (!entries.isEmpty()) {
+              cursor = entries.get(entries.size() - 1).nextKey();
+            } else {
+              cursor = Records.hasReachedHistory(from) ? null : Records.HISTORY;
+            }
             page.accept(
                 entries.stream()
                     .filter(this::isWanted)

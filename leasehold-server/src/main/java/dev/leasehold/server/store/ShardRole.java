@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
 
@@ -183,7 +184,9 @@ public final class ShardRole implements Role<ShardRole.Batch> {
 
   @Override
   public List<Figure> figures() {
-    return leader == null ? List.of() : leader.figures();
+    return leader == null
+        ? List.of()
+        : Stream.concat(leader.figures().stream(), state.history.figures().stream()).toList();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.leasehold.server.store;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
@@ -13,7 +14,11 @@ import dev.leasehold.server.fence.FenceMessages.FenceIs;
 import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.reshape.MoveMessages;
 import dev.leasehold.server.store.BackupMessages.Load;
+import dev.leasehold.server.store.BackupMessages.LoadHistory;
 import dev.leasehold.server.store.BackupMessages.Loaded;
+import dev.leasehold.server.store.HistorySteps.Age;
+import dev.leasehold.server.store.HistorySteps.Blank;
+import dev.leasehold.server.store.HistorySteps.Scrub;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.SpanMessages.Poll;
 import dev.leasehold.server.store.SpanMessages.Prepare;
@@ -40,6 +45,7 @@ final class ShardState {
   final Heads heads;
   final NameIndex names;
   final Holdings holdings;
+  final ShardHistory history;
   final Audit audit;
   final ShardCargo cargo;
   final Lookahead lookahead = new Lookahead(this);
@@ -64,8 +70,9 @@ final class ShardState {
     this.summary = stored == null ? new Summary() : Summary.of(stored);
     this.heads = new Heads(storage, env, headBytes);
     this.names = new NameIndex(unwatched, summary, env);
-    this.rows = new Rows(storage, summary, heads, names, env.clock(), audit);
     this.holdings = founding.restored(summary.holdings);
+    this.history = new ShardHistory(storage, summary, holdings);
+    this.rows = new Rows(storage, summary, heads, names, history, env.clock(), audit);
     this.cargo = new ShardCargo(this, storage, env);
     summary.prepared.forEach(this::lock);
   }
@@ -141,6 +148,16 @@ final class ShardState {
       summary.fence.raise(fence);
     } else if (step instanceof MoveMessages.Step move) {
       holdings.apply(move, cargo);
+    } else if (step instanceof KeepHistory keep) {
+      history.keep(keep.setting());
+    } else if (step instanceof Age age) {
+      history.age(age);
+    } else if (step instanceof Scrub scrub) {
+      history.scrub(scrub);
+    } else if (step instanceof Blank blank) {
+      history.blank(blank);
+    } else if (step instanceof LoadHistory load) {
+      return loadHistory(load);
     } else {
       throw new MalformedException("a log entry holds a step with tag " + step.tag());
     }
@@ -211,7 +228,7 @@ final class ShardState {
     for (Commit.Write write : commit.writes()) {
       if (!holdings.serves(write.key())) {
         return Outcome.ELSEWHERE;
-      } else if (summary.fence.bars(write.epoch())) {
+      } else if (summary.fence.bars(write.epoch()) || history.bars(write)) {
         barred = true;
       }
     }
@@ -304,6 +321,19 @@ final class ShardState {
     advance(0, load.horizonMillis());
     load.entries().forEach(entry -> storage.put(entry.key(), entry.value()));
     load.entries().forEach(names::adopt);
+    if (last) {
+      history.adopted();
+    }
+    return Outcome.ACCEPTED;
+  }
+
+  private Outcome loadHistory(LoadHistory load) {
+    if (summary.backup != load.backup()) {
+      return Outcome.REFUSED;
+    }
+    if (summary.loading) {
+      summary.history.merge(load.tables());
+    }
     return Outcome.ACCEPTED;
   }
 }

@@ -2,6 +2,7 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.shard.CommitForm;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -13,6 +14,7 @@ final class SpanMessages {
   private static final int FINISH = 89;
   private static final int PREPARE_PATCHES = 99;
   private static final int PREPARE_FLAGGED = 101;
+  private static final int PREPARE_ATTACHED = 104;
   private static final int FIRM_VOTE = 203;
 
   private static final Message.Reader DECLARED = Messages.declaredIn(SpanMessages.class);
@@ -23,6 +25,7 @@ final class SpanMessages {
             case PREPARE -> new Prepare(Attempt.read(in), CommitForm.WHOLE.get(in));
             case PREPARE_PATCHES -> new Prepare(Attempt.read(in), CommitForm.PATCHES.get(in));
             case PREPARE_FLAGGED -> new Prepare(Attempt.read(in), CommitForm.FLAGGED.get(in));
+            case PREPARE_ATTACHED -> new Prepare(Attempt.read(in), CommitForm.ATTACHED.get(in));
             case FINISH -> new Finish(Attempt.read(in), in.readBoolean());
             case FIRM_VOTE -> new FirmVote();
             default -> DECLARED.read(tag, in);
@@ -34,7 +37,14 @@ final class SpanMessages {
   record Prepare(Attempt attempt, Commit part) implements Message {
     @Override
     public int tag() {
-      return CommitForm.tag(part, PREPARE, PREPARE_PATCHES, PREPARE_FLAGGED);
+      return CommitForm.tag(part, PREPARE, PREPARE_PATCHES, PREPARE_FLAGGED, PREPARE_ATTACHED);
+    }
+
+    @Override
+    public Message at(Level level) {
+      return CommitForm.isReadable(part, level)
+          ? this
+          : new Prepare(attempt, CommitForm.detached(part));
     }
 
     @Override

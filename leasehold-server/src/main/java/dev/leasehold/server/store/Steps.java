@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The log carries batches of steps, in {@link Pieces}. A step is either a request as it arrived (a
- * claim, commit, prepare, poll, finish, fence or load) or one of these, which only a shard's own
- * leader makes.
+ * claim, commit, prepare, poll, finish, fence, load or setting of history) or one of these, which
+ * only a shard's own leader makes.
  */
 final class Steps {
   private static final int DECIDE_FLAGGED = 106;
@@ -24,7 +24,7 @@ final class Steps {
   private static final int PURGE = 111;
   private static final int STAGE = 204;
 
-  static final Message.Reader READER = ShardRole.READER.or(Steps::read);
+  static final Message.Reader READER = ShardRole.READER.or(HistorySteps.READER).or(Steps::read);
 
   private Steps() {}
 
@@ -68,7 +68,12 @@ final class Steps {
   record Decide(Attempt attempt, Commit part, List<Integer> others) implements Message {
     @Override
     public int tag() {
-      return CommitForm.tag(part, DECIDE, DECIDE_PATCHES, DECIDE_FLAGGED);
+      return switch (CommitForm.of(part)) {
+        case WHOLE -> DECIDE;
+        case PATCHES -> DECIDE_PATCHES;
+        case FLAGGED -> DECIDE_FLAGGED;
+        case ATTACHED -> throw new IllegalStateException("Attachments are newer than this step");
+      };
     }
 
     @Override

@@ -64,6 +64,9 @@ public interface Storage extends AutoCloseable {
   /** Runs {@code reader} in the background, on all the records as they are now. */
   <T> CompletableFuture<T> read(Function<Cursor, T> reader);
 
+  /** Returns about how much room a range takes, without reading it. It may miss recent changes. */
+  long bytesIn(byte[] from, byte[] to);
+
   /** Returns all the records as they are now. */
   View view();
 

@@ -17,8 +17,11 @@ import java.util.function.Function;
 
 /** The replicated state that belongs to no one key. It is stored only when a snapshot is taken. */
 final class Summary {
-  /** The version of all of a shard's {@link Records}. 1 has no patches, and 2 no erasures. */
-  private static final int VERSION = 3;
+  /**
+   * The version of all of a shard's {@link Records}. 1 has no patches, 2 no erasures, and 3 no
+   * history. A shard writes the lowest that will do, from 2.
+   */
+  private static final int VERSION = 4;
 
   /** Whether a key has been erased. Until then the records are of version 2. */
   boolean hasErased;
@@ -35,6 +38,8 @@ final class Summary {
   long versionFloor;
 
   final ShardFence fence = new ShardFence();
+
+  final HistoryTables history = new HistoryTables();
 
   Use use = Use.NONE;
 
@@ -83,15 +88,23 @@ final class Summary {
     return use != Use.NONE;
   }
 
+  private int version() {
+    if (history.inUse() || prepared.values().stream().anyMatch(Commit::hasAttachments)) {
+      return 4;
+    }
+    return hasErased || holdings.length > 0 || prepared.values().stream().anyMatch(Commit::erases)
+        ? 3
+        : 2;
+  }
+
   byte[] toBytes() {
+    int version = version();
     return Wire.toBytes(
         out -> {
-          out.writeByte(
-              hasErased
-                      || holdings.length > 0
-                      || prepared.values().stream().anyMatch(Commit::erases)
-                  ? VERSION
-                  : 2);
+          out.writeByte(version);
+          if (version >= 4) {
+            HistoryTables.put(out, history);
+          }
           out.writeLong(timeMillis).writeLong(horizonMillis);
           out.writeLong(epochFloor).writeLong(versionFloor);
           out.writeByte(use.ordinal()).writeLong(backup).writeBoolean(loading);
@@ -122,6 +135,9 @@ final class Summary {
     }
     Summary summary = new Summary();
     summary.hasErased = version > 2;
+    if (version >= 4) {
+      summary.history.merge(HistoryTables.get(in));
+    }
     summary.timeMillis = in.readLong();
     summary.horizonMillis = in.readLong();
     summary.epochFloor = in.readLong();

@@ -122,7 +122,7 @@ final class TableScan {
     return key;
   }
 
-  private static boolean startsWith(byte[] key, int at, byte[] part) {
+  static boolean startsWith(byte[] key, int at, byte[] part) {
     return key.length >= at + part.length
         && Arrays.equals(key, at, at + part.length, part, 0, part.length);
   }

@@ -84,6 +84,11 @@ final class WatchedStorage implements Storage {
   }
 
   @Override
+  public long bytesIn(byte[] from, byte[] to) {
+    return storage.bytesIn(from, to);
+  }
+
+  @Override
   public View view() {
     return storage.view();
   }

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.RequestId;
-import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
@@ -16,9 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,7 +41,7 @@ class ErasureTest {
 
     assertThat(backUp()).doesNotContain("secret");
     try (TestShards restored = new TestShards(1)) {
-      backups("new", restored).restore(folder.resolve("backup"));
+      restored.backups("new").restore(folder.resolve("backup"));
       assertThat(restored.findReceipt(b, ID).join().receipt()).isEqualTo(RECEIPT.erased());
       RequestId rounded = new RequestId(ID.name(), 0, 0, ID.issuedAtMillis() + 1);
       assertThat(restored.findReceipt(b, rounded).join().receipt()).isEqualTo(RECEIPT.erased());
@@ -94,18 +91,8 @@ class ErasureTest {
   }
 
   private String backUp() throws IOException {
-    backups("old", cluster).write(folder.resolve("backup"));
+    cluster.backups("old").write(folder.resolve("backup"));
     return Files.readString(folder.resolve("backup"), ISO_8859_1);
-  }
-
-  private static Backups backups(String id, TestShards of) {
-    Backups.Shards shards =
-        requests -> {
-          Map<Integer, Message> answers = new HashMap<>();
-          requests.forEach((shard, request) -> answers.put(shard, of.call(shard, request).join()));
-          return answers;
-        };
-    return new Backups(id, of.map(), shards, of.env().clock(), of.env().random());
   }
 
   private static Row row(long version, String value) {

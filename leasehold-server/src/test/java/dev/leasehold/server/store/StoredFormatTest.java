@@ -8,6 +8,8 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.disk.Folders;
+import dev.leasehold.store.HistoryQuery;
+import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import java.io.IOException;
@@ -17,7 +19,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredFormatTest {
   private static final Path SAMPLES = Path.of("src/test/resources/store-v1");
   private static final Path PATCHED = Path.of("src/test/resources/store-v2");
+  private static final Path WITH_HISTORY = Path.of("src/test/resources/store-v4");
   private static final Key CY = new Key("inventory", "cy");
   private static final Key ADA = new Key("inventory", "ada");
   private static final Key BO = new Key("inventory", "bo");
@@ -37,6 +39,10 @@ class StoredFormatTest {
   private final TestShards cluster = new TestShards(1);
 
   private void open(Path samples, Path folder, Consumer<Rows> check) throws IOException {
+    openState(samples, folder, state -> check.accept(state.rows));
+  }
+
+  private void openState(Path samples, Path folder, Consumer<ShardState> check) throws IOException {
     Path snapshot = Files.createDirectory(folder.resolve("snapshot"));
     Folders.share(samples.resolve("snapshot"), snapshot, file -> false);
     Storage storage = new RocksStorage(folder.resolve("work"));
@@ -51,7 +57,7 @@ class StoredFormatTest {
             Audit.NONE)) {
       role.restore(snapshot);
       role.apply(9, Files.readAllBytes(samples.resolve("entry")), null);
-      check.accept(new ShardState(storage, cluster.env(), Audit.NONE, 4096).rows);
+      check.accept(new ShardState(storage, cluster.env(), Audit.NONE, 4096));
     }
   }
 
@@ -60,8 +66,7 @@ class StoredFormatTest {
   }
 
   private Backups backups() {
-    Backups.Shards shards = requests -> Map.of(0, cluster.call(0, requests.get(0)).join());
-    return new Backups("new", cluster.map(), shards, cluster.env().clock(), cluster.env().random());
+    return cluster.backups("new");
   }
 
   @Test
@@ -100,6 +105,43 @@ class StoredFormatTest {
             assertThat(List.of(ADA, BO, CY, new Key("inventory", "kept")))
                 .map(key -> rows.findReceipt(key, ORDER, 0).receipt().fingerprint())
                 .containsExactly(Receipt.ERASED, Receipt.ERASED, Receipt.ERASED, 9L));
+  }
+
+  @Test
+  void historyThatIsFiledErasedPreparedOrInTheLog(@TempDir Path folder) throws IOException {
+    openState(
+        WITH_HISTORY,
+        folder,
+        state -> {
+          TableHistory table = state.summary.history.of("inventory");
+          assertThat(table.setting().keepMillis()).isEqualTo(86_400_000);
+          assertThat(List.of(ADA, BO, CY))
+              .map(key -> new HistoryQuery(key, null, 10))
+              .map(query -> state.storage.read(at -> new HistorySearch(at).page(table, query)))
+              .map(found -> describe(found.join().records()))
+              .containsExactly(
+                  "2.0 undo axe KEPT, 1.0 undo sword ERASED",
+                  "2.0 undo helmet KEPT, 1.0 undo sword KEPT",
+                  "3.0 undo bow KEPT, 2.0 undo erased KEPT");
+        });
+  }
+
+  @Test
+  void aBackupWithHistory() throws IOException {
+    restore(WITH_HISTORY.resolve("backup"));
+    HistoryCluster history = new HistoryCluster(cluster);
+    assertThat(describe(history.page(CY).records())).isEqualTo("2.0 undo erased KEPT");
+    history.eraseArguments(CY, 2).join();
+    assertThat(describe(history.page(ADA).records()))
+        .isEqualTo("2.0 undo axe KEPT, 1.0 undo sword ERASED");
+  }
+
+  private static String describe(List<HistoryRecord> records) {
+    return String.join(
+        ", ",
+        records.stream()
+            .map(r -> r.id() + " " + new String(r.undo(), UTF_8) + " " + r.argumentStatus())
+            .toList());
   }
 
   @Test

@@ -19,6 +19,7 @@ import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardMessages.Claimed;
 import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Wire;
@@ -41,6 +42,7 @@ import java.time.Duration;
 import java.util.AbstractMap.SimpleEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -171,6 +173,17 @@ final class TestShards implements AutoCloseable {
     return start(reply -> groups.get(shard).call(body, reply));
   }
 
+  /** Returns the commands' side of backups, for a cluster with this id. */
+  Backups backups(String id) {
+    Backups.Shards leaders =
+        requests -> {
+          Map<Integer, Message> answers = new HashMap<>();
+          requests.forEach((shard, request) -> answers.put(shard, call(shard, request).join()));
+          return answers;
+        };
+    return new Backups(id, map(), leaders, env().clock(), env().random());
+  }
+
   /** Orders a move of a shard's founding keys, as the coordinator. */
   Pending<Message> order(Move move) {
     planned = move;
@@ -231,7 +244,7 @@ final class TestShards implements AutoCloseable {
     } while (!tasks.isEmpty());
   }
 
-  private <T> Pending<T> start(Function<Consumer<T>, Call> call) {
+  <T> Pending<T> start(Function<Consumer<T>, Call> call) {
     Pending<T> pending = new Pending<>();
     pending.call = call.apply(reply -> pending.reply = reply);
     settle();
@@ -269,6 +282,11 @@ final class TestShards implements AutoCloseable {
   final class Shard implements ReplicatedLog<ShardRole.Batch> {
     final List<ShardRole> roles = new ArrayList<>();
     final List<Storage> storages = new ArrayList<>();
+
+    /** The group's level, and that of the release which its leader runs. */
+    Level level = Level.CURRENT;
+
+    Level leaderLevel = Level.CURRENT;
     private final int number;
     private final List<Map.Entry<byte[], ShardRole.Batch>> uncommitted = new ArrayList<>();
     private final List<Runnable> unconfirmed = new ArrayList<>();
@@ -382,6 +400,11 @@ final class TestShards implements AutoCloseable {
     }
 
     @Override
+    public Level level() {
+      return level;
+    }
+
+    @Override
     public Address leader() {
       return replicas().get(leader);
     }
@@ -436,7 +459,17 @@ final class TestShards implements AutoCloseable {
     }
 
     @Override
-    public void send(Address to, Message message) {
+    public void send(Address to, Message sent) {
+      Message message =
+          sent.at(
+              shards.stream()
+                  .filter(shard -> shard.replicas().contains(to))
+                  .map(shard -> shard.leaderLevel)
+                  .findAny()
+                  .orElse(Level.CURRENT));
+      if (message == null) {
+        return;
+      }
       Buffer bytes = new Buffer(Wire.toBytes(out -> Messages.put(out, message)));
       Packet packet = new Packet(self, to, Messages.get(bytes, READER));
       nanos += packet.body() instanceof Claimed ? nanosPerRow : 0;

@@ -1,0 +1,142 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.shard.HistoryForm;
+import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.HistoryRecord;
+import dev.leasehold.store.HistorySetting;
+import dev.leasehold.store.Key;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * History's part of a shard's {@link Records}. All that a table has dropped forms one range.
+ *
+ * <pre>
+ * 4 table era period 0 name ~version                   a {@link Filed}; a key's newest comes first
+ * 4 table era period 1 partner name version            a mention: the partner's version
+ * 5 key                                                the version that erased the key
+ * </pre>
+ *
+ * A mention says that a filed record has the argument of a transaction with that partner. It
+ * belongs to the record's key, and moves with it. The mark of an erasure hides the key's older
+ * records until they have been deleted.
+ */
+final class HistoryLayout {
+  static final byte[] ERASURES = {5};
+
+  private static final int FILED = 0;
+  private static final int MENTION = 1;
+
+  private HistoryLayout() {}
+
+  /** Returns the least key of any of a table's records. */
+  static byte[] startOf(String table) {
+    return Wire.toBytes(out -> Wire.putString(out.writeBytes(Records.HISTORY), table));
+  }
+
+  static byte[] startOf(HistorySetting setting, long period) {
+    return Records.written(in(setting, period));
+  }
+
+  /** Returns what the keys of a name's records in a period start with. */
+  static byte[] filedOf(HistorySetting setting, long period, String name) {
+    return Records.written(named(setting, period, name));
+  }
+
+  static byte[] filedKey(HistorySetting setting, long period, String name, long version) {
+    return Records.written(named(setting, period, name).writeLong(~version));
+  }
+
+  /** Returns what the keys of a partner's mentions in a period start with. */
+  static byte[] mentionsOf(HistorySetting setting, long period, Key partner) {
+    return Records.written(mentioning(setting, period, partner));
+  }
+
+  static byte[] mentionKey(
+      HistorySetting setting, long period, Key partner, String name, long version) {
+    Buffer out = mentioning(setting, period, partner);
+    Wire.putString(out, name);
+    Wire.putNumber(out, version);
+    return Records.written(out);
+  }
+
+  static byte[] erasureKey(Key key) {
+    return Wire.toBytes(out -> Encodings.putKey(out.writeBytes(ERASURES), key));
+  }
+
+  /** Returns the value of a mention, or of an erasure's mark. */
+  static byte[] versionValue(long version) {
+    Buffer out = Records.scratch();
+    Wire.putNumber(out, version);
+    return Records.written(out);
+  }
+
+  static long versionIn(byte[] value) {
+    return Wire.getNumber(new Buffer(value));
+  }
+
+  private static Buffer in(HistorySetting setting, long period) {
+    Buffer out = Records.scratch().writeBytes(Records.HISTORY);
+    Wire.putString(out, setting.table());
+    return out.writeLong(setting.era()).writeLong(period);
+  }
+
+  private static Buffer named(HistorySetting setting, long period, String name) {
+    Buffer out = in(setting, period).writeByte(FILED);
+    Wire.putString(out, name);
+    return out;
+  }
+
+  private static Buffer mentioning(HistorySetting setting, long period, Key partner) {
+    Buffer out = in(setting, period).writeByte(MENTION);
+    Encodings.putKey(out, partner);
+    return out;
+  }
+
+  /** Where one version of a key is filed. */
+  record Place(Key key, long era, long period, long version) {
+    /** Reads the key of a {@link Filed}, or of a mention of it. */
+    static Place of(byte[] recordKey) {
+      Buffer in = new Buffer(recordKey).skipBytes(1);
+      String table = Wire.getString(in);
+      long era = in.readLong();
+      long period = in.readLong();
+      boolean mention = in.readUnsignedByte() == MENTION;
+      if (mention) {
+        Encodings.getKey(in);
+      }
+      Key key = new Key(table, Wire.getString(in));
+      return new Place(key, era, period, mention ? Wire.getNumber(in) : ~in.readLong());
+    }
+  }
+
+  /**
+   * The records of the writes that share one version of a key.
+   *
+   * @param position see {@link HistoryTables}
+   */
+  record Filed(long position, List<HistoryRecord> records) {
+    byte[] toBytes() {
+      Buffer out = Records.scratch();
+      Wire.putNumber(out, position);
+      HistoryForm.putRecords(out, records);
+      return Records.written(out);
+    }
+
+    /** Passes on each partner that needs a mention. */
+    void forEachMentioned(Consumer<HistoryRecord.Partner> action) {
+      for (HistoryRecord record : records) {
+        if (record.argument() != null) {
+          record.partners().forEach(action);
+        }
+      }
+    }
+
+    static Filed of(byte[] bytes, long version) {
+      Buffer in = new Buffer(bytes);
+      return new Filed(Wire.getNumber(in), HistoryForm.getRecords(in, version));
+    }
+  }
+}

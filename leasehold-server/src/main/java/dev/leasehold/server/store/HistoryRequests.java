@@ -1,0 +1,142 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.rpc.MapMessages.MapIs;
+import dev.leasehold.internal.shard.HistoryMessages.EraseArguments;
+import dev.leasehold.internal.shard.HistoryMessages.HistoryRead;
+import dev.leasehold.internal.shard.HistoryMessages.HistorySettings;
+import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
+import dev.leasehold.internal.shard.HistoryMessages.ListHistory;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.store.HistorySteps.Blank;
+import dev.leasehold.store.Attachment;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.HistoryQuery;
+import dev.leasehold.store.HistorySetting;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Store;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a leader answers members about history. Each read came before it last made sure that it
+ * leads.
+ */
+final class HistoryRequests {
+  private final ShardState state;
+  private final HistoryTables tables;
+  private final Proposals proposals;
+  private final RangeReads reads;
+  private final Clock clock;
+  private final BooleanSupplier leading;
+
+  HistoryRequests(
+      ShardState state,
+      Proposals proposals,
+      RangeReads reads,
+      Clock clock,
+      BooleanSupplier leading) {
+    this.state = state;
+    this.tables = state.summary.history;
+    this.proposals = proposals;
+    this.reads = reads;
+    this.clock = clock;
+    this.leading = leading;
+  }
+
+  void keep(Caller caller, KeepHistory request) {
+    proposals.propose(
+        request,
+        outcome ->
+            answer(caller, request.map(), List.of(tables.of(request.setting().table()).setting())));
+  }
+
+  void list(Caller caller, ListHistory request) {
+    answer(
+        caller,
+        request.map(),
+        tables.all().stream().map(TableHistory::setting).filter(s -> s.revision() > 0).toList());
+  }
+
+  /** Sealed keys may be at their target already, under the settings that went with them. */
+  private void answer(Caller caller, RangeMap map, List<HistorySetting> settings) {
+    if (state.holdings.isSealed() || state.summary.loading) {
+      caller.busy();
+    } else if (!caller.correctMap(map, state.holdings)) {
+      caller.reply(new HistorySettings(settings));
+    }
+  }
+
+  /** Answers a query that wants no record. */
+  Message settingOf(Key key) {
+    return page(tables.of(key.table()), null, new HistorySearch.Found(List.of(), false));
+  }
+
+  void read(Caller caller, HistoryQuery query, Supplier<Store.Reading> row) {
+    Key key = query.key();
+    reads.add(
+        caller,
+        write -> write.key().equals(key),
+        () -> {
+          if (!state.holdings.has(key)) {
+            caller.reply(new MapIs(Tier.SHARDS, state.holdings.map()));
+            return null;
+          }
+          TableHistory table = tables.of(key.table());
+          Store.Reading reading = query.wantsRow() ? row.get() : null;
+          return cursor -> {
+            HistorySearch.Found found = new HistorySearch(cursor).page(table, query);
+            return () -> caller.reply(page(table, reading, found));
+          };
+        });
+  }
+
+  private Message page(
+      TableHistory table, Store.@Nullable Reading reading, HistorySearch.Found found) {
+    long horizonMillis = table.horizonAt(Math.max(clock.wallMillis(), state.summary.timeMillis));
+    return new HistoryRead(
+        new HistoryQuery.Page(
+            table.setting(), horizonMillis, reading, found.records(), found.more()),
+        tables.inUse());
+  }
+
+  /** Logs one step after another, and answers when a search finds no mention. */
+  void eraseArguments(Caller caller, EraseArguments request) {
+    reads.add(
+        caller,
+        write -> hasArgumentOf(write, request),
+        () -> {
+          if (caller.correctMap(request.map(), state.holdings)) {
+            return null;
+          }
+          List<TableHistory> all = tables.all();
+          Predicate<Key> own = key -> request.map().groupOf(key) == state.holdings.group();
+          return cursor -> {
+            Blank step =
+                new HistorySearch(cursor)
+                    .nextBlank(all, request.erased(), request.upToVersion(), own);
+            return () -> blank(caller, request, step);
+          };
+        });
+  }
+
+  private void blank(Caller caller, EraseArguments request, Blank step) {
+    if (step.mentions().isEmpty()) {
+      caller.verdict(true);
+    } else if (leading.getAsBoolean()) {
+      proposals.propose(step, outcome -> eraseArguments(caller, request));
+    }
+  }
+
+  private static boolean hasArgumentOf(Commit.Write write, EraseArguments request) {
+    Attachment.Records attached = write.records();
+    return attached != null
+        && attached.records().stream()
+            .anyMatch(record -> record.hasArgumentOf(request.erased(), request.upToVersion()));
+  }
+}

@@ -1,0 +1,181 @@
+package dev.leasehold.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Commit.Write;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Row;
+import dev.leasehold.store.Store;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The part of {@link StoreContract} about archived receipts, and what the horizon removes. */
+abstract class ReceiptContract extends RowContract {
+  @Test
+  void aReceiptIsKeptWithItsKeyAndOutlivesTheValue() throws Exception {
+    StoreClient store = connect(LONG);
+    Instant now = Instant.now();
+    Receipt named =
+        new Receipt(RequestId.of("order", now), -7, Receipt.Outcome.REFUSED, bytes("no"));
+    Receipt generated =
+        new Receipt(new RequestId("", 3, 4, now.toEpochMilli()), 8, Receipt.Outcome.APPLIED, null);
+    Write write = firstWrite(store, ada, "sword");
+    assertThat(store.commit(commit(archiving(write, named, generated)))).isTrue();
+    assertThat(store.commit(commit(archiving(next(write, null), named)))).isTrue();
+    for (Receipt receipt : List.of(named, generated)) {
+      Store.Lookup found = store.findReceipt(ada, receipt.id());
+      assertThat(found.receipt()).usingRecursiveComparison().isEqualTo(receipt);
+      assertThat(found.horizonMillis()).isLessThan(now.toEpochMilli());
+    }
+    assertThat(store.findReceipt(key("bo"), named.id()).receipt()).isNull();
+    assertThat(store.findReceipt(ada, RequestId.of("orde", now)).receipt()).isNull();
+  }
+
+  @Test
+  void aCallersReceiptIsFoundByItsNameWhateverTheTime() throws Exception {
+    StoreClient store = connect(LONG);
+    Instant now = Instant.now();
+    List<Receipt> receipts =
+        Stream.of(now, now.plusSeconds(60), now.plus(Duration.ofDays(400)))
+            .map(time -> new Receipt(RequestId.of("order", time), 7, Receipt.Outcome.APPLIED, null))
+            .toList();
+    Write write = firstWrite(store, ada, "sword");
+    for (Receipt receipt : receipts) {
+      assertThat(store.commit(commit(archiving(write, receipt)))).isTrue();
+      write = next(write, null);
+      for (Instant time : List.of(now.minusMillis(1), now.plus(Duration.ofDays(3)))) {
+        assertThat(store.findReceipt(ada, RequestId.of("order", time)).receipt())
+            .isEqualTo(receipt);
+      }
+    }
+    for (Receipt receipt : receipts) {
+      assertThat(store.findReceipt(ada, receipt.id()).receipt()).isEqualTo(receipt);
+    }
+  }
+
+  @Test
+  void erasingLeavesOnlyTheOutcomesOfTheKeysEarlierReceipts() throws Exception {
+    StoreClient store = connect(LONG);
+    assumeTrue(store.store().canErase());
+    Instant now = Instant.now();
+    Receipt before = receipt("before", now);
+    Receipt datedAhead = receipt("dated ahead", now.plusSeconds(600));
+    Receipt alongside = receipt("alongside", now);
+    Receipt datedBack = receipt("dated back", now.minusSeconds(600));
+    Receipt mismatch =
+        new Receipt(
+            new RequestId("mismatch", 0, 0, before.id().issuedAtMillis()),
+            7,
+            Receipt.Outcome.APPLIED,
+            Receipt.mismatch());
+    Write first = archiving(firstWrite(store, ada, "sword"), before, datedAhead, mismatch);
+    Write neighbour = archiving(firstWrite(store, key("bo"), "shield"), before);
+    assertThat(store.commit(commit(first, neighbour))).isTrue();
+
+    Write erase = erasing(archiving(next(first, null), alongside));
+    Commit erasure = commit(erase);
+    assertThat(store.commit(erasure)).isTrue();
+    assertThat(store.commit(erasure)).isTrue();
+    Write reborn = archiving(next(erase, "bow"), datedBack);
+    assertThat(store.commit(commit(reborn))).isTrue();
+
+    assertArchived(store, ada, before.erased(), datedAhead.erased(), alongside, datedBack);
+    assertArchived(store, ada, mismatch.erased());
+    assertArchived(store, neighbour.key(), before);
+
+    // A key that is written again in the erasing commit has a value, and may share that commit.
+    assertThat(store.commit(commit(next(neighbour, "axe"), erasing(next(reborn, "club")))))
+        .isTrue();
+    assertArchived(store, ada, before.erased(), alongside.erased(), datedBack.erased());
+    assertArchived(store, neighbour.key(), before);
+    assertThat(valueOf(store, ada)).isEqualTo("club");
+  }
+
+  @Test
+  void aRefusedCommitErasesNothing() throws Exception {
+    StoreClient store = connect(LONG);
+    assumeTrue(store.store().canErase());
+    Receipt receipt = receiptOfNow();
+    Write first = archiving(firstWrite(store, ada, "sword"), receipt);
+    assertThat(store.commit(commit(first))).isTrue();
+    Write unclaimed = write(key("unclaimed"), epoch, 1, "x");
+    assertThat(store.commit(commit(erasing(next(first, null)), unclaimed))).isFalse();
+    assertArchived(store, ada, receipt);
+  }
+
+  @Test
+  void aRefusedCommitArchivesNothing() throws Exception {
+    StoreClient store = connect(LONG);
+    Receipt receipt = receiptOfNow();
+    Write write = archiving(firstWrite(store, ada, "sword"), receipt);
+    assertThat(store.commit(commit(write, write(key("unclaimed"), epoch, 1, "x")))).isFalse();
+    assertThat(store.findReceipt(ada, receipt.id()).receipt()).isNull();
+  }
+
+  @Test
+  void aReceiptGoesOnlyOnceTheHorizonHasPassedIt() throws Exception {
+    StoreClient store = connect(SHORT);
+    Receipt receipt = receiptOfNow();
+    store.commit(commit(archiving(firstWrite(store, ada, "sword"), receipt)));
+    Store.Lookup found = store.findReceipt(ada, receipt.id());
+    while (found.horizonMillis() < receipt.id().issuedAtMillis()) {
+      assertThat(found.receipt()).isNotNull();
+      Thread.sleep(50);
+      long before = found.horizonMillis();
+      found = store.findReceipt(ada, receipt.id());
+      assertThat(found.horizonMillis())
+          .isBetween(before, System.currentTimeMillis() - SHORT.toMillis());
+    }
+    assertThat(store.claim(ada, epoch + 1).horizonMillis())
+        .isGreaterThanOrEqualTo(found.horizonMillis());
+  }
+
+  @Test
+  void aDeletedKeyLetsNothingLateInAndRepeatsNoVersionEvenIfPurged() throws Exception {
+    StoreClient store = connect(SHORT);
+    Write created = firstWrite(store, ada, "sword");
+    Write deleted = next(created, null);
+    Write kept = firstWrite(store, key("bo"), "shield");
+    assertThat(store.commit(commit(created, kept))).isTrue();
+    assertThat(store.commit(commit(deleted))).isTrue();
+    Receipt clock = receiptOfNow();
+    long idleMillis = clock.id().issuedAtMillis() + SHORT.toMillis();
+    while (store.findReceipt(ada, clock.id()).horizonMillis() < idleMillis) {
+      Thread.sleep(50);
+    }
+    assertThat(store.commit(commit(created))).isFalse();
+    Store.Claim late = store.claim(ada, epoch - 1);
+    assertThat(late.row()).isNull();
+    Row reborn = rowOf(store.claim(ada, late.epoch() + 1));
+    assertThat(reborn.value()).isNull();
+    assertThat(reborn.version()).isGreaterThanOrEqualTo(deleted.row().version());
+    assertThat(store.commit(commit(next(kept, "still owned")))).isTrue();
+  }
+
+  private static Write archiving(Write write, Receipt... receipts) {
+    return new Write(write.key(), write.epoch(), write.row(), List.of(receipts));
+  }
+
+  private static void assertArchived(StoreClient store, Key key, Receipt... receipts) {
+    for (Receipt receipt : receipts) {
+      assertThat(store.findReceipt(key, receipt.id()).receipt())
+          .usingRecursiveComparison()
+          .isEqualTo(receipt);
+    }
+  }
+
+  private static Receipt receipt(String name, Instant issuedAt) {
+    return new Receipt(RequestId.of(name, issuedAt), 7, Receipt.Outcome.APPLIED, bytes(name));
+  }
+
+  private static Receipt receiptOfNow() {
+    return new Receipt(RequestId.of(1, Instant.now()), 0, Receipt.Outcome.APPLIED, bytes("done"));
+  }
+}
