@@ -201,8 +201,14 @@ public final class GatewayRole implements Actor {
     } else if (body instanceof ScanKeys scan) {
       return open.scan(scan.scan(), page -> reply(caller, new KeysScanned(page)));
     }
-    env.send(caller.address, new NotLeader(caller.call, null));
-    return null;
+    Message none = open.keepsHistory() ? null : HistoryRelay.withoutHistory(body);
+    Call call = open.keepsHistory() ? HistoryRelay.pass(open, body, m -> reply(caller, m)) : null;
+    if (none != null) {
+      env.send(caller.address, new Reply(caller.call, none));
+    } else if (call == null) {
+      env.send(caller.address, new NotLeader(caller.call, null));
+    }
+    return call;
   }
 
   private void reply(Caller caller, Message answer) {
