@@ -68,6 +68,18 @@ class GameServiceTest {
   }
 
   @Test
+  void supportSeesWhereAVanishedItemWent() {
+    players(member).put("uma", Player.NEW.gain("lance"));
+    signUp("vic");
+    assertThat(post("/trades", "gone", "{'seller':'uma','buyer':'vic','item':'lance','price':1}"))
+        .hasStatus(200);
+
+    assertShows(
+        "/support/players/uma/moves?item=lance",
+        "[{'gained':-1,'by':'trade','with':['player/vic']},{'gained':1,'with':[]}]");
+  }
+
+  @Test
   void sellingOneOfTwoItemsWithOneNameLeavesTheOther() {
     players(member).put("hal", Player.NEW.gain("sword").gain("sword"));
     signUp("ida");

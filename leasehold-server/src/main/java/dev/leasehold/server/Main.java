@@ -6,12 +6,15 @@ import dev.leasehold.server.inspect.EvictCommand;
 import dev.leasehold.server.inspect.ExplainCommand;
 import dev.leasehold.server.inspect.ExportCommand;
 import dev.leasehold.server.inspect.GetCommand;
+import dev.leasehold.server.inspect.HistoryCommand;
 import dev.leasehold.server.inspect.HotKeysCommand;
 import dev.leasehold.server.inspect.ImportCommand;
+import dev.leasehold.server.inspect.KeepHistoryCommand;
 import dev.leasehold.server.inspect.KeysCommand;
 import dev.leasehold.server.inspect.MembersCommand;
 import dev.leasehold.server.inspect.RepairCommand;
 import dev.leasehold.server.inspect.RequestCommand;
+import dev.leasehold.server.inspect.RestoreKeyCommand;
 import dev.leasehold.server.inspect.SchemaCommand;
 import dev.leasehold.server.inspect.StatusCommand;
 import dev.leasehold.server.inspect.TablesCommand;
@@ -48,6 +51,9 @@ import picocli.CommandLine;
       RepairCommand.Put.class,
       RepairCommand.Delete.class,
       RepairCommand.Erase.class,
+      HistoryCommand.class,
+      KeepHistoryCommand.class,
+      RestoreKeyCommand.class,
       ExportCommand.class,
       ImportCommand.class,
       ReplaceCommand.class,
