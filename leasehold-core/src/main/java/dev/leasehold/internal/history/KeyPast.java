@@ -1,7 +1,6 @@
 package dev.leasehold.internal.history;
 
 import dev.leasehold.History;
-import dev.leasehold.History.Id;
 import dev.leasehold.Limits;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.internal.value.Value;
@@ -29,10 +28,11 @@ public final class KeyPast {
   public record Write(HistoryRecord record, Value before, Value after) {}
 
   /** Some writes, the newest first. {@code next} is null if there is no older one. */
-  public record Writes(List<Write> writes, long version, long sinceMillis, @Nullable Id next) {}
+  public record Writes(
+      List<Write> writes, long version, long sinceMillis, History.@Nullable Id next) {}
 
   /** A value that the key had. The writes from {@code end} up came after it. */
-  public record Moment(Value value, Id end) {}
+  public record Moment(Value value, History.Id end) {}
 
   private final Key key;
   private final Function<HistoryQuery, Page> store;
@@ -49,11 +49,11 @@ public final class KeyPast {
   }
 
   /** Returns the newest writes, or those before an id. */
-  public Writes list(@Nullable Id before, int limit) {
+  public Writes list(History.@Nullable Id before, int limit) {
     Page newest = read(null, before == null ? limit : 1);
     Walk walk = before == null ? walk(newest) : walkFrom(before, newest);
     List<Write> writes = new ArrayList<>();
-    Id last = null;
+    History.Id last = null;
     for (long bytes = 0;
         writes.size() < limit && bytes < Limits.MAX_TRANSACTION_BYTES && walk.peek() != null; ) {
       Write write = walk.next();
@@ -70,12 +70,13 @@ public final class KeyPast {
     requireReaches(millis);
     List<HistoryRecord> records = newest.records();
     if (records.isEmpty() || records.get(0).timeMillis() <= millis) {
-      return new Moment(Value.of(row(newest).value()), new Id(row(newest).version() + 1, 0));
+      return new Moment(
+          Value.of(row(newest).value()), new History.Id(row(newest).version() + 1, 0));
     }
     HistoryRecord oldest = records.get(records.size() - 1);
     Walk walk = walk(newest);
     if (newest.more() && oldest.timeMillis() > millis) {
-      Id end = new Id(firstVersionAfter(millis, oldest.id().version()) + 1, 0);
+      History.Id end = new History.Id(firstVersionAfter(millis, oldest.id().version()) + 1, 0);
       // An erasure may have misled the search, so no page from before it is used again.
       walk = walkFrom(end, read(null, 1));
     }
@@ -111,7 +112,7 @@ public final class KeyPast {
     long high = known;
     while (low < high) {
       long middle = (low + high) >>> 1;
-      List<HistoryRecord> last = read(new Id(middle + 1, 0), 1).records();
+      List<HistoryRecord> last = read(new History.Id(middle + 1, 0), 1).records();
       if (last.isEmpty() || last.get(0).timeMillis() <= millis) {
         low = middle + 1;
       } else {
@@ -122,9 +123,9 @@ public final class KeyPast {
   }
 
   /** Starts ever further ahead of an id, until a whole value lies on the way to it. */
-  private Walk walkFrom(Id before, Page newest) {
+  private Walk walkFrom(History.Id before, Page newest) {
     for (long ahead = 1; ahead <= row(newest).version() - before.version(); ahead *= 8) {
-      Walk walk = walk(read(new Id(before.version() + ahead, 0), PAGE_RECORDS));
+      Walk walk = walk(read(new History.Id(before.version() + ahead, 0), PAGE_RECORDS));
       if (walk.skipTo(before) || walk.peek() == null) {
         return walk;
       }
@@ -138,7 +139,7 @@ public final class KeyPast {
     return new Walk(key, first, before -> read(before, PAGE_RECORDS));
   }
 
-  private Page read(@Nullable Id before, int limit) {
+  private Page read(History.@Nullable Id before, int limit) {
     Page page = store.apply(new HistoryQuery(key, before, limit));
     HistorySetting setting = page.setting();
     if (!setting.isOn()) {

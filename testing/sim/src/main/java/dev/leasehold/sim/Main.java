@@ -62,6 +62,9 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--expiry", description = "Give half of all writes a time to live.")
   private boolean expiry;
 
+  @Option(names = "--history", description = "Turn the tables' history on, and check it.")
+  private boolean history;
+
   @Option(
       names = "--recovery",
       description =
@@ -88,7 +91,7 @@ public final class Main implements Callable<Integer> {
   private Simulation.Result runSeed(long seed, @Nullable Consumer<String> trace) {
     return recovery
         ? Simulation.runRecovery(seed, trace)
-        : Simulation.run(seed, fault, expiry, trace);
+        : Simulation.run(seed, fault, expiry, history, trace);
   }
 
   private int trace(long seed) {
@@ -126,6 +129,7 @@ public final class Main implements Callable<Integer> {
                   result.report()
                       + (fault == null ? "" : " --fault " + fault)
                       + (expiry ? " --expiry" : "")
+                      + (history ? " --history" : "")
                       + (recovery ? " --recovery" : ""));
             }
           }

@@ -29,11 +29,13 @@ import dev.leasehold.sim.world.Mishaps;
 import dev.leasehold.sim.world.Node;
 import dev.leasehold.sim.world.World;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Store;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -59,6 +61,7 @@ final class Service implements Observer {
   private final Node keeper;
   private final Assembly assembly;
   private final Set<Waiting> waiting = new LinkedHashSet<>();
+  private @Nullable Store store;
   private boolean admitted;
   private boolean closing;
   private long member;
@@ -116,7 +119,7 @@ final class Service implements Observer {
     when(
         assembly.admitted(),
         layout -> {
-          assembly.useStore(() -> assembly.bundledStore(layout));
+          assembly.useStore(() -> store = assembly.bundledStore(layout));
           admitted = true;
         });
     engine.onFailure(assembly::failed);
@@ -153,6 +156,11 @@ final class Service implements Observer {
   /** As {@link #onThread}, for calls that a test makes on {@link #leasehold} itself. */
   void callFromThread(long thread) {
     engine.callFrom(thread);
+  }
+
+  /** Calls the member's store in one of its engine's turns, if it has one and lives that long. */
+  void withStore(Consumer<Store> action) {
+    engine.execute(() -> Optional.ofNullable(store).ifPresent(action));
   }
 
   long engineTurns() {

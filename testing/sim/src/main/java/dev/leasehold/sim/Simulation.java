@@ -95,7 +95,7 @@ public final class Simulation {
 
   /** Runs one seed. It tells {@code trace}, if there is one, of all that happens. */
   public static Result run(long seed, @Nullable Consumer<String> trace) {
-    return run(seed, null, false, trace);
+    return run(seed, null, false, false, trace);
   }
 
   /** Runs one seed, in which half of the faults are {@code favourite} if there is one. */
@@ -103,6 +103,7 @@ public final class Simulation {
       long seed,
       Faults.@Nullable Kind favourite,
       boolean expiring,
+      boolean keepsHistory,
       @Nullable Consumer<String> trace) {
     World world = new World(seed, trace);
     Mix mix = Mix.draw(world, favourite, expiring);
@@ -112,12 +113,18 @@ public final class Simulation {
       boolean replacing = seed % 5 == 1 && !mix.gentle();
       boolean rebuilding = seed % 5 == 4 && !mix.gentle() && gateways == 0;
       Simulation simulation = new Simulation(cluster, replacing, rebuilding);
+      // Old releases cannot keep history, so their seeds show only that they need not.
+      HistoryKeeper keeper =
+          keepsHistory && mix.oldReleases() == 0 ? new HistoryKeeper(cluster) : null;
       simulation.storm(seed % 3 == 2);
       simulation.recover();
       simulation.retryLongAfterwards();
       simulation.awaitSweeps();
       simulation.fallIdle();
       simulation.readEverythingAfresh();
+      if (keeper != null) {
+        keeper.check(cluster.services.get(0));
+      }
       cluster.count(GIVEN_UP, cluster.history.check(mix.keys()) ? 0 : 1);
       cluster.count("expiries", cluster.servers.ownership.expiries());
       cluster.count("simulated seconds", world.now() / SECOND);

@@ -19,6 +19,12 @@ class SimulationTest {
   }
 
   @Test
+  void aHistoryHoldsEveryAppliedWriteOnce() throws ReflectiveOperationException {
+    assertThat(Main.run("--seeds", "500", "--history")).isZero();
+    assertThat(Main.run("--first", "501", "--seeds", "300", "--history", "--expiry")).isZero();
+  }
+
+  @Test
   void noOutcomeLiesWhereverATurnThrows() throws ReflectiveOperationException {
     assertThat(Main.run("--seeds", "500", "--fault", "THROW")).isZero();
   }

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The lab's operations as calls of Leasehold's public API. */
 final class LeaseholdBackend implements Backend {
+  static final String TABLE = "lab";
+
   static final Command<Value, Change, State> ADD =
       new Command<>(
           "add", 1, Change.BINARY, Value.STATE, (cell, c) -> add(cell, c.id(), c.amount()));
@@ -52,7 +54,7 @@ final class LeaseholdBackend implements Backend {
     this.keepsLoaded = keepsLoaded;
     this.callers = callers;
     this.leasehold = leasehold;
-    table = leasehold.table("lab", codec);
+    table = leasehold.table(TABLE, codec);
     async = table.async();
   }
 
@@ -105,7 +107,7 @@ final class LeaseholdBackend implements Backend {
         : CompletableFuture.supplyAsync(() -> state(table.update(name, update, id)), callers);
   }
 
-  private static State state(@Nullable Value value) {
+  static State state(@Nullable Value value) {
     return value == null ? State.ABSENT : value.state();
   }
 

@@ -39,6 +39,16 @@ public record LeaseholdConnector(
         access, MovePolicy.ADAPTIVE, values, Calls.FUTURES, true, false, false);
   }
 
+  static LeaseholdBuilder builder(Access access) {
+    LeaseholdBuilder builder =
+        Leasehold.builder()
+            .coordinators(access.coordinators())
+            .listen(access.listen() + ":0")
+            .security(access.security())
+            .startTimeout(START_TIMEOUT);
+    return access.postgres() == null ? builder : builder.store(PostgresStore.at(access.postgres()));
+  }
+
   @Override
   public Connector forHelpers() {
     return helper(access, values);
@@ -47,21 +57,12 @@ public record LeaseholdConnector(
   @Override
   public Backend connect(int member, World world, Watch watch) {
     LeaseholdBuilder builder =
-        Leasehold.builder()
-            .coordinators(access.coordinators())
-            .listen(access.listen() + ":0")
-            .security(access.security())
-            .register(LeaseholdBackend.ADD, LeaseholdBackend.PAY)
-            .startTimeout(START_TIMEOUT)
-            .movePolicy(policy);
+        builder(access).register(LeaseholdBackend.ADD, LeaseholdBackend.PAY).movePolicy(policy);
     if (tuned) {
       builder
           .maxMemoryBytes(Runtime.getRuntime().maxMemory() / 2)
           .maxInFlight(MAX_IN_FLIGHT)
           .callbackExecutor(Runnable::run);
-    }
-    if (access.postgres() != null) {
-      builder.store(PostgresStore.at(access.postgres()));
     }
     builder.hooks(new OwnHooks(watch));
     Backend backend =

@@ -35,6 +35,11 @@ final class LocalOptions {
       description = "Gives each server 70 times a member's share of a full machine's CPU.")
   boolean serverWeight;
 
+  @Option(
+      names = "--history",
+      description = "Has the table keep its history, and compares that with what callers saw.")
+  boolean history;
+
   @Option(names = "--json", paramLabel = "FILE", description = "Writes all figures to this file.")
   @Nullable Path json;
 

@@ -1,11 +1,13 @@
 package dev.leasehold.lab.run;
 
 import dev.leasehold.lab.cluster.Cluster;
+import dev.leasehold.lab.cluster.KeptHistory;
 import dev.leasehold.lab.fleet.Fleet;
 import dev.leasehold.lab.fleet.Host;
 import dev.leasehold.lab.fleet.Launcher;
 import dev.leasehold.lab.fleet.Setup;
 import dev.leasehold.lab.history.Checker;
+import dev.leasehold.lab.history.KeptWrites;
 import dev.leasehold.lab.history.Recorder;
 import dev.leasehold.lab.history.Verdict;
 import dev.leasehold.lab.load.Backend;
@@ -65,6 +67,9 @@ final class LocalRun implements AutoCloseable {
       throw new IllegalArgumentException(
           "The floor has no transfers, so it cannot run " + world.workload());
     }
+    if (options.history && !options.backend.equals(LocalOptions.LEASEHOLD)) {
+      throw new IllegalArgumentException("--history works only with --backend leasehold");
+    }
     build = options.build == null ? Build.OWN : Build.at(options.build);
     String time = FOLDER_NAME.format(LocalDateTime.now(ZoneId.systemDefault()));
     folder =
@@ -113,6 +118,11 @@ final class LocalRun implements AutoCloseable {
             launcher,
             options.load.tuned || (peer != null && peer.isEmbedded()),
             say);
+    if (options.history) {
+      try (KeptHistory history = openHistory()) {
+        history.turnOn();
+      }
+    }
     Driver driver = new Driver(fleet, processes, cluster, owners, say);
     if (peer == null) {
       Objects.requireNonNull(cluster).settle(expectedOperations);
@@ -166,11 +176,29 @@ final class LocalRun implements AutoCloseable {
     }
     say.accept("checking");
     Verdict verdict = Checker.check(records, world.keys(), Duration.ZERO);
+    if (options.history) {
+      checkHistory(members);
+    }
     Findings findings =
         new Findings(
             verdict, Math.max(unserved, readBack.unserved()), members.tally().missedBars());
     passed = findings.passed();
     return findings;
+  }
+
+  private KeptHistory openHistory() {
+    return new KeptHistory(Objects.requireNonNull(cluster).access(), options.load.values);
+  }
+
+  private void checkHistory(Fleet members) {
+    try (KeptHistory history = openHistory()) {
+      Verdict verdict = KeptWrites.check(records, world.keys(), history::of);
+      String report = "The keys' histories: " + verdict.report();
+      say.accept(report);
+      if (verdict.violations() > 0) {
+        members.tally().missedBar(report);
+      }
+    }
   }
 
   @Override

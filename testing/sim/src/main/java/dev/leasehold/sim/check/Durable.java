@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -138,6 +139,18 @@ public final class Durable {
         "expiry",
         () -> key + " went from expiring at " + before + " to " + expiresMillis + " with no write");
     past.trails.add(trail);
+    past.trailsByVersion.put(row.version(), trail);
+    past.positions.put(row.version(), position);
+  }
+
+  /** Returns what each commit of a key left, in their order. */
+  Map<Long, int @Nullable []> trailsByVersion(int key) {
+    return past(key).trailsByVersion;
+  }
+
+  /** Returns the last position before a commit was decided. */
+  long position(int key, long version) {
+    return Objects.requireNonNull(past(key).positions.get(version), "no commit has that version");
   }
 
   /** Returns how many commits a key has had. */
@@ -210,6 +223,8 @@ public final class Durable {
     final Map<Integer, Integer> predecessors = new HashMap<>();
     final Map<Integer, Long> expiries = new HashMap<>(Map.of(Step.ABSENT, ExpiryHeader.NEVER));
     final List<int @Nullable []> trails = new ArrayList<>(Collections.singletonList(null));
+    final Map<Long, int @Nullable []> trailsByVersion = new LinkedHashMap<>();
+    final Map<Long, Long> positions = new HashMap<>();
     byte @Nullable [] value;
     int @Nullable [] trail;
     int lastRequest;

@@ -22,7 +22,7 @@ public final class History {
   private final Durable durable;
   private final Expiries expiries;
   private final ThreadOrder order = new ThreadOrder();
-  private final Map<Integer, Story> stories = new LinkedHashMap<>();
+  final Map<Integer, Story> stories = new LinkedHashMap<>();
 
   /** The requests that appear in some value that a caller saw. */
   private final Set<Integer> witnessed = new HashSet<>();
@@ -98,6 +98,11 @@ public final class History {
             && (request.number() >= Trails.FIRST_BULKY_REQUEST
                 || durable.hasHeldLargeValue(request.keys().get(0)));
     world.require(erased || large, "P6", () -> request + " lost its result for no reason");
+  }
+
+  /** Numbers this moment, in one order with the calls, the answers and the commits. */
+  public long position() {
+    return durable.nextPosition();
   }
 
   /** Whether the request has been called at all. */
@@ -230,7 +235,7 @@ public final class History {
         : result.length == 1 ? Step.ABSENT : result[result.length - 2];
   }
 
-  private static final class Story {
+  static final class Story {
     final Request request;
     final long start;
     final long startNanos;
@@ -245,6 +250,10 @@ public final class History {
       this.request = request;
       this.start = start;
       this.startNanos = startNanos;
+    }
+
+    boolean mayHaveChanged() {
+      return request.kind().writes() && (answer == null ? open > 0 : changed(answer));
     }
   }
 }

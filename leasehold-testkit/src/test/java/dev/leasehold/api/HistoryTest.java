@@ -1,0 +1,317 @@
+package dev.leasehold.api;
+
+import static dev.leasehold.api.Game.ADD;
+import static dev.leasehold.api.Game.DEPOSIT;
+import static dev.leasehold.api.Game.PAY;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.Codecs;
+import dev.leasehold.Command;
+import dev.leasehold.History;
+import dev.leasehold.History.ArgumentStatus;
+import dev.leasehold.History.Entry;
+import dev.leasehold.Limits;
+import dev.leasehold.RefusedException;
+import dev.leasehold.RequestId;
+import dev.leasehold.Table;
+import dev.leasehold.TableKey;
+import dev.leasehold.Transaction;
+import dev.leasehold.Transfer;
+import dev.leasehold.api.Game.Inventory;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class HistoryTest extends ClusterTest {
+  private static final Duration MONTH = Duration.ofDays(30);
+
+  private final History<Long> history = a.banks().history();
+
+  /** Returns all of a key's writes, the oldest first. */
+  private static <V> List<Entry<V>> writes(Table<V> table, String key) {
+    List<Entry<V>> all = new ArrayList<>();
+    History.Id next = null;
+    do {
+      History.Listing<V> page = table.history().list(key, next, 70);
+      all.addAll(page.entries());
+      next = page.next();
+    } while (next != null);
+    Collections.reverse(all);
+    return all;
+  }
+
+  private List<String> story(String key) {
+    return writes(b.banks(), key).stream().map(HistoryTest::tell).toList();
+  }
+
+  private static String tell(Entry<Long> entry) {
+    String call = entry.kind().toString();
+    if (entry.kind() == History.Kind.PROCEDURE) {
+      Object argument =
+          entry.argument() == null
+              ? entry.argumentStatus()
+              : Codecs.int64().decode(entry.argument());
+      call = entry.procedure() + "(" + argument + ")" + entry.partners();
+    }
+    return call + " " + entry.before().value() + ">" + entry.after().value();
+  }
+
+  @Test
+  void everyKindOfAppliedWriteIsRecordedAndNoOther() {
+    history.keepFor(MONTH);
+    a.banks().prefer("own");
+    b.banks().prefer("other");
+    for (String key : List.of("own", "other", "unowned")) {
+      Table<Long> banks = a.banks();
+      RequestId order = RequestId.of("order-9", Instant.now());
+      banks.put(key, 1L);
+      banks.putIfAbsent(key, 50L);
+      banks.compareAndSet(key, 1L, 2L);
+      banks.update(key, gold -> gold + 1);
+      banks.apply(key, ADD, 4L, order);
+      b.banks().apply(key, ADD, 4L, order);
+      assertThatThrownBy(() -> banks.apply(key, ADD, -99L)).isInstanceOf(RefusedException.class);
+      banks.apply(key, ADD, 0L);
+      banks.update(key, gold -> null);
+      banks.putAll(Map.of(key, 8L));
+      banks.delete(key);
+      assertThat(story(key))
+          .containsExactly(
+              "PUT null>1",
+              "COMPARE_AND_SET 1>2",
+              "UPDATE 2>3",
+              "add(4)[] 3>7",
+              "add(0)[] 7>7",
+              "UPDATE 7>null",
+              "PUT null>8",
+              "DELETE 8>null");
+      assertThat(writes(banks, key).get(3).request()).contains(order);
+    }
+    assertThat(a.leasehold().stats().historyRecords() + b.leasehold().stats().historyRecords())
+        .isEqualTo(24);
+  }
+
+  @Test
+  void proceduresThatTheOwnerLacksAreNamedToo() {
+    history.keepFor(MONTH);
+    b.banks().prefer("ada");
+    b.banks().prefer("bo");
+    Command<Long, Long, Void> gift =
+        new Command<>(
+            "gift",
+            3,
+            Codecs.int64(),
+            Codecs.none(),
+            (bank, amount) -> {
+              bank.set(amount);
+              return null;
+            });
+    Transfer<Long, Long, Long, Void> namesake =
+        new Transfer<>(
+            "pay",
+            1,
+            Codecs.int64(),
+            Codecs.none(),
+            (from, to, amount) -> {
+              to.set(amount);
+              return null;
+            });
+    a.banks().apply("ada", gift, 5L);
+    a.leasehold().transact(namesake, a.banks().key("ada"), a.banks().key("bo"), 2L);
+    assertThat(story("ada")).containsExactly("gift(5)[] null>5", "pay(2)[bank/bo] 5>5");
+    assertThat(writes(a.banks(), "ada").get(0).procedureVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void aTransferLeadsFromKeyToKey() {
+    history.keepFor(MONTH);
+    a.banks().put("ada", 10L);
+    b.banks().prefer("bo");
+    a.leasehold().transact(PAY, a.banks().key("ada"), a.banks().key("bo"), 7L);
+    assertThat(story("ada")).endsWith("pay(7)[bank/bo] 10>3");
+    assertThat(story("bo")).containsExactly("pay(7)[bank/ada] null>7");
+    assertThat(writes(a.banks(), "bo").get(0).partners().get(0).version())
+        .isEqualTo(writes(a.banks(), "ada").get(1).id().version());
+  }
+
+  @Test
+  void writesThatShareACommitEachHaveARecord() {
+    history.keepFor(MONTH);
+    Stream.generate(() -> a.banks().async().apply("hot", ADD, 1L))
+        .limit(900)
+        .toList()
+        .forEach(CompletableFuture::join);
+    List<Entry<Long>> writes = writes(b.banks(), "hot");
+    assertThat(writes.stream().map(entry -> entry.after().value()))
+        .containsExactlyElementsOf(LongStream.rangeClosed(1, 900).boxed().toList());
+    assertThat(writes).anyMatch(entry -> entry.id().index() > 0);
+    assertThat(history.entry("hot", writes.get(123).id()).orElseThrow().after().value())
+        .isEqualTo(124);
+    assertThat(history.entry("hot", new History.Id(5000, 0))).isEmpty();
+  }
+
+  @Test
+  void turningItOnUnderLoadFailsNoWriteAndMissesNone() {
+    a.banks().put("mint", 1_000_000_000L);
+    a.banks().put("hot", 0L);
+    AtomicBoolean stop = new AtomicBoolean();
+    List<CompletableFuture<Long>> payers = new ArrayList<>();
+    for (Game game : List.of(a, a, b, b)) {
+      payers.add(
+          CompletableFuture.supplyAsync(
+              () -> {
+                long paid = 0;
+                for (int left = 50; left > 0; left -= stop.get() ? 1 : 0, paid++) {
+                  game.leasehold()
+                      .transact(PAY, game.banks().key("mint"), game.banks().key("hot"), 1L);
+                }
+                return paid;
+              },
+              task -> new Thread(task).start()));
+    }
+    while (a.banks().get("hot") < 100) {
+      assertThat(payers).noneMatch(CompletableFuture::isDone);
+    }
+    history.keepFor(MONTH);
+    long atStart = a.banks().get("hot");
+    stop.set(true);
+    long total = payers.stream().mapToLong(CompletableFuture::join).sum();
+    List<Long> values = writes(a.banks(), "hot").stream().map(e -> e.after().value()).toList();
+    assertThat(values.get(0)).isLessThanOrEqualTo(atStart + 1);
+    assertThat(values).isEqualTo(LongStream.rangeClosed(values.get(0), total).boxed().toList());
+  }
+
+  @Test
+  void theValueAtATimeHeedsItsTimeToLive() {
+    a.banks().put("ada", 1L);
+    history.keepFor(MONTH);
+    Instant start = history.list("ada", null, 1).since();
+    cluster.advanceTime(Duration.ofHours(2));
+    a.banks().expiringAfter(Duration.ofHours(2)).put("ada", 2L);
+    cluster.advanceTime(Duration.ofHours(4));
+    assertThat(a.banks().get("ada")).isNull();
+    assertThat(story("ada")).containsExactly("PUT 1>2", "EXPIRE 2>null");
+    assertThat(history.at("ada", start.plus(Duration.ofHours(1))).value()).isEqualTo(1);
+    History.State<Long> brief = history.at("ada", start.plus(Duration.ofHours(3)));
+    assertThat(brief.value()).isEqualTo(2);
+    assertThat(history.at("ada", start.plus(Duration.ofHours(5))).value()).isNull();
+    assertThatThrownBy(() -> history.at("ada", start.minusSeconds(1)))
+        .hasMessageContaining("reaches back to " + start);
+    assertThatThrownBy(() -> history.restore("ada", brief, 0, null))
+        .hasMessageContaining("was to expire");
+  }
+
+  @Test
+  void aRestoreIsRecordedRunsOnceAndNeedsTheKeyAsItWasShown() {
+    history.keepFor(MONTH);
+    b.banks().prefer("ada");
+    b.banks().put("ada", 10L);
+    b.banks().put("ada", 0L);
+    History.Listing<Long> shown = history.list("ada", null, 10);
+    Entry<Long> theft = shown.entries().get(0);
+    assertThat(theft.before().precedes(theft.id())).isTrue();
+    assertThat(theft.after().precedes(theft.id())).isFalse();
+    b.banks().apply("ada", ADD, 1L);
+    b.banks().apply("ada", ADD, -1L);
+    assertThat(history.restore("ada", theft.before(), shown.version(), null)).isFalse();
+    assertThatThrownBy(() -> history.restore("bo", theft.before(), 0, null))
+        .hasMessageContaining("is not from the history of bank/bo");
+
+    long version = history.list("ada", null, 1).version();
+    RequestId ticket = RequestId.of("ticket-4", Instant.now());
+    assertThat(history.restore("ada", theft.before(), version, ticket)).isTrue();
+    b.banks().apply("ada", ADD, 1L);
+    assertThat(history.restore("ada", theft.before(), version, ticket)).isTrue();
+    assertThat(story("ada")).endsWith("add(-1)[] 1>0", "RESTORE 0>10", "add(1)[] 10>11");
+    assertThat(writes(a.banks(), "ada").get(4).argument())
+        .asString(UTF_8)
+        .isEqualTo("before " + theft.id());
+  }
+
+  @Test
+  void anErasureLeavesAMarkAndTakesItsArgumentsFromPartners() {
+    history.keepFor(MONTH);
+    a.banks().putAll(Map.of("ada", 10L, "bo", 10L));
+    a.inventories().put("ada", new Inventory(10, List.of()));
+    TableKey<Long> guild = a.banks().key("guild");
+    a.leasehold().transact(PAY, a.banks().key("ada"), guild, 1L);
+    a.leasehold().transact(PAY, a.banks().key("bo"), guild, 2L);
+    a.leasehold().transact(DEPOSIT, a.inventories().key("ada"), guild, 4L);
+    Instant before = writes(a.banks(), "ada").get(1).time();
+    cluster.advanceTime(Duration.ofMinutes(1));
+    b.banks().erase("ada");
+    // This table keeps no history of its own.
+    b.inventories().erase("ada");
+    a.leasehold().transact(PAY, guild, a.banks().key("ada"), 3L);
+    assertThat(story("ada")).containsExactly("ERASE null>null", "pay(3)[bank/guild] null>3");
+    assertThat(story("guild"))
+        .containsExactly(
+            "pay(ERASED)[bank/ada] null>1",
+            "pay(2)[bank/bo] 1>3",
+            "deposit(ERASED)[inventory/ada] 3>7",
+            "pay(3)[bank/ada] 7>4");
+    assertThatThrownBy(() -> history.at("ada", before)).hasMessageContaining("was erased at");
+  }
+
+  @Test
+  void aDiscardedHistoryDoesNotComeBack() {
+    assertThat(history.keptFor()).isEmpty();
+    assertThatThrownBy(() -> history.keepFor(Duration.ZERO)).hasMessageContaining("1 second to");
+    history.keepFor(MONTH);
+    assertThat(b.banks().history().keptFor()).contains(MONTH);
+    a.banks().put("ada", 1L);
+    history.discard();
+    a.banks().put("ada", 2L);
+    assertThatThrownBy(() -> story("ada")).hasMessage("Table 'bank' keeps no history");
+    history.keepFor(MONTH);
+    a.banks().put("ada", 3L);
+    history.keepFor(MONTH.plusDays(1));
+    assertThat(story("ada")).containsExactly("PUT 2>3");
+  }
+
+  @Test
+  void theLargestTransactionFitsWithItsRecords() {
+    Transaction<byte[], Void> overwrite =
+        new Transaction<>(
+            "overwrite",
+            1,
+            Codecs.bytes(),
+            Codecs.none(),
+            (cells, bytes) -> {
+              for (int i = 0; i < cells.size(); i++) {
+                cells.<byte[]>at(i).set(bytes);
+              }
+              return null;
+            });
+    Game c =
+        Game.of(
+            cluster.member(member -> member.timeout(Duration.ofMinutes(1)).register(overwrite)));
+    c.blobs().history().keepFor(MONTH);
+    List<TableKey<byte[]>> keys =
+        IntStream.range(0, 4).mapToObj(i -> c.blobs().key("k" + i)).toList();
+    keys.forEach(key -> c.blobs().put(key.key(), noise(1)));
+    c.leasehold().transact(overwrite, keys, noise(2));
+    Entry<byte[]> last = writes(c.blobs(), "k3").get(1);
+    assertThat(last.argumentStatus()).isEqualTo(ArgumentStatus.TOO_LARGE);
+    assertThat(Arrays.equals(last.before().bytes(), noise(1))).isTrue();
+  }
+
+  private static byte[] noise(long seed) {
+    byte[] bytes = new byte[Limits.MAX_VALUE_BYTES];
+    new Random(seed).nextBytes(bytes);
+    return bytes;
+  }
+}

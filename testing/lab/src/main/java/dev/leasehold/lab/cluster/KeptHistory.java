@@ -1,0 +1,59 @@
+package dev.leasehold.lab.cluster;
+
+import dev.leasehold.History;
+import dev.leasehold.Leasehold;
+import dev.leasehold.lab.history.KeptWrite;
+import dev.leasehold.lab.history.Recorder;
+import dev.leasehold.lab.load.Change;
+import dev.leasehold.lab.load.Value;
+import dev.leasehold.lab.load.Values;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** A member in the lab's own process, which turns the table's history on, or reads it. */
+public final class KeptHistory implements AutoCloseable {
+  private static final int PAGE_WRITES = 10_000;
+
+  private final Leasehold member;
+  private final History<Value> history;
+
+  public KeptHistory(Access access, Values values) {
+    member = LeaseholdConnector.builder(access).timeout(Duration.ofSeconds(30)).start();
+    history = member.table(LeaseholdBackend.TABLE, values.codec()).history();
+  }
+
+  public void turnOn() {
+    history.keepFor(Duration.ofDays(1));
+  }
+
+  /** Returns all of a key's writes, the oldest first. */
+  public List<KeptWrite> of(int key) {
+    List<KeptWrite> writes = new ArrayList<>();
+    History.Id next = null;
+    do {
+      History.Listing<Value> page = history.list(Integer.toString(key), next, PAGE_WRITES);
+      page.entries().forEach(entry -> writes.add(told(entry)));
+      next = page.next();
+    } while (next != null);
+    Collections.reverse(writes);
+    return writes;
+  }
+
+  private static KeptWrite told(History.Entry<Value> entry) {
+    byte[] argument = entry.argument();
+    return new KeptWrite(
+        LeaseholdBackend.state(entry.before().value()),
+        LeaseholdBackend.state(entry.after().value()),
+        argument == null ? 0 : Change.BINARY.decode(argument).id(),
+        entry.partners().isEmpty()
+            ? Recorder.NO_KEY
+            : Integer.parseInt(entry.partners().get(0).key()));
+  }
+
+  @Override
+  public void close() {
+    member.close();
+  }
+}
