@@ -252,10 +252,12 @@ class HistoryTest extends ClusterTest {
     a.leasehold().transact(DEPOSIT, a.inventories().key("ada"), guild, 4L);
     Instant before = writes(a.banks(), "ada").get(1).time();
     cluster.advanceTime(Duration.ofMinutes(1));
-    b.banks().erase("ada");
+    RequestId demand = RequestId.of("forget-ada", Instant.now());
+    b.banks().erase("ada", demand);
     // This table keeps no history of its own.
     b.inventories().erase("ada");
     a.leasehold().transact(PAY, guild, a.banks().key("ada"), 3L);
+    a.banks().erase("ada", demand);
     assertThat(story("ada")).containsExactly("ERASE null>null", "pay(3)[bank/guild] null>3");
     assertThat(story("guild"))
         .containsExactly(

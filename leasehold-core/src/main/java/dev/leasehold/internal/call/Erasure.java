@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.Codecs;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Call;
@@ -35,10 +36,15 @@ public final class Erasure implements Completion<Value> {
     if (!router.context.store().keepsHistory()) {
       return caller.succeed(result);
     }
-    // The version keeps a late copy of the request from reaching the key's later transactions.
-    this.<Store.Reading>ask(
-        (store, reply) -> store.read(write.key, reply),
-        reading -> eraseArguments(reading.row().version(), result));
+    if (result.bytes() != null) {
+      eraseArguments(Codecs.int64().decode(result.bytes()), result);
+    } else {
+      // A later erasure has taken this one's version from its receipt, or an old owner gave none.
+      // The key's present version is no lower, and too much is better erased than too little.
+      this.<Store.Reading>ask(
+          (store, reply) -> store.read(write.key, reply),
+          reading -> eraseArguments(reading.row().version(), result));
+    }
     // The caller may yet have to retry, so the receipt must stay.
     return false;
   }

@@ -11,7 +11,6 @@ import java.util.List;
 public final class OpenRecords {
   final Key key;
 
-  /** The version that the commit will give the key. */
   long version;
 
   List<HistoryRecord> records = List.of();
@@ -22,6 +21,11 @@ public final class OpenRecords {
   public OpenRecords(Key key, long storedVersion) {
     this.key = key;
     version = storedVersion + 1;
+  }
+
+  /** Returns the version that the commit will give the key. */
+  public long version() {
+    return version;
   }
 
   void add(HistoryRecord record) {

@@ -2,6 +2,7 @@ package dev.leasehold.internal.owner;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.FieldRefusal;
@@ -309,8 +310,10 @@ final class Writer {
       return;
     }
     state.draft().ledger.erase();
-    Effect effect = new Effect(Receipt.Outcome.APPLIED, List.of(Value.ABSENT), Value.ABSENT, null);
-    Result done = new Result.Done(effect.outcome(), Value.ABSENT, null);
+    // By this its caller, and any retry, tells the key's earlier transactions from its later ones.
+    Value version = Value.of(Codecs.int64().encode(state.draft().records.version()));
+    Effect effect = new Effect(Receipt.Outcome.APPLIED, List.of(Value.ABSENT), version, null);
+    Result done = new Result.Done(effect.outcome(), version, null);
     record(job, List.of(state.draft()), effect, state, done);
   }
 

@@ -202,10 +202,13 @@ public final class Records {
           key,
           write,
           "has no twin in " + partner.key());
+      int erasures = 0;
       for (Story story : stories.values()) {
         if (story.request.kind() == Request.Kind.ERASE && story.request.keys().contains(other)) {
           // Before history was on everywhere, an erasure may have left no record of its own.
-          mayBeErased |= story.start < keptFrom;
+          mayBeErased |= story.start < keptFrom && story.start <= landed;
+          // The retry of one that another has followed cannot tell where its own commit was.
+          mayBeErased |= story.mayHaveChanged() && ++erasures > 1;
           boolean finished = story.answer != null && story.answer.text().equals("done");
           require(
               record.argument() == null || !finished || story.start <= landed,
