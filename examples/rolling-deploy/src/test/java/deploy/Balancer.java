@@ -25,7 +25,12 @@ import java.util.concurrent.atomic.LongAccumulator;
 final class Balancer {
   record Request(String method, String path, String id, String body) {}
 
-  record Answer(int status, String body) {}
+  record Answer(int status, String body) {
+    /** Whether the request would set a field that a running instance lacks. */
+    boolean isTooEarly() {
+      return status == 503 && body.contains("cannot be set yet");
+    }
+  }
 
   static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final int MAX_ATTEMPTS = 100;
@@ -67,7 +72,8 @@ final class Balancer {
         throw new AssertionError("An old instance refused " + request + ": " + answer.body());
       }
       // An old build lacks the new build's route.
-      if (!List.of(NO_CONNECTION, NO_SUCH_ROUTE, 503, 504).contains(answer.status())) {
+      if (answer.isTooEarly()
+          || !List.of(NO_CONNECTION, NO_SUCH_ROUTE, 503, 504).contains(answer.status())) {
         slowestNanos.accumulate(System.nanoTime() - startNanos);
         return answer;
       }

@@ -7,8 +7,10 @@ import deploy.Balancer.Request;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -35,6 +37,9 @@ final class Players {
   volatile boolean awardsAreLive;
 
   private final Balancer balancer;
+  private final Queue<Award> earlyAwards = new ConcurrentLinkedQueue<>();
+
+  private record Award(String player, Request request) {}
 
   record Holding(String player, String item) {}
 
@@ -100,9 +105,27 @@ final class Players {
   }
 
   private void award(String name) throws InterruptedException {
-    if (applied(post("/players/" + name + "/awards", Map.of()))) {
-      add(fame, name, 1);
+    Award award = new Award(name, posting("/players/" + name + "/awards", Map.of()));
+    if (!tryToGive(award)) {
+      earlyAwards.add(award);
     }
+  }
+
+  /** Repeats the awards that old instances have held up, under their ids. Returns their number. */
+  int giveEarlyAwards() throws InterruptedException {
+    int given = 0;
+    for (Award award; (award = earlyAwards.poll()) != null; given++) {
+      assertThat(tryToGive(award)).as("%s", award).isTrue();
+    }
+    return given;
+  }
+
+  private boolean tryToGive(Award award) throws InterruptedException {
+    Answer answer = send(award.request());
+    if (!answer.isTooEarly() && applied(answer)) {
+      add(fame, award.player(), 1);
+    }
+    return !answer.isTooEarly();
   }
 
   private void checkpoint(String match, long tick) throws InterruptedException {
@@ -112,13 +135,19 @@ final class Players {
     }
   }
 
-  /** Sends one request in five again, as if its reply were lost, and expects the same answer. */
   private Answer post(String path, Map<String, Object> body) throws InterruptedException {
-    Request request =
-        new Request(
-            "POST", path, UUID.randomUUID() + "@" + Instant.now(), JSON.writeValueAsString(body));
+    return send(posting(path, body));
+  }
+
+  private static Request posting(String path, Map<String, Object> body) {
+    return new Request(
+        "POST", path, UUID.randomUUID() + "@" + Instant.now(), JSON.writeValueAsString(body));
+  }
+
+  /** Sends one request in five again, as if its reply were lost, and expects the same answer. */
+  private Answer send(Request request) throws InterruptedException {
     Answer answer = balancer.call(request);
-    if (ThreadLocalRandom.current().nextInt(5) == 0) {
+    if (!answer.isTooEarly() && ThreadLocalRandom.current().nextInt(5) == 0) {
       assertThat(balancer.call(request)).as("%s again", request).isEqualTo(answer);
     }
     return answer;

@@ -58,6 +58,7 @@ class RollingDeployTest {
       for (int i = 0; i < fleet.size(); i++) {
         fleet.set(i, replace(machine, fleet.get(i), site.start("new-" + i, NEW)));
       }
+      assertThat(players.giveEarlyAwards()).isPositive();
       fleet.set(0, replace(machine, fleet.get(0), site.start("rolled-back", OLD)));
       fleet.get(1).process().destroyForcibly().waitFor();
       balancer.remove(fleet.get(1));
@@ -67,6 +68,7 @@ class RollingDeployTest {
         client.get();
       }
 
+      assertThat(players.giveEarlyAwards()).as("awards held up by the rollback").isZero();
       for (String name : Players.NAMES) {
         assertThat(players.get("/players/" + name).get("gold").asLong())
             .as(name)

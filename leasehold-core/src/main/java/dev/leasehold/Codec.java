@@ -23,8 +23,8 @@ public interface Codec<V> {
 
   /**
    * Whether a decoded value had fields that this build does not know. This build can then read it,
-   * but neither replace it nor run a function on it, nor take it as an argument or a result. Nor
-   * can it store that object anywhere else.
+   * but neither replace it nor run a function on it, nor take it as an argument or a result. Once
+   * it has read one, only its registered procedures write that type.
    */
   default boolean hasUnknownFields(V decoded) {
     return false;

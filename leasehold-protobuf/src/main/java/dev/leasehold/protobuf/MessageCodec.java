@@ -7,14 +7,19 @@ import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import com.google.protobuf.TextFormat;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.Schema;
+import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.UnknownFields;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +63,35 @@ final class MessageCodec<M extends Message> implements Schema<M> {
   }
 
   @Override
-  public boolean isHiddenInside(Object type) {
-    return !type.equals(prototype.getDescriptorForType());
+  public Map<String, List<String>> fieldsByType() {
+    Map<String, List<String>> fields = new HashMap<>();
+    for (Descriptor type : types) {
+      fields.put(
+          type.getFullName(),
+          type.getFields().stream()
+              .map(field -> field.getNumber() + (field.hasPresence() ? "?" : ""))
+              .toList());
+    }
+    return fields;
+  }
+
+  @Override
+  public List<Setting> settings(byte[] bytes, Collection<String> fields) {
+    if (packed != null) {
+      return Schema.super.settings(bytes, fields);
+    }
+    List<Setting> settings = new ArrayList<>();
+    for (Message message : UnknownNumbers.all(parse(parser, bytes)).toList()) {
+      for (Map.Entry<FieldDescriptor, Object> field : message.getAllFields().entrySet()) {
+        String name = UnknownNumbers.nameOf(message, field.getKey().getNumber());
+        if (fields.contains(name)) {
+          String content =
+              TextFormat.printer().printFieldToString(field.getKey(), field.getValue());
+          settings.add(new Setting(name, content));
+        }
+      }
+    }
+    return settings;
   }
 
   /** Map entries are sorted, so that equal messages have equal bytes in every process. */

@@ -6,9 +6,12 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.UnknownFields;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,7 +146,23 @@ final class UnknownNumbers {
         : new UnknownFields(
             types,
             type + " with the fields " + unknownNumbersOf(holders.get(0)),
-            "declare their numbers reserved");
+            "declare their numbers reserved",
+            unset.isEmpty() ? unseenIn(holders) : Set.of(Setting.UNNAMED));
+  }
+
+  /** A stored field is always set, so its content does not matter. */
+  private static Set<Setting> unseenIn(List<Message> holders) {
+    Set<Setting> unseen = new HashSet<>();
+    for (Message holder : holders) {
+      unknownNumbersOf(holder)
+          .forEach(number -> unseen.add(new Setting(nameOf(holder, number), "")));
+    }
+    return unseen;
+  }
+
+  /** Names a field alike in the builds that have it and in those that lack it. */
+  static String nameOf(Message holder, int number) {
+    return holder.getDescriptorForType().getFullName() + "." + number;
   }
 
   private static List<Integer> unknownNumbersOf(Message message) {

@@ -2,6 +2,7 @@ package dev.leasehold.protobuf;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
@@ -19,6 +20,7 @@ import com.google.protobuf.Value;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
+import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
 import dev.leasehold.RequestId;
 import dev.leasehold.Table;
@@ -26,6 +28,7 @@ import dev.leasehold.Transfer;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.testkit.EmbeddedCluster;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -188,7 +191,7 @@ class ProtobufCodecTest {
   }
 
   @Test
-  void norDoesItWriteAMessageThatItHasReadInPart() {
+  void norDoesItWriteAMessageOfATypeThatItHasReadInPart() {
     Build old = Build.of("", GOLD);
     Table<DynamicMessage> older = players(old);
     Table<DynamicMessage> mail = cluster.member().table("mail", old.codec("Item"));
@@ -197,14 +200,77 @@ class ProtobufCodecTest {
     older.update("ada", player -> player);
 
     players(NEW).put("ada", NEW.player("bag { name: 'sword' enchant: 9 }"));
-    DynamicMessage ada = older.get("ada");
-    DynamicMessage sword =
-        (DynamicMessage) ada.getRepeatedField(ada.getDescriptorForType().findFieldByName("bag"), 0);
-    assertThatThrownBy(() -> mail.put("bob", sword.toBuilder().build()))
-        .isInstanceOf(CodecException.class);
+    assertThat(older.get("ada").toString()).contains("sword");
     assertThatThrownBy(() -> mail.put("bob", old.make("Item", "name: 'sword'")))
         .isInstanceOf(CodecException.class);
-    assertThatThrownBy(() -> older.delete("ada")).hasCauseInstanceOf(CodecException.class);
+    assertThatThrownBy(() -> older.delete("ada")).isInstanceOf(CodecException.class);
+  }
+
+  /** A member of either build. Both have the same procedures. */
+  private final class Service {
+    final Command<DynamicMessage, DynamicMessage, Void> replace;
+    final Command<DynamicMessage, Long, Void> setGold;
+    final Table<DynamicMessage> players;
+
+    Service(Build build) {
+      replace =
+          new Command<>(
+              "replace",
+              1,
+              build.codec("Player"),
+              Codecs.none(),
+              (cell, player) -> {
+                cell.set(player);
+                return null;
+              });
+      setGold =
+          new Command<>(
+              "set gold, or remove",
+              1,
+              Codecs.int64(),
+              Codecs.none(),
+              (cell, gold) -> {
+                DynamicMessage.Builder player = cell.get().toBuilder();
+                cell.set(gold < 0 ? null : player.mergeFrom(build.player("gold: " + gold)).build());
+                return null;
+              });
+      players =
+          cluster
+              .member(builder -> builder.register(replace, setGold).timeout(Duration.ofSeconds(30)))
+              .table("players", build.codec("Player"));
+    }
+  }
+
+  @Test
+  void anOldBuildsArgumentReplacesNoMessageWithNewFieldsAtAnyOwner() {
+    Service older = new Service(OLD);
+    Service newer = new Service(NEW);
+    newer.players.put("ada", NEW.player(ADA));
+    for (Service owner : List.of(newer, older)) {
+      owner.players.prefer("ada");
+      owner.players.prefer("bo");
+      Throwable thrown =
+          catchThrowable(() -> older.players.apply("ada", older.replace, OLD.player("gold: 2")));
+      assertThat(newer.players.get("ada")).isEqualTo(NEW.player(ADA));
+      assertThat(thrown).hasCauseInstanceOf(CodecException.class);
+      older.players.apply("bo", older.replace, OLD.player("gold: 2"));
+    }
+    assertThat(newer.players.get("bo")).isEqualTo(NEW.player("gold: 2"));
+  }
+
+  @Test
+  void theProceduresOfABuildThatHasReadInPartRunUnlessTheyWouldLoseWhatItMissed() {
+    Service older = new Service(Build.of("", GOLD));
+    Service newer = new Service(NEW);
+    newer.players.put("ada", NEW.player(ADA));
+    assertThat(older.players.get("ada")).isNotNull();
+    for (Service owner : List.of(newer, older)) {
+      owner.players.prefer("ada");
+      assertThatThrownBy(() -> older.players.apply("ada", older.setGold, -1L))
+          .hasCauseInstanceOf(CodecException.class);
+      older.players.apply("ada", older.setGold, 5L);
+    }
+    assertThat(newer.players.get("ada")).isEqualTo(NEW.player(ADA.replace("gold: 1", "gold: 5")));
   }
 
   @Test

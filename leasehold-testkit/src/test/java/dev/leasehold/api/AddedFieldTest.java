@@ -2,6 +2,7 @@ package dev.leasehold.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
@@ -13,13 +14,18 @@ import dev.leasehold.RequestId;
 import dev.leasehold.Table;
 import dev.leasehold.Transfer;
 import dev.leasehold.UpdateFailedException;
+import dev.leasehold.internal.codec.OutdatedTypes;
+import dev.leasehold.internal.schema.Rollout;
 import dev.leasehold.testkit.EmbeddedCluster;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +74,7 @@ class AddedFieldTest {
     final Command<P, Long, P> earn;
     final Command<P, I, Void> grant;
     final Command<P, I, Void> replace;
+    final Command<P, Void, Void> remove;
     final Transfer<P, P, Long, Void> pay;
     final Leasehold member;
     final Table<P> players;
@@ -105,6 +112,16 @@ class AddedFieldTest {
                 cell.set(cell.get().with(List.of(given)));
                 return null;
               });
+      remove =
+          new Command<>(
+              "remove",
+              1,
+              Codecs.none(),
+              Codecs.none(),
+              (cell, none) -> {
+                cell.set(cell.get().bag().isEmpty() ? null : cell.get().with(List.of()));
+                return null;
+              });
       pay =
           new Transfer<>(
               "pay",
@@ -119,7 +136,10 @@ class AddedFieldTest {
       member =
           cluster.member(
               builder ->
-                  builder.register(earn, grant, replace, pay).movePolicy(policy).timeout(PATIENCE));
+                  builder
+                      .register(earn, grant, replace, remove, pay)
+                      .movePolicy(policy)
+                      .timeout(PATIENCE));
       players = member.table("players", Codecs.json(player));
     }
   }
@@ -134,9 +154,29 @@ class AddedFieldTest {
     return new Build<>(Old.class, OldItem.class);
   }
 
-  /** Starts the new build, which stores ada with fame and bo with none. */
+  private Build<New, NewItem> newBuild() {
+    return new Build<>(New.class, NewItem.class);
+  }
+
+  /** A read in part outdates its class in the whole JVM. */
+  @AfterEach
+  void giveUpAllFields() {
+    OutdatedTypes.retired("players", field -> true);
+  }
+
+  /**
+   * Starts the new build, allows its fields as an operator would, and stores ada with fame and bo
+   * with none.
+   */
   private Build<New, NewItem> canary() {
-    Build<New, NewItem> canary = new Build<>(New.class, NewItem.class);
+    Build<New, NewItem> canary = newBuild();
+    Table<byte[]> entries = canary.member.table("leasehold.schemas", Codecs.bytes());
+    for (String path : List.of("$.fame", "$.bag[].rune")) {
+      entries.update("players", entry -> Rollout.allowing(entry, path));
+    }
+    // One that starts after that has no news of the entry to wait for.
+    canary.member.close();
+    canary = newBuild();
     canary.players.put("ada", ADA);
     canary.players.put("bo", new New("bo", 0, List.of(), 0));
     return canary;
@@ -186,18 +226,113 @@ class AddedFieldTest {
   }
 
   @Test
-  void aReadOfOneKeyLeavesAllOthersWritable() {
+  void noWriteSetsTheFieldUntilTheLastMemberThatLacksItHasLeft() {
+    var old = oldBuild();
+    var canary = newBuild();
+    var other = newBuild();
+    cluster.member().table("another", Codecs.json(Old.class));
+    New plain = new New("ada", 0, List.of(), 0);
+    canary.players.put("ada", plain);
+    RequestId id = RequestId.of("rune", Instant.now());
+    List<Runnable> writes =
+        List.of(
+            () -> canary.players.compareAndSet("ada", plain, ADA),
+            () -> canary.players.put("bo", ADA),
+            () -> canary.players.update("ada", ada -> ADA),
+            () -> canary.players.apply("ada", canary.grant, new NewItem(1, 9), id));
+
+    for (var owner : List.of(old, canary, other)) {
+      owner.players.prefer("ada");
+      for (Runnable write : writes) {
+        assertThatThrownBy(write::run)
+            .hasCauseInstanceOf(CodecException.class)
+            .hasMessageContainingAll("players/", "cannot be set yet", "the member at");
+      }
+      old.players.put("cy", old.players.get("ada"));
+    }
+    assertThat(canary.member.unwritable().writes()).isEqualTo(12);
+    assertThat(old.member.unwritable().writes()).isZero();
+
+    old.member.close();
+    writes.forEach(Runnable::run);
+    assertThat(other.players.get("ada")).isEqualTo(ADA.with(List.of(new NewItem(1, 9))));
+  }
+
+  @Test
+  void aFieldThatHasBeenAllowedStaysSoWhenAnOldBuildComesBack() {
+    oldBuild().member.close();
+    var canary = newBuild();
+    canary.players.putAll(
+        LongStream.range(0, 2000).boxed().collect(Collectors.toMap(n -> "p" + n, n -> ADA)));
+    oldBuild();
+
+    newBuild().players.put("ada", ADA);
+    assertThat(canary.players.get("ada")).isEqualTo(ADA);
+  }
+
+  @Test
+  void aMemberThatWasCutOffMeanwhileStillCopiesNothing() {
+    var old = oldBuild();
+    var canary = newBuild();
+    try (var cut = cluster.cutOff(old.member)) {
+      for (Throwable held;
+          (held = catchThrowable(() -> canary.players.put("ada", ADA))) != null; ) {
+        assertThat(held).hasMessageContaining("cannot be set yet");
+      }
+    }
+    Old copy = new Old("countess", old.players.get("ada").gold(), List.of());
+    assertThatThrownBy(() -> old.players.put("countess", copy)).hasMessageContaining("players/ada");
+  }
+
+  @Test
+  void afterAReadInPartARetryStillGetsItsFirstOutcome() {
     var old = oldBuild();
     var canary = canary();
-    Old ada = old.players.get("ada");
+    canary.players.apply("ada", canary.grant, new NewItem(1, 9));
+    Old cy = new Old("cy", 1, List.of());
+    List<Consumer<RequestId>> requests =
+        List.of(
+            id -> assertThat(old.players.putIfAbsent("cy", cy, id)).isTrue(),
+            id -> assertThat(old.players.compareAndSet("cy", cy.earn(1), cy, id)).isFalse(),
+            id -> assertThat(old.players.update("cy", p -> p.earn(1), id)).isEqualTo(cy.earn(1)),
+            id -> old.players.apply("cy", old.grant, new OldItem(2), id),
+            id -> old.players.put("di", cy, id),
+            id -> old.players.delete("di", id));
+    Instant now = Instant.now();
+    for (int i = 0; i < requests.size(); i++) {
+      requests.get(i).accept(RequestId.of("first " + i, now));
+    }
+    assertThat(old.players.get("ada")).isNotNull();
 
-    old.players.update("bo", bo -> bo.earn(1));
-    Old bo = old.players.get("bo");
-    assertThat(old.players.compareAndSet("bo", bo, bo.earn(1))).isTrue();
-    old.players.put("cy", new Old("cy", ada.gold(), List.of()));
-    assertThat(canary.players.get("bo")).isEqualTo(new New("bo", 2, List.of(), 0));
-    old.players.delete("bo");
-    assertThat(canary.players.keys("", null, 9).items()).containsExactlyInAnyOrder("ada", "cy");
+    for (int i = 0; i < requests.size(); i++) {
+      Consumer<RequestId> request = requests.get(i);
+      request.accept(RequestId.of("first " + i, now));
+      assertThatThrownBy(() -> request.accept(RequestId.of("new", now)))
+          .hasCauseInstanceOf(CodecException.class)
+          .hasMessageContaining("players/ada");
+    }
+    assertThat(canary.players.putIfAbsent("di", ADA, RequestId.of("new", now))).isTrue();
+    assertThat(canary.players.get("cy")).isEqualTo(new New("cy", 2, List.of(new NewItem(2, 0)), 0));
+  }
+
+  @Test
+  void noBuildRemovesAFieldOnTheWordOfACallerThatHasMissedIt() {
+    var old = oldBuild();
+    var canary = canary();
+    canary.players.apply("bo", canary.grant, new NewItem(1, 9));
+    canary.players.put("cy", ADA.with(List.of(new NewItem(1, 0))));
+    for (String key : old.players.getAll(List.of("ada", "bo")).keySet()) {
+      New before = canary.players.get(key);
+      for (var owner : List.of(canary, old)) {
+        owner.players.prefer(key);
+        assertThatThrownBy(() -> old.players.apply(key, old.remove, null))
+            .hasCauseInstanceOf(CodecException.class)
+            .hasMessageContaining("players/" + key);
+        assertThat(canary.players.get(key)).isEqualTo(before);
+      }
+    }
+    old.players.apply("cy", old.remove, null);
+    assertThat(canary.players.get("cy")).isEqualTo(ADA);
   }
 
   @Test
@@ -241,12 +376,18 @@ class AddedFieldTest {
     canary.players.apply("bo", canary.grant, new NewItem(1, 9));
     OldItem copy = new OldItem(1); // As a game client would send it back.
 
-    assertThatThrownBy(() -> old.players.apply("bo", old.replace, copy))
-        .isInstanceOf(UpdateFailedException.class)
-        .hasMessageContainingAll("players/bo", "rune");
-    old.players.apply("bo", old.grant, new OldItem(2));
-    assertThat(canary.players.get("bo").bag())
-        .containsExactly(new NewItem(1, 9), new NewItem(2, 0));
+    for (var owner : List.of(canary, old)) {
+      owner.players.prefer("bo");
+      assertThatThrownBy(() -> old.players.apply("bo", old.replace, copy))
+          .isInstanceOf(UpdateFailedException.class)
+          .hasMessageContainingAll("players/bo", "rune");
+    }
+    assertThat(canary.players.get("bo").bag()).containsExactly(new NewItem(1, 9));
+
+    canary.players.put("cy", new New("cy", 0, List.of(), 0));
+    canary.players.prefer("cy");
+    old.players.apply("cy", old.grant, new OldItem(2));
+    assertThat(canary.players.get("cy").bag()).containsExactly(new NewItem(2, 0));
   }
 
   record Misfit(String name, Instant gold) {}

@@ -51,10 +51,10 @@ class SameValueTest {
   }
 
   private Table<Player> storedByAnOlderBuild() {
-    cluster
-        .member()
-        .table("players", Codecs.json(OldPlayer.class))
-        .put("ada", new OldPlayer(100, List.of(new OldItem("sword"))));
+    try (Leasehold old = cluster.member()) {
+      old.table("players", Codecs.json(OldPlayer.class))
+          .put("ada", new OldPlayer(100, List.of(new OldItem("sword"))));
+    }
     return member.table("players", Codecs.json(Player.class));
   }
 

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** An old build owns a key in which a new one has given items an enchantment. */
+/** An old build has come back, and owns a key in which a new one has given items an enchantment. */
 class TwoBuildsTest {
   record OldItem(int kind, int wear) {}
 
@@ -87,8 +87,8 @@ class TwoBuildsTest {
   private static final NewPlayer ADA = new NewPlayer(1, new NewItem(7, 0, 9));
 
   @AutoClose private final EmbeddedCluster cluster = EmbeddedCluster.start();
-  private final Table<OldPlayer> older = open(OldPlayer.class, OLD_STRIKE, OLD_PRICE, OLD_TAKE);
   private final Table<NewPlayer> newer = open(NewPlayer.class, NEW_STRIKE, NEW_PRICE, NEW_TAKE);
+  private final Table<OldPlayer> older = open(OldPlayer.class, OLD_STRIKE, OLD_PRICE, OLD_TAKE);
 
   private <V> Table<V> open(Class<V> type, Procedure<?, ?>... procedures) {
     return cluster
@@ -147,6 +147,7 @@ class TwoBuildsTest {
     assertThat(newer.apply("ada", NEW_TAKE, null, id)).isEqualTo(ADA.hand());
   }
 
+  /** Reading outdates a class in the whole JVM, so no other test uses this one. */
   record Reader(long gold) {}
 
   @Test
@@ -157,7 +158,7 @@ class TwoBuildsTest {
     assertThat(read).isEqualTo(new Reader(1));
     assertThatThrownBy(() -> reader.put("bo", new Reader(read.gold())))
         .isInstanceOf(CodecException.class);
-    assertThatThrownBy(() -> reader.delete("ada")).hasCauseInstanceOf(CodecException.class);
+    assertThatThrownBy(() -> reader.delete("ada")).isInstanceOf(CodecException.class);
     newer.apply("ada", NEW_STRIKE, null);
     assertThat(newer.getAll(List.of("ada", "bo")))
         .isEqualTo(Map.of("ada", new NewPlayer(1, new NewItem(7, 1, 9))));

@@ -11,7 +11,7 @@ import dev.leasehold.Table;
 import dev.leasehold.TableKey;
 import dev.leasehold.Watch;
 import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.codec.PartialReads;
+import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.key.Entries;
 import dev.leasehold.internal.key.Entry;
 import java.time.Duration;
@@ -62,14 +62,14 @@ final class BlockingTable<V> implements Table<V> {
       Object value = owned.read(key, clock, codec);
       if (value != Entry.HIDDEN) {
         localReads.increment();
-        PartialReads.name(value, calls.table.name, key);
+        OutdatedTypes.readFrom(calls.table.name, key);
         return (V) value;
       }
       Entry copy = copies.get(key);
       value = copy == null ? Entry.HIDDEN : copy.read(clock, codec);
       if (value != Entry.HIDDEN) {
         gate.calls.copyReads.increment();
-        PartialReads.name(value, calls.table.name, key);
+        OutdatedTypes.readFrom(calls.table.name, key);
       }
       return (V) value;
     } catch (CodecException e) {

@@ -7,7 +7,7 @@ import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.call.Callers;
-import dev.leasehold.internal.codec.PartialReads;
+import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.value.Value;
@@ -93,7 +93,7 @@ public final class CallsInFlight implements Callers {
   <V> @Nullable V decode(Key key, Value value, Codec<V> codec) {
     try {
       V decoded = value.decode(codec);
-      PartialReads.name(decoded, key.table(), key.name());
+      OutdatedTypes.readFrom(key.table(), key.name());
       return decoded;
     } catch (CodecException e) {
       throw undecodable(key, e);

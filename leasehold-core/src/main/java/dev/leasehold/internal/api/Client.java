@@ -16,6 +16,7 @@ import dev.leasehold.UnwritableValues;
 import dev.leasehold.internal.call.OutcomeCall;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.OwnedTable;
+import dev.leasehold.internal.key.WrittenTables;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Counters.Counter;
 import dev.leasehold.internal.value.Value;
@@ -123,9 +124,10 @@ public final class Client implements Leasehold {
       A argument,
       @Nullable RequestId id) {
     List<Key> keys = keys(named);
+    WrittenTables tables = new WrittenTables(named.stream().map(key -> calls(key).table).toList());
     return calls(named.get(0))
         .through(gate)
-        .invoke("transact", procedure, keys, lives(named), argument, id);
+        .invoke("transact", procedure, keys, tables, lives(named), argument, id);
   }
 
   /** Returns the time to live of each key's view, or nothing if none has one. */

@@ -2,14 +2,15 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
-import dev.leasehold.internal.codec.PartialReads;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
+import dev.leasehold.internal.key.WrittenTables;
 import dev.leasehold.internal.value.KeptResults;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -21,16 +22,16 @@ final class Results {
    * Throws {@link CodecException} if the result may be the only copy of a field that this build
    * does not know. One that is unset in any of this member's tables is unset in a result too.
    */
-  static <R> @Nullable R decode(Gate gate, Key key, Value result, Codec<R> codec) {
+  static <R> @Nullable R decode(
+      Gate gate, List<Key> keys, WrittenTables tables, Value result, Codec<R> codec) {
     try {
-      R whole = result.decodeWhole(codec);
-      PartialReads.name(whole, key.table(), key.name());
-      return whole;
+      return result.decodeWhole(codec);
     } catch (CodecException e) {
       if (!(codec instanceof JsonCodec<R> json)) {
         throw e;
       }
       Codec<R> lenient = json.withGuests(outline -> guests(gate, outline));
+      Key key = keys.get(Math.max(0, tables.codecs().indexOf(codec)));
       return KeptResults.isMarked(result)
           ? gate.calls.decode(key, result, lenient)
           : result.decodeWhole(lenient);

@@ -18,13 +18,14 @@ import dev.leasehold.internal.call.ReadCall;
 import dev.leasehold.internal.call.ScanCall;
 import dev.leasehold.internal.call.WriteCall;
 import dev.leasehold.internal.codec.OutdatedTypes;
-import dev.leasehold.internal.codec.PartialReads;
+import dev.leasehold.internal.codec.OutdatedTypes.Excuse;
 import dev.leasehold.internal.codec.Schema;
-import dev.leasehold.internal.codec.UntraceableTypes;
 import dev.leasehold.internal.key.OwnedTable;
+import dev.leasehold.internal.key.WrittenTables;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.peer.Terms;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Sameness;
@@ -40,6 +41,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("NullAway") // Null stands for an absent value, and for the result of a void call.
 final class TableCalls<V> {
+  /** A write, and what tells it from another under its id. */
+  private record Request(Change change, Arguments arguments) {}
+
   final OwnedTable table;
   final Codec<V> codec;
 
@@ -100,18 +105,43 @@ final class TableCalls<V> {
 
   /** Encodes what a caller has given to a write. */
   <T> Value encode(Codec<T> with, @Nullable T value) {
-    return encode(with, value, null);
+    return counting(() -> Value.encode(with, value));
   }
 
-  private <T> Value encode(Codec<T> with, @Nullable T value, @Nullable T replaced) {
+  private <T> T counting(Supplier<T> encoding) {
     try {
-      Value encoded = Value.encode(with, value);
-      UntraceableTypes.requireNoneMade(with, value, replaced);
-      return encoded;
+      return encoding.get();
     } catch (CodecException e) {
       gate.calls.unwritable.add(e);
       throw e;
     }
+  }
+
+  /**
+   * Makes a request from what a caller has given. It may have run before this process outdated its
+   * type, so under an id that refusal waits until the owner has found no receipt.
+   */
+  private Request request(@Nullable RequestId id, Supplier<Request> making) {
+    return counting(
+        () -> {
+          try {
+            return making.get();
+          } catch (CodecException refusal) {
+            if (id == null || !OutdatedTypes.mayBeAny()) {
+              throw refusal;
+            }
+            Request request = OutdatedTypes.excusing(Excuse.ALL, making);
+            Change meant = request.change;
+            Logic refusing =
+                cells -> {
+                  throw refusal;
+                };
+            return new Request(
+                Change.running(meant.keys(), codec, meant.stamp(), null, Value.ABSENT, refusing)
+                    .resulting(meant.ifApplied(), meant.ifRefused()),
+                request.arguments);
+          }
+        });
   }
 
   Key key(String name) {
@@ -141,23 +171,21 @@ final class TableCalls<V> {
   }
 
   PreparedCall<Value, Void> put(String name, V value, @Nullable RequestId id) {
-    return set(
-        key(name),
-        encode(
-            codec, Objects.requireNonNull(value, "A value must not be null; delete removes a key")),
-        id);
+    Key key = key(name);
+    Objects.requireNonNull(value, "A value must not be null; delete removes a key");
+    Request put = request(id, () -> setting(key, Value.encode(codec, value), id));
+    return write("put", "", put, unused -> null);
   }
 
   PreparedCall<Value, Void> delete(String name, @Nullable RequestId id) {
-    OutdatedTypes.requireNoneIn(codec);
     Key key = key(name);
-    if (!PartialReads.anyIn(table.name)) {
-      return set(key, Value.ABSENT, id);
-    }
-    // The program may have decided on this from the part of the value that it was shown.
-    Stamp stamp = gate.stamp(id, "=set", List.of(key), codec, Value.ABSENT);
-    Change change = Change.running(List.of(key), codec, stamp, null, Value.ABSENT, Puts.DELETING);
-    return write("delete", "", change.resulting(Value.ABSENT, null), unused -> null);
+    return write("delete", "", request(id, () -> deleting(key, id)), unused -> null);
+  }
+
+  /** The program may have decided on this from the part of a value that it was shown. */
+  private Request deleting(Key key, @Nullable RequestId id) {
+    OutdatedTypes.requireNoneIn(codec);
+    return setting(key, Value.ABSENT, id);
   }
 
   PreparedCall<Value, Void> erase(String name, @Nullable RequestId id) {
@@ -166,16 +194,20 @@ final class TableCalls<V> {
     return write("erase", "", Change.erasing(key, codec, stamp), unused -> null);
   }
 
+  /** Puts a value that has been encoded. */
   PreparedCall<Value, Void> set(Key key, Value value, @Nullable RequestId id) {
-    String call = value.bytes() == null ? "delete" : "put";
+    return write("put", "", request(id, () -> setting(key, value, id)), unused -> null);
+  }
+
+  private Request setting(Key key, Value value, @Nullable RequestId id) {
     Arguments arguments = new Arguments("=set", List.of(key), codec, List.of(value));
     Stamp stamp = gate.stamp(id, arguments);
     if (value.bytes() == null || (lifeMillis == 0 && !codec.keepsUnknownFields())) {
-      return write(call, "", Change.setting(key, codec, stamp, value), unused -> null);
+      return new Request(Change.setting(key, codec, stamp, value), arguments);
     }
     requireRoomForExpiry(value);
     Change put = running(key, stamp, table.puts().put, value, Puts.putting(value));
-    return write(call, "", put.resulting(Value.ABSENT, null), arguments, unused -> null);
+    return new Request(put.resulting(Value.ABSENT, null), arguments);
   }
 
   /** Refuses a value with no room for its time now. The time itself is set when the write runs. */
@@ -199,8 +231,13 @@ final class TableCalls<V> {
   private PreparedCall<Value, Boolean> swap(
       String call, String name, @Nullable V expected, @Nullable V value, @Nullable RequestId id) {
     Key key = key(name);
-    Value before = encode(codec, expected, expected);
-    Value after = encode(codec, value, expected);
+    return write(call, "", request(id, () -> swapping(key, expected, value, id)), Puts::wasSet);
+  }
+
+  private Request swapping(
+      Key key, @Nullable V expected, @Nullable V value, @Nullable RequestId id) {
+    Value before = Value.encode(codec, expected);
+    Value after = Value.encode(codec, value);
     requireRoomForExpiry(after);
     Arguments arguments =
         new Arguments("=compareAndSet", List.of(key), codec, List.of(before, after));
@@ -208,7 +245,7 @@ final class TableCalls<V> {
     Value pair = Puts.pair(before, Sameness.hasOrder(codec, expected), after);
     Puts puts = table.puts();
     Change change = running(key, stamp, puts.compareAndSet, pair, puts.comparing(pair));
-    return write(call, "", change.resulting(Puts.YES, Puts.NO), arguments, Puts::wasSet);
+    return new Request(change.resulting(Puts.YES, Puts.NO), arguments);
   }
 
   PreparedCall<Value, V> update(String name, UnaryOperator<V> update, @Nullable RequestId id) {
@@ -230,7 +267,14 @@ final class TableCalls<V> {
   <A, R> PreparedCall<Value, R> apply(
       String name, Procedure<A, R> command, A argument, @Nullable RequestId id) {
     List<Long> lives = lifeMillis == 0 ? List.of() : List.of(lifeMillis);
-    return invoke("apply", command, List.of(key(name)), lives, argument, id);
+    return invoke(
+        "apply",
+        command,
+        List.of(key(name)),
+        new WrittenTables(List.of(table)),
+        lives,
+        argument,
+        id);
   }
 
   /** Calls a procedure whose first key is in this table. {@code lives} is as in {@link Change}. */
@@ -238,23 +282,40 @@ final class TableCalls<V> {
       String call,
       Procedure<A, R> procedure,
       List<Key> keys,
+      WrittenTables tables,
       List<Long> lives,
       A argument,
       @Nullable RequestId id) {
     Text.check("A procedure's name", procedure.name(), Limits.MAX_NAME_BYTES);
-    Value encoded = encode(procedure.argument(), argument);
-    Arguments arguments =
-        new Arguments(procedure.name(), keys, procedure.argument(), List.of(encoded));
-    Stamp stamp = gate.stamp(id, arguments);
-    Signature signature = gate.hasNamesakeOf(procedure) ? null : Signature.of(procedure);
-    Change change =
-        Change.running(keys, codec, stamp, signature, encoded, Logic.of(procedure, encoded));
+    Request request = request(id, () -> calling(procedure, keys, tables, argument, id));
     return write(
         call,
         procedure.name(),
-        lives.isEmpty() ? change : change.living(lives),
-        arguments,
-        result -> Results.decode(gate, keys.get(0), result, procedure.result()));
+        lives.isEmpty() ? request.change : request.change.living(lives),
+        request.arguments,
+        result -> Results.decode(gate, keys, tables, result, procedure.result()));
+  }
+
+  private <A, R> Request calling(
+      Procedure<A, R> procedure,
+      List<Key> keys,
+      WrittenTables tables,
+      A argument,
+      @Nullable RequestId id) {
+    Value encoded = Value.encode(procedure.argument(), argument);
+    Arguments arguments =
+        new Arguments(procedure.name(), keys, procedure.argument(), List.of(encoded));
+    Stamp stamp = gate.stamp(id, arguments);
+    Terms terms =
+        gate.hasNamesakeOf(procedure) ? null : Terms.of(procedure.argument(), tables.codecs());
+    Signature signature = terms == null ? null : Signature.of(procedure, terms);
+    Logic logic =
+        gate.settings.procedures().contains(procedure)
+            ? Logic.ofRegistered(procedure, encoded)
+            : Logic.of(procedure, encoded);
+    return new Request(
+        Change.running(keys, codec, stamp, signature, encoded, tables.settingNoHeldField(logic)),
+        arguments);
   }
 
   PreparedCall<Scan.Page, Page<Page.Item<V>>> scan(
@@ -352,8 +413,14 @@ final class TableCalls<V> {
 
   private Change running(
       Key key, Stamp stamp, @Nullable Signature procedure, Value argument, Logic logic) {
-    Change change = Change.running(List.of(key), codec, stamp, procedure, argument, logic);
+    Logic checked = new WrittenTables(List.of(table)).settingNoHeldField(logic);
+    Change change = Change.running(List.of(key), codec, stamp, procedure, argument, checked);
     return lifeMillis == 0 ? change : change.living(List.of(lifeMillis));
+  }
+
+  private <T> PreparedCall<Value, T> write(
+      String name, String procedure, Request request, Function<Value, T> decode) {
+    return write(name, procedure, request.change, request.arguments, decode);
   }
 
   private <T> PreparedCall<Value, T> write(
@@ -375,7 +442,9 @@ final class TableCalls<V> {
         (router, done) -> {
           WriteCall call = new WriteCall(router, change, thread, done);
           if (change.stamp().supplied() && arguments != null && arguments.hadOtherForms()) {
-            call.earlierReceipt = new EarlierReceipt(arguments::earlierFingerprints);
+            call.earlierReceipt =
+                new EarlierReceipt(
+                    () -> OutdatedTypes.excusing(Excuse.ALL, arguments::earlierFingerprints));
           }
           return gate.failsFast ? FailFast.guard(call) : call;
         },

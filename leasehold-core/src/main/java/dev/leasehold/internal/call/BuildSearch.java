@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Looks for a member that can run one write, and has it take the key. It tries the last one that
  * did, and then asks ever more of the fleet at once.
  */
-final class BuildSearch extends Timer {
+final class BuildSearch extends Timer implements FleetList.Asker {
   private static final int FIRST_WAVE = 4;
 
   private final Router router;
@@ -82,15 +82,13 @@ final class BuildSearch extends Timer {
         && !replies.never.contains(member);
   }
 
-  boolean awaitsFleet() {
-    return awaitsFleet;
-  }
-
-  void listed(List<Member> fleet) {
-    if (!awaitsFleet) {
-      return;
-    }
+  /**
+   * The list is from after the search began, so it has the member that set the field, if that runs.
+   */
+  @Override
+  public void listed(List<Member> fleet) {
     awaitsFleet = false;
+    replies.never.retainAll(Set.copyOf(fleet));
     List<Member> others = new ArrayList<>(fleet.stream().filter(this::isWorthAsking).toList());
     // Each search starts elsewhere, so that the keys spread over the members of the newer build.
     Collections.rotate(others, key.hashCode());
@@ -143,7 +141,7 @@ final class BuildSearch extends Timer {
     } else if (unasked == null && !awaitsFleet) {
       awaitsFleet = true;
       askedNanos = nowNanos;
-      router.handOver.listFleet();
+      router.fleet.list(this);
     } else if (unasked != null && !unasked.isEmpty()) {
       for (int i = 0; i < wave && !unasked.isEmpty(); i++) {
         ask(unasked.remove(), false, nowNanos);
@@ -171,6 +169,7 @@ final class BuildSearch extends Timer {
 
   private void end(boolean worthAnotherTry) {
     awaitsFleet = false;
+    router.fleet.forget(this);
     context.timers.cancel(this);
     router.handOver.searches.remove(number);
     then.accept(worthAnotherTry);

@@ -1,19 +1,12 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.lease.FleetMessages.AskFleet;
-import dev.leasehold.internal.lease.FleetMessages.FleetIs;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.peer.HandOverMessages.AbilityIs;
 import dev.leasehold.internal.peer.HandOverMessages.CanYouRun;
 import dev.leasehold.internal.peer.Signature;
-import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.internal.rpc.GroupId;
-import dev.leasehold.internal.rpc.ReplicaGroup;
-import dev.leasehold.internal.rpc.Rpc;
-import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Key;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,18 +43,10 @@ public final class HandOver {
   private final Context context;
   private final Map<Need, Replies> needs = new HashMap<>();
   private final Map<Key, Long> awayUntilNanos = new LinkedHashMap<>();
-  private @Nullable Supplier<ReplicaGroup> dial;
-  private @Nullable ReplicaGroup coordinators;
-  private FleetIs fleet = new FleetIs(List.of());
-  private boolean listing;
 
   HandOver(Router router) {
     this.router = router;
     context = router.context;
-  }
-
-  public void joined(Rpc rpc, Layout layout) {
-    dial = () -> rpc.group(GroupId.LEASES, layout.coordinators());
   }
 
   public void receive(Address from, CanYouRun question) {
@@ -81,37 +65,6 @@ public final class HandOver {
       needs.clear();
     }
     return needs.computeIfAbsent(need, unused -> new Replies());
-  }
-
-  /**
-   * Gives the members to each search that waits for them. The question is asked after the search
-   * began, so the answer has the member that set the field, if that still runs.
-   */
-  void listFleet() {
-    if (listing || dial == null) {
-      return;
-    }
-    List<BuildSearch> waiting =
-        searches.values().stream().filter(BuildSearch::awaitsFleet).toList();
-    if (!waiting.isEmpty()) {
-      listing = true;
-      coordinators = coordinators != null ? coordinators : dial.get();
-      coordinators.call(new AskFleet(fleet.digest()), answer -> listed(answer, waiting));
-    }
-  }
-
-  private void listed(Message answer, List<BuildSearch> waiting) {
-    if (context.isAbandoned()) {
-      return;
-    }
-    listing = false;
-    if (answer instanceof FleetIs changed && !changed.members().isEmpty()) {
-      fleet = changed;
-      Set<Member> members = Set.copyOf(fleet.members());
-      needs.values().forEach(replies -> replies.never.retainAll(members));
-    }
-    waiting.forEach(search -> search.listed(fleet.members()));
-    listFleet();
   }
 
   void handedOver(Key key) {

@@ -52,7 +52,9 @@ public final class Router {
   public final SideThread sideThread;
   public final TurnGuard turnGuard;
   public final Expiry expiry;
+  public final FleetList fleet;
   public final HandOver handOver;
+  public final Censuses censuses;
   final Context context;
   final Hints hints;
   final Map<Key, ReserveCall> reserving = new HashMap<>();
@@ -76,7 +78,9 @@ public final class Router {
     flow = new FlowControl(this, callers);
     directReads = new DirectReads(context, flow);
     expiry = new Expiry(this);
+    fleet = new FleetList(context);
     handOver = new HandOver(this);
+    censuses = new Censuses(this);
     schemaChecks = new SchemaChecks(this);
     host = new Host(context, keys, peers, hints, sideThread, turnGuard, this::borrow);
     runnerChoice = new RunnerChoice(context, keys, hints, key -> host.take(key, null));

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.internal.codec.FieldRefusal;
+import dev.leasehold.internal.codec.FieldRefusal.Remedy;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.protocol.Member;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one write does before it fails for a field that this build does not know. The field may be
- * unset, and so new that this member has yet to hear of it. Or another member may know it.
+ * unset, and so new that this member has yet to hear of it. Or another member may know it. Before
+ * it fails for setting a held field, it finds out whether any member still lacks that.
  */
 final class SecondChance {
   /** The last member that has taken a key for the write. */
@@ -23,6 +25,7 @@ final class SecondChance {
   private final WriteCall write;
   private final Set<String> tablesRead = new HashSet<>();
   private boolean refusedByTaker;
+  private boolean foundHeld;
 
   SecondChance(WriteCall write) {
     this.write = write;
@@ -41,16 +44,34 @@ final class SecondChance {
   void seek(FieldRefusal refusal, @Nullable Signature procedure, Consumer<Boolean> then) {
     Key key = write.keys.get(refusal.cell);
     TableSchema schema = write.router.host.keys.table(key.table()).schema;
-    if (schema != null
+    if (schema != null && refusal.remedy == Remedy.CENSUS) {
+      awaitCensus(schema, refusal.fields(), then);
+    } else if (schema != null
         && !schema.wasReadFor(refusal.fields(), write.startNanos)
         && tablesRead.add(key.table())) {
       readEntry(schema, refusal.fields(), () -> then.accept(true));
-    } else if (procedure != null && refusal.suitsNewerBuild && !refusedByTaker) {
+    } else if (procedure != null && refusal.remedy == Remedy.NEWER_BUILD && !refusedByTaker) {
       new BuildSearch(write, key, new HandOver.Need(procedure, refusal.fields()), this, then)
           .start();
     } else {
       then.accept(false);
     }
+  }
+
+  /**
+   * A write that stays refused is tried once more if its message would then name another member.
+   */
+  private void awaitCensus(TableSchema schema, String path, Consumer<Boolean> then) {
+    if (foundHeld) {
+      then.accept(false);
+      return;
+    }
+    Census census = write.router.censuses.of(schema, path);
+    census.await(
+        verdict -> {
+          foundHeld = verdict != Census.Verdict.ALLOWED;
+          then.accept(verdict != Census.Verdict.HELD);
+        });
   }
 
   /** A build is in the entry before it writes, so this read finds the field if any build has it. */

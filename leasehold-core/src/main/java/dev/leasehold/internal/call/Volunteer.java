@@ -1,9 +1,11 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.Codec;
+import dev.leasehold.Procedure;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.codec.FieldRefusal;
 import dev.leasehold.internal.key.OwnedTable;
+import dev.leasehold.internal.key.WrittenTables;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.HandOverMessages.Ability;
@@ -43,13 +45,23 @@ final class Volunteer {
   }
 
   void start() {
-    if (context.settings.procedures().stream()
-        .filter(each -> each.name().equals(question.procedure().name()))
-        .noneMatch(question.procedure()::fits)) {
+    Procedure<?, ?> procedure =
+        context.settings.procedures().stream()
+            .filter(each -> each.name().equals(question.procedure().name()))
+            .filter(question.procedure()::fits)
+            .findAny()
+            .orElse(null);
+    if (procedure == null) {
       answer(Ability.NEVER);
     } else if (router.host.member() == 0
         || !question.keys().stream().allMatch(key -> table(key).isUsable())) {
       answer(Ability.NOT_NOW);
+    } else if (!question
+        .procedure()
+        .terms()
+        .admit(
+            procedure.argument(), new WrittenTables(router.host.keys, question.keys()).codecs())) {
+      answer(Ability.NEVER);
     } else {
       for (Key key : question.keys()) {
         call(

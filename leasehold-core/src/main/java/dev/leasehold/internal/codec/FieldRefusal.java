@@ -4,26 +4,34 @@ import dev.leasehold.CodecException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the engine what might let a write go on that has declined to lose a field. It is suppressed
- * by the {@link CodecException}, which is a final class.
+ * Tells the engine what might let a write go on that has declined to lose or to set a field. It is
+ * suppressed by the {@link CodecException}, which is a final class.
  */
 public final class FieldRefusal extends Exception {
   private static final long serialVersionUID = 1;
 
+  /** What might help, besides a newer entry that shows the field to be unset. */
+  public enum Remedy {
+    NONE,
+    /** A build that knows the field would do right by it, if it ran the same procedure. */
+    NEWER_BUILD,
+    /** The field is held, and all members may have it by now. */
+    CENSUS
+  }
+
   /** Which of the write's keys has the field. */
   public final int cell;
 
-  /** Whether a build that knows the field would do right by it, if it ran the same procedure. */
-  public final boolean suitsNewerBuild;
+  public final Remedy remedy;
 
   /** Whether the write may be tried again under its id, and so leaves no receipt. */
   public final boolean tentative;
 
-  /** {@code fields} is as in {@link UnknownFields#example}. */
-  public FieldRefusal(String fields, int cell, boolean suitsNewerBuild, boolean tentative) {
+  /** {@code fields} is as in {@link UnknownFields#example}, or the path of a held field. */
+  public FieldRefusal(String fields, int cell, Remedy remedy, boolean tentative) {
     super(fields, null, false, false);
     this.cell = cell;
-    this.suitsNewerBuild = suitsNewerBuild;
+    this.remedy = remedy;
     this.tentative = tentative;
   }
 

@@ -2,38 +2,161 @@ package dev.leasehold.internal.codec;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
+import dev.leasehold.store.Key;
 import java.lang.reflect.Field;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The types of which the program has itself decoded an object without all of its fields, by calling
- * a codec. The library cannot know where those bytes are stored, and so cannot keep a write from
- * replacing them. So the process writes no such type again. What it reads through a table is a
- * matter for {@link PartialReads}.
+ * The types of which this process has shown its program an object without all of its fields.
+ *
+ * <p>The program may keep that object, or the numbers in it, for any time. Nothing tells a later
+ * copy from a new object, and a copy would lack the fields. So the program stores no such type,
+ * through any member and in any table, until an operator has given those fields up.
  */
 public final class OutdatedTypes {
-  /** The reason for each type of a {@link Schema}. It keeps no class loader alive. */
-  private static final Map<Object, String> BY_TYPE = new WeakHashMap<>();
+  /** Which of the causes do not concern some code. */
+  public enum Excuse {
+    NONE,
+    /** The code works only on values that the library has found to be whole. */
+    READS,
+    /** Nothing that the code encodes will be stored. */
+    ALL
+  }
 
+  /** {@code table} is null if the program has called a codec itself. */
+  private record Cause(@Nullable String table, Setting unseen) {}
+
+  /** A thread may keep it, so it holds its types weakly, and {@code unknown} has none. */
+  private record Read(Collection<?> types, UnknownFields unknown) {}
+
+  /** Stands for the table of a read, between its decoding and {@link #readFrom}. */
+  private static final String SOME_TABLE = "";
+
+  /** What to tell the caller, for each cause of each type. It keeps no class loader alive. */
+  private static final Map<Object, Map<Cause, String>> CAUSES = new WeakHashMap<>();
+
+  /** An application's codec names no types, and so stands for them. This keeps those keys alive. */
+  private static final Set<Codec<?>> OWN_CODECS = new HashSet<>();
+
+  /** What each table's entry says that other builds' fields hold while they are unset. */
+  private static final Map<String, Set<Setting>> UNSET = new HashMap<>();
+
+  private static final ThreadLocal<Read> LAST_READ = new ThreadLocal<>();
+  private static final ThreadLocal<Excuse> EXCUSE = ThreadLocal.withInitial(() -> Excuse.NONE);
+
+  /** Whether any type has ever been outdated. Until then nothing here takes the lock. */
   private static volatile boolean any;
 
   private OutdatedTypes() {}
 
-  /** Notes that the program is about to be shown a value without these fields. */
-  static synchronized void add(UnknownFields unknown) {
-    unknown.types().forEach(type -> BY_TYPE.computeIfAbsent(type, t -> unknown.consequence()));
+  /** Notes that a codec's own {@code decode} is about to return a value without these fields. */
+  static synchronized void decoded(UnknownFields unknown) {
+    add(unknown.types(), null, Setting.UNNAMED, unknown::consequence);
+  }
+
+  /** Notes that a read is about to show a value without these fields. */
+  public static synchronized void read(Codec<?> codec, UnknownFields unknown) {
+    if (unknown.unseen().isEmpty()) {
+      return;
+    }
+    Set<Object> types = Collections.newSetFromMap(new WeakHashMap<>());
+    types.addAll(unknown.types());
+    if (!(codec instanceof Schema)) {
+      OWN_CODECS.add(codec);
+      OWN_CODECS.stream().filter(codec::equals).forEach(types::add);
+    }
+    Read read =
+        new Read(
+            types,
+            new UnknownFields(List.of(), unknown.example(), unknown.removal(), unknown.unseen()));
+    add(read, SOME_TABLE, "a stored value");
+    LAST_READ.set(read);
+  }
+
+  /** Notes the key of the value that this thread has just decoded for a read. */
+  public static void readFrom(String table, String key) {
+    Read read = any ? LAST_READ.get() : null;
+    if (read != null) {
+      LAST_READ.remove();
+      place(read, new Key(table, key));
+    }
+  }
+
+  private static synchronized void place(Read read, Key key) {
+    add(read, key.table(), key);
+    read.types.forEach(type -> remove(CAUSES.get(type), SOME_TABLE, unseen -> true));
+  }
+
+  private static void add(Read read, String table, Object source) {
+    for (Setting unseen : read.unknown.unseen()) {
+      if (!UNSET.getOrDefault(table, Set.of()).contains(unseen)) {
+        add(read.types, table, unseen, () -> read.unknown.consequenceOfReading(source));
+      }
+    }
+  }
+
+  private static void add(
+      Collection<?> types, @Nullable String table, Setting unseen, Supplier<String> reason) {
+    for (Object type : types) {
+      Map<Cause, String> causes = CAUSES.computeIfAbsent(type, unused -> new LinkedHashMap<>());
+      Setting kept = UnknownFields.bounded(unseen, causes.keySet().stream().map(Cause::unseen));
+      causes.computeIfAbsent(new Cause(table, kept), unused -> reason.get());
+    }
     any = true;
+  }
+
+  /** Hears that reads of a table miss nothing by these, whether they are past or to come. */
+  public static synchronized void unset(String table, Set<Setting> unset) {
+    if (!unset.isEmpty()) {
+      UNSET.put(table, unset);
+      CAUSES.values().forEach(causes -> remove(causes, table, unset::contains));
+    }
+  }
+
+  /** Hears that an operator has removed the fields with some names from a table's values. */
+  public static synchronized void retired(String table, Predicate<String> field) {
+    CAUSES.values().forEach(causes -> remove(causes, table, unseen -> field.test(unseen.field())));
+  }
+
+  private static void remove(
+      @Nullable Map<Cause, String> causes, String table, Predicate<Setting> unseen) {
+    if (causes != null) {
+      causes.keySet().removeIf(cause -> table.equals(cause.table) && unseen.test(cause.unseen));
+    }
+  }
+
+  /** Runs code that some causes do not stop. */
+  public static <T> T excusing(Excuse excuse, Supplier<T> code) {
+    Excuse outer = EXCUSE.get();
+    EXCUSE.set(excuse);
+    try {
+      return code.get();
+    } finally {
+      EXCUSE.set(outer);
+    }
+  }
+
+  /** Returns false if no type can be outdated. */
+  public static boolean mayBeAny() {
+    return any;
   }
 
   /** Throws {@link CodecException} if the codec's values can hold an outdated type. */
   public static void requireNoneIn(Codec<?> codec) {
-    String reason = any ? reasonFor(codec) : null;
-    if (reason != null) {
-      throw new CodecException(reason, null);
+    if (any) {
+      typesOf(codec).forEach(OutdatedTypes::requireCurrent);
     }
   }
 
@@ -43,29 +166,46 @@ public final class OutdatedTypes {
    */
   public static void requireNoneIn(Codec<?> codec, Object value, Function<Class<?>, Field[]> kept) {
     requireNoneIn(codec);
-    Object part = any ? Contents.find(value, kept, each -> reasonForClassOf(each) != null) : null;
+    Object part = any ? Contents.find(value, kept, OutdatedTypes::isOutdated) : null;
     if (part != null) {
-      throw new CodecException(Objects.requireNonNull(reasonForClassOf(part)), null);
+      requireCurrent(part.getClass());
     }
   }
 
-  private static synchronized @Nullable String reasonForClassOf(Object part) {
+  private static boolean isOutdated(Object part) {
     return Structure.of(part.getClass()).kind == Structure.Kind.OBJECT
-        ? BY_TYPE.get(part.getClass())
-        : null;
+        && reasonFor(part.getClass(), EXCUSE.get()) != null;
   }
 
-  static boolean anyIn(Codec<?> codec) {
-    return any && reasonFor(codec) != null;
+  private static void requireCurrent(Object type) {
+    String reason = reasonFor(type, EXCUSE.get());
+    if (reason != null) {
+      throw new CodecException(reason, null);
+    }
   }
 
-  private static synchronized @Nullable String reasonFor(Codec<?> codec) {
-    if (codec instanceof Schema<?> schema) {
-      return schema.types().stream()
-          .map(BY_TYPE::get)
-          .filter(Objects::nonNull)
-          .findAny()
-          .orElse(null);
+  /** Whether a codec's own {@code decode} has returned one of this codec's types in part. */
+  static boolean anyDecodedIn(Codec<?> codec) {
+    return any && typesOf(codec).stream().anyMatch(type -> reasonFor(type, Excuse.READS) != null);
+  }
+
+  /** Returns the fields of a codec's types that the program has not been shown. */
+  public static synchronized List<String> unseenIn(Codec<?> codec) {
+    return typesOf(codec).stream()
+        .flatMap(type -> CAUSES.getOrDefault(type, Map.of()).keySet().stream())
+        .map(cause -> cause.unseen.field())
+        .toList();
+  }
+
+  private static Collection<?> typesOf(Codec<?> codec) {
+    return codec instanceof Schema<?> schema ? schema.types() : List.of(codec);
+  }
+
+  private static synchronized @Nullable String reasonFor(Object type, Excuse excuse) {
+    for (Map.Entry<Cause, String> each : CAUSES.getOrDefault(type, Map.of()).entrySet()) {
+      if (excuse == Excuse.NONE || (excuse == Excuse.READS && each.getKey().table == null)) {
+        return each.getValue();
+      }
     }
     return null;
   }

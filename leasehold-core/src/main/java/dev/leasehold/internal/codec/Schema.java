@@ -2,6 +2,9 @@ package dev.leasehold.internal.codec;
 
 import dev.leasehold.Codec;
 import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +26,17 @@ public interface Schema<V> extends Codec<V> {
   /** Returns the classes or message types that a value can hold, its own included. */
   Collection<?> types();
 
-  /** Whether one of those types is nested in the values, where {@link Contents} cannot find it. */
-  default boolean isHiddenInside(Object type) {
-    return false;
+  /** Returns the names of the fields that this build has for each type, by that type's name. */
+  default Map<String, List<String>> fieldsByType() {
+    return DeclaredTypes.fieldsOfClasses(types());
+  }
+
+  /**
+   * Returns what a value has set in some fields, once for each object. A codec that cannot look for
+   * them returns all of the value.
+   */
+  default List<Setting> settings(byte[] bytes, Collection<String> fields) {
+    return List.of(new Setting("", HexFormat.of().formatHex(bytes)));
   }
 
   /** Encodes a value, whatever this process has read. */
@@ -34,7 +45,6 @@ public interface Schema<V> extends Codec<V> {
   @Override
   default byte[] encode(V value) {
     OutdatedTypes.requireNoneIn(this);
-    var unused = PartialReads.check(value, Comparison.ALL_FIELDS);
     return write(value);
   }
 
@@ -43,7 +53,7 @@ public interface Schema<V> extends Codec<V> {
     Reading<V> reading = read(bytes, false);
     UnknownFields unknown = reading.unknown();
     if (unknown != null && !OwnCodecs.take(unknown)) {
-      OutdatedTypes.add(unknown);
+      OutdatedTypes.decoded(unknown);
     }
     return reading.value();
   }
@@ -51,7 +61,7 @@ public interface Schema<V> extends Codec<V> {
   /** The object does not show it, so this is true of all once {@link #decode} has met one. */
   @Override
   default boolean hasUnknownFields(V decoded) {
-    return OutdatedTypes.anyIn(this);
+    return OutdatedTypes.anyDecodedIn(this);
   }
 
   @Override

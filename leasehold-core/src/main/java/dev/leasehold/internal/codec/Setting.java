@@ -9,4 +9,7 @@ package dev.leasehold.internal.codec;
 public record Setting(String field, String content) {
   /** Stands for something that a codec cannot name. */
   public static final Setting UNNAMED = new Setting("", "");
+
+  /** Stands for the absence of elements that a decoding has added, which a copy would store. */
+  public static final Setting ABSENCE = new Setting("", "absence");
 }

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  * @param types those of {@link Schema#types} that may have such a field
  * @param example names one object's type and fields, as in "a game.Item with the fields [rune]"
  * @param removal says how to declare that it is no longer wanted
- * @param unseen what the decoding has left out. It is empty if this build has every field, but its
- *     own decoding changes one
+ * @param unseen what a copy of the decoded value would lose. It is empty if the decoding has only
+ *     put it in another order or spelling
  */
 public record UnknownFields(
     Collection<?> types, String example, String removal, Set<Setting> unseen) {
@@ -50,9 +50,9 @@ public record UnknownFields(
     return others < MOST_CONTENTS ? setting : new Setting(setting.field(), "");
   }
 
-  /** Whether the decoding has left anything out. */
+  /** Whether the decoding has left a field out. */
   public boolean ofAnotherBuild() {
-    return !unseen.isEmpty();
+    return unseen.stream().anyMatch(each -> !each.equals(Setting.ABSENCE));
   }
 
   /** Returns the failure of a write that would use, replace or store that value. */
@@ -67,7 +67,15 @@ public record UnknownFields(
         + explanation();
   }
 
-  String explanation() {
+  /** Returns why a process that has shown its program that value stores none like it. */
+  String consequenceOfReading(Object key) {
+    return "Only registered procedures may write or delete this type here, since this process has read "
+        + key
+        + " in part, and no copy could be told from a new object. That held "
+        + explanation();
+  }
+
+  private String explanation() {
     return example
         + (ofAnotherBuild()
             ? ", which this build does not know. Repeat the call through a newer build. If no build"

@@ -35,12 +35,8 @@ final class WeakIdentityMap<V> {
 
   private final Map<Held, V> notes = new ConcurrentHashMap<>();
 
-  boolean isEmpty() {
-    return notes.isEmpty();
-  }
-
-  @Nullable V get(@Nullable Object key) {
-    return key == null || notes.isEmpty() ? null : notes.get(new Held(key));
+  @Nullable V get(Object key) {
+    return notes.get(new Held(key));
   }
 
   /** The note must not refer to its key. */

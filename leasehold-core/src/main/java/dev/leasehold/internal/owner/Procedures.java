@@ -1,9 +1,12 @@
 package dev.leasehold.internal.owner;
 
+import dev.leasehold.Codec;
 import dev.leasehold.Procedure;
 import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.key.WrittenTables;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Puts;
+import dev.leasehold.internal.peer.Terms;
 import dev.leasehold.internal.value.Logic;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,20 +47,36 @@ final class Procedures {
         return false;
       }
     }
-    return run.logic() != null || find(run) != null || puts(run).has(run.procedure());
-  }
-
-  /** Returns the code for a call that this process {@linkplain #canRun can run}. */
-  Logic logic(Ask.Run run) {
     if (run.logic() != null) {
-      return run.logic();
+      return true;
     }
     Registered registered = find(run);
     if (registered == null) {
-      return puts(run).logic(run.procedure(), run.argument()).living(run.livesMillis());
+      return puts(run).has(run.procedure());
     }
-    registered.runs = Math.min(PROVING_RUNS, registered.runs + 1);
-    return Logic.of(registered.procedure, run.argument()).living(run.livesMillis());
+    List<Codec<?>> codecs = new WrittenTables(owned, run.keys()).codecs();
+    return run.procedure().terms().admit(registered.procedure.argument(), codecs);
+  }
+
+  /** Returns the code for a call that this process {@linkplain #canRun can run}. */
+  Logic logic(Ask.Run run, boolean isOwnCall) {
+    if (run.logic() != null) {
+      return run.logic();
+    }
+    WrittenTables tables = new WrittenTables(owned, run.keys());
+    Registered registered = find(run);
+    Logic logic;
+    if (registered == null) {
+      logic = puts(run).logic(run.procedure(), run.argument());
+    } else {
+      registered.runs = Math.min(PROVING_RUNS, registered.runs + 1);
+      logic = Logic.ofRegistered(registered.procedure, run.argument());
+    }
+    Terms terms = run.procedure().terms();
+    if (!isOwnCall && !terms.unseen().isEmpty()) {
+      logic = logic.checkedBy(cells -> terms.requireUnseenKept(cells, tables.codecs()));
+    }
+    return tables.settingNoHeldField(logic).living(run.livesMillis());
   }
 
   /** Whether a call's code may run in a turn that its caller's thread takes. */

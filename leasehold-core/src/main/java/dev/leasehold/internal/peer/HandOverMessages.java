@@ -33,7 +33,12 @@ public final class HandOverMessages {
       implements Message {
     @Override
     public @Nullable Message at(Level level) {
-      return level.has(Level.V0_8) ? this : null;
+      if (!level.has(Level.V0_8)) {
+        return null;
+      }
+      return procedure.isBeyond(level)
+          ? new CanYouRun(search, Signature.NONE, keys, key, fields, take)
+          : this;
     }
   }
 

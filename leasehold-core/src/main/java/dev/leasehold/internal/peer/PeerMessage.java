@@ -2,6 +2,7 @@ package dev.leasehold.internal.peer;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Fixed;
 import dev.leasehold.internal.wire.Level;
@@ -12,6 +13,7 @@ import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What members say to each other. A member also sends these to itself, without encoding them. */
@@ -98,6 +100,31 @@ public sealed interface PeerMessage extends Message {
     @Override
     public int tag() {
       return after == 0 && startByMillis == ANY_TIME && !retry ? SHORT_TAG : TAG;
+    }
+
+    /** An owner that is asked for a procedure which nobody has leaves the call to its caller. */
+    @Override
+    public Message at(Level level) {
+      if (!(ask instanceof Ask.Run run) || !run.procedure().isBeyond(level)) {
+        return this;
+      }
+      Ask.Run nameless =
+          new Ask.Run(
+              run.stamp(), Signature.NONE, Value.ABSENT, run.keys(), run.loans(), List.of(), null);
+      return new Forward(
+          call,
+          sequence,
+          fromMember,
+          toMember,
+          key,
+          confirmed,
+          wantsKey,
+          load,
+          budgetMillis,
+          nameless,
+          after,
+          startByMillis,
+          retry);
     }
 
     @Override

@@ -22,13 +22,6 @@ public final class Puts {
 
   public static final Value NO = Value.of(Receipt.mismatch());
 
-  /** A delete that is refused if the value has fields that this build does not know. */
-  public static final Logic DELETING =
-      cells -> {
-        cells.at(0).set(null);
-        return Value.ABSENT;
-      };
-
   /** Null if the codec's model matters, and cannot be told. */
   public final @Nullable Signature put;
 

@@ -4,15 +4,19 @@ import dev.leasehold.Command;
 import dev.leasehold.Procedure;
 import dev.leasehold.Transfer;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Wire;
 import java.util.List;
 
 /** Names a procedure between processes. A command and a transfer of one name are not the same. */
-public record Signature(String name, int version, Kind kind) {
+public record Signature(String name, int version, Kind kind, Terms terms) {
   /** Stands for code that travels only within its own process. */
   public static final Signature NONE = new Signature("", 0, Kind.UNSTATED);
 
   private static final List<Kind> KINDS = List.of(Kind.values());
+
+  /** Set above the kind if terms follow. */
+  private static final long HAS_TERMS = 1L << 40;
 
   /** The interface that it implements, unless it is the library's own code. */
   public enum Kind {
@@ -28,8 +32,12 @@ public record Signature(String name, int version, Kind kind) {
     }
   }
 
-  public static Signature of(Procedure<?, ?> procedure) {
-    return new Signature(procedure.name(), procedure.version(), Kind.of(procedure));
+  public Signature(String name, int version, Kind kind) {
+    this(name, version, kind, Terms.NONE);
+  }
+
+  public static Signature of(Procedure<?, ?> procedure, Terms terms) {
+    return new Signature(procedure.name(), procedure.version(), Kind.of(procedure), terms);
   }
 
   /** Whether a procedure of this name is the one that is asked for. */
@@ -37,18 +45,32 @@ public record Signature(String name, int version, Kind kind) {
     return procedure.version() == version && kind == Kind.of(procedure);
   }
 
+  /** Whether a member of that level could not check its terms, and so is sent {@link #NONE}. */
+  boolean isBeyond(Level level) {
+    return !level.has(Level.V0_9) && !terms.isNone();
+  }
+
   /** The kind goes above the version's 32 bits. */
   static void put(Buffer out, Signature signature) {
     Wire.putString(out, signature.name);
-    Wire.putNumber(
-        out, (long) signature.kind.ordinal() << 32 | Integer.toUnsignedLong(signature.version));
+    long number = (long) signature.kind.ordinal() << 32 | Integer.toUnsignedLong(signature.version);
+    Terms terms = signature.terms;
+    Wire.putNumber(out, terms.isNone() ? number : number | HAS_TERMS);
+    if (!terms.isNone()) {
+      Wire.putList(out.writeLong(terms.argument()), terms.unseen(), Wire::putString);
+    }
   }
 
   static Signature get(Buffer in) {
     String name = Wire.getString(in);
     long number = Wire.getNumber(in);
-    long kind = number >>> 32;
+    long kind = (number & ~HAS_TERMS) >>> 32;
     return new Signature(
-        name, (int) number, kind < KINDS.size() ? KINDS.get((int) kind) : Kind.UNSTATED);
+        name,
+        (int) number,
+        kind < KINDS.size() ? KINDS.get((int) kind) : Kind.UNSTATED,
+        (number & HAS_TERMS) == 0
+            ? Terms.NONE
+            : new Terms(in.readLong(), Wire.getList(in, Wire::getString)));
   }
 }

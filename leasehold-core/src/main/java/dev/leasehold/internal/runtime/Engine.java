@@ -17,6 +17,7 @@ import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.owner.Host;
 import dev.leasehold.internal.peer.AlarmMessages;
+import dev.leasehold.internal.peer.CensusMessage;
 import dev.leasehold.internal.peer.HandOverMessages;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
@@ -52,6 +53,7 @@ public final class Engine implements Actor {
           .or(CopyMessage.READER)
           .or(AlarmMessages.READER)
           .or(HandOverMessages.READER)
+          .or(CensusMessage.READER)
           .or(
               Envelopes.reader(
                   ShardMessages.READER.or(CoordinatorMessages.READER).or(InspectMessages.READER)));
@@ -118,6 +120,8 @@ public final class Engine implements Actor {
       router.handOver.receive(from, question);
     } else if (message instanceof HandOverMessages.AbilityIs answer) {
       router.handOver.receive(from, answer);
+    } else if (message instanceof CensusMessage census) {
+      router.censuses.receive(from, census);
     } else if (message instanceof Request request) {
       host.inspector.receive(from, request);
     } else if (message instanceof HaveSeen seen) {
@@ -241,7 +245,7 @@ public final class Engine implements Actor {
     rpc.findLeaders();
     context.become(new Context.Incarnation(lease, directory.client));
     router.expiry.joined(lastingRpc, layout);
-    router.handOver.joined(lastingRpc, layout);
+    router.fleet.joined(lastingRpc, layout);
   }
 
   /** Drops everything that was held under the last lease. */

@@ -49,8 +49,15 @@ public record Rollout(List<String> held, List<String> retired) {
     return new Rollout(Stream.concat(held.stream(), paths.stream()).distinct().toList(), retired);
   }
 
-  /** Returns this with a field that writes may set from now on. */
-  public Rollout allowing(String path) {
+  /** Returns a stored entry, if there is one, with a field that writes may set from now on. */
+  public static byte @Nullable [] allowing(byte @Nullable [] stored, String path) {
+    SchemaEntry entry = SchemaEntry.of(stored);
+    return entry.rollout().held.contains(path)
+        ? entry.with(entry.rollout().allowing(path)).toBytes()
+        : stored;
+  }
+
+  Rollout allowing(String path) {
     return new Rollout(held.stream().filter(each -> !each.equals(path)).toList(), retired);
   }
 

@@ -1,15 +1,21 @@
 package dev.leasehold.internal.schema;
 
 import dev.leasehold.CodecException;
-import dev.leasehold.internal.codec.UntraceableTypes;
+import dev.leasehold.internal.codec.OutdatedTypes;
+import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.store.Key;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +32,13 @@ public final class TableSchema {
   /** Completes once the entry has this build's fields, or with the reason why it cannot. */
   public final CompletableFuture<Optional<String>> verdict = new CompletableFuture<>();
 
+  public final HeldFields held;
+
   private final BuildFields build;
   private final Map<String, Long> readNanos = new HashMap<>();
   private @Nullable Integer retirements;
+  private SchemaEntry known;
+  private Set<Line> lacked = Set.of();
   private int entriesLearnt;
   private volatile IdentityHashMap<Outline, Map<String, Guest>> guests = new IdentityHashMap<>();
 
@@ -36,6 +46,8 @@ public final class TableSchema {
   public TableSchema(String table, JsonCodec<?> plain) {
     key = new Key(SchemaEntry.TABLE, table);
     build = new BuildFields(plain);
+    known = build.entry;
+    held = new HeldFields(table);
     codec = plain.withGuests(outline -> guests.getOrDefault(outline, Map.of()));
   }
 
@@ -49,23 +61,68 @@ public final class TableSchema {
   }
 
   /**
-   * Returns the entry with this build's fields. That is an equal one if it had them all.
+   * Returns the entry with this build's fields, of which it holds the added ones. That is an equal
+   * one if it had them all.
    *
    * @throws CodecException if this build does not fit it
    */
   public SchemaEntry addedTo(SchemaEntry entry) {
-    return EntryMerge.of(entry, build);
+    SchemaEntry grown = EntryMerge.of(entry, build);
+    List<String> added =
+        grown.list().stream()
+            .filter(each -> each.line().notes().contains(Line.Note.ADDED))
+            .map(SchemaEntry.Listed::path)
+            .filter(path -> entry.field(path) == null && grown.field(path) != null)
+            .toList();
+    return grown.with(grown.rollout().holding(added));
   }
 
   /** Takes in other builds' fields. */
   public void learn(SchemaEntry entry) {
     entriesLearnt++;
     guests = Guests.of(entry, build);
-    UntraceableTypes.reconsider();
-    if (retirements != null && retirements < entry.rollout().retired().size()) {
-      UntraceableTypes.retiredIn(key.name());
+    known = withOwnFields(entry);
+    lacked = Guests.lacked(known, build);
+    held.learn(known);
+    Set<Setting> unset = new HashSet<>();
+    for (Map<String, Guest> ofClass : guests.values()) {
+      ofClass.forEach((name, guest) -> unset.add(new Setting(name, guest.json())));
     }
-    retirements = entry.rollout().retired().size();
+    unset.removeIf(setting -> setting.content().equals(Guest.NEVER_UNSET.json()));
+    OutdatedTypes.unset(key.name(), unset);
+    learnRetired(entry.rollout().retired());
+  }
+
+  /** This build may write as soon as it has added them, and before its watch has shown them. */
+  private SchemaEntry withOwnFields(SchemaEntry entry) {
+    try {
+      return addedTo(entry);
+    } catch (CodecException misfit) {
+      return entry;
+    }
+  }
+
+  /** Only a retirement that comes after a read gives up what that read has missed. */
+  private void learnRetired(List<String> paths) {
+    int seen = Objects.requireNonNullElse(retirements, paths.size());
+    for (String path : paths.subList(Math.min(seen, paths.size()), paths.size())) {
+      OutdatedTypes.retired(key.name(), name -> path.endsWith("." + name) && !missesAny(name));
+    }
+    retirements = paths.size();
+  }
+
+  /** Whether this build lacks a field of that name, in any class, that writes may set. */
+  private boolean missesAny(String name) {
+    Set<Line> inUse = Collections.newSetFromMap(new IdentityHashMap<>());
+    inUse.addAll(lacked);
+    known.rollout().held().forEach(path -> inUse.remove(known.field(path)));
+    return inUse.stream().anyMatch(line -> line.name().equals(name));
+  }
+
+  /** Whether this build would read a value in part if the field at a path were set. */
+  public boolean lacks(String path) {
+    Line line = known.field(path);
+    return refusal() == null && (line == null || lacked.contains(line));
   }
 
   public int entriesLearnt() {

@@ -1,7 +1,10 @@
 package dev.leasehold.internal.value;
 
 import dev.leasehold.Procedure;
+import dev.leasehold.internal.codec.OutdatedTypes;
+import dev.leasehold.internal.codec.OutdatedTypes.Excuse;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The user's code for one write, with its argument bound. */
 @FunctionalInterface
@@ -25,6 +28,27 @@ public interface Logic {
   /** Returns the logic of one call of a procedure. */
   static <A, R> Logic of(Procedure<A, R> procedure, Value argument) {
     return new Named(procedure.name(), cells -> cells.call(procedure, argument));
+  }
+
+  /**
+   * The same for one that this process has registered. Any member may run that, so it depends only
+   * on its keys and its argument, and on nothing that this process has read in part.
+   */
+  static <A, R> Logic ofRegistered(Procedure<A, R> procedure, Value argument) {
+    Logic call = of(procedure, argument).checkedBy(ScratchCells::encodeAll);
+    return new Named(
+        procedure.name(), cells -> OutdatedTypes.excusing(Excuse.READS, () -> call.run(cells)));
+  }
+
+  /** Returns this logic with a last step, which throws if the write must not be applied. */
+  default Logic checkedBy(Consumer<ScratchCells> check) {
+    return new Named(
+        function(),
+        cells -> {
+          Value result = run(cells);
+          check.accept(cells);
+          return result;
+        });
   }
 
   /** Returns this logic with a time to live for each key, unless the list is empty. */

@@ -7,17 +7,12 @@ import dev.leasehold.CodecException;
 import dev.leasehold.Procedure;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.FieldRefusal;
+import dev.leasehold.internal.codec.FieldRefusal.Remedy;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.UnknownFields;
-import dev.leasehold.internal.codec.UntraceableTypes;
 import dev.leasehold.internal.codec.json.JsonCodec;
-import dev.leasehold.internal.schema.OlderArgument;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +47,23 @@ public final class ScratchCells implements Cells {
       cells[index].encode();
     }
     return cells[index].whole(clock);
+  }
+
+  /** Returns what a key held before this write, without its expiry time. */
+  public Value original(int index) {
+    return cells[index].original;
+  }
+
+  void encodeAll() {
+    for (int i = 0; i < cells.length; i++) {
+      var unused = value(i);
+    }
+  }
+
+  /** Returns a failure, with a {@link FieldRefusal} for the engine. */
+  public CodecException refusal(CodecException failure, String fields, int index, Remedy remedy) {
+    failure.addSuppressed(new FieldRefusal(fields, index, remedy, !isLastTry));
+    return failure;
   }
 
   /** Gives each key the time to live of its caller's view, or 0 for none. */
@@ -109,46 +121,10 @@ public final class ScratchCells implements Cells {
       cell.requireSetIfChanged();
       isKept |= cell.holds(result);
     }
-    if (decoded != null
-        && procedure.argument() instanceof JsonCodec<A> json
-        && mayLackStoredFields(json, argument, decoded)) {
-      requireNothingLost(new OlderArgument(json, argument.bytes()));
-    }
     Value encoded = Value.encode(procedure.result(), result);
     return isKept && procedure.result() instanceof JsonCodec
         ? KeptResults.marked(encoded)
         : encoded;
-  }
-
-  /**
-   * Whether an argument shares a class with a key, and this build would have written it otherwise.
-   */
-  private <A> boolean mayLackStoredFields(JsonCodec<A> codec, Value argument, A decoded) {
-    for (int i = 0; i < cells.length && !argument.encodedHere; i++) {
-      if (cells[i].codec instanceof JsonCodec<?> json
-          && !Collections.disjoint(json.types(), codec.types())) {
-        return !Arrays.equals(codec.write(decoded), argument.bytes());
-      }
-    }
-    return false;
-  }
-
-  private void requireNothingLost(OlderArgument argument) {
-    Map<OlderArgument.Setting, Integer> left = new HashMap<>();
-    for (Scratch<?> cell : cells) {
-      argument
-          .setIn(cell.codec, value(cell.index).bare().bytes())
-          .forEach(set -> left.merge(set, 1, Integer::sum));
-    }
-    for (Scratch<?> cell : cells) {
-      for (OlderArgument.Setting set : argument.setIn(cell.codec, cell.original.bytes())) {
-        if (left.merge(set, -1, Integer::sum) < 0) {
-          throw new CodecException(
-              "The procedure would drop the field '" + set.name() + "', which its argument lacks",
-              null);
-        }
-      }
-    }
   }
 
   /** Code that catches a cell's refusal must not go on to an outcome, which would be final. */
@@ -254,10 +230,9 @@ public final class ScratchCells implements Cells {
     }
 
     private void refuse(UnknownFields unknown, boolean suitsNewerBuild) {
-      refusal = unknown.refusal();
       // Only a procedure has code in another build.
-      refusal.addSuppressed(
-          new FieldRefusal(unknown.example(), index, suitsNewerBuild && mayStayUnset, !isLastTry));
+      Remedy remedy = suitsNewerBuild && mayStayUnset ? Remedy.NEWER_BUILD : Remedy.NONE;
+      refusal = refusal(unknown.refusal(), unknown.example(), index, remedy);
       throw refusal;
     }
 
@@ -315,9 +290,6 @@ public final class ScratchCells implements Cells {
         requireWholeOrUnreadable();
       } else if (read == null) {
         requireWhole();
-      }
-      if (!mayStayUnset) {
-        UntraceableTypes.requireNoneMade(codec, replacement, read);
       }
       become(Value.encode(codec, replacement));
     }

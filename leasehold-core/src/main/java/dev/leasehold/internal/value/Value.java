@@ -7,7 +7,6 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.OwnCodecs;
-import dev.leasehold.internal.codec.PartialReads;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
@@ -15,14 +14,12 @@ import dev.leasehold.internal.codec.json.JsonForms;
 import dev.leasehold.internal.codec.json.LastingForm;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
-import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * One state of a key: its bytes, which never change, and their decoding if it can be shared.
  *
  * <p>No write rests on a value that has fields which this build does not know. Such a value leaves
- * this class in one way, {@link #decode}, which notes its objects in {@link PartialReads}, and
+ * this class in one way, {@link #decode}, which notes its types in {@link OutdatedTypes}, and
  * {@link #encode} refuses those. Everything that writes uses {@link #decodeWhole}, which refuses
  * the value.
  */
@@ -76,10 +73,9 @@ public final class Value {
       return ABSENT;
     }
     OutdatedTypes.requireNoneIn(codec, value, Sameness.keptBy(codec));
-    boolean mayShareParts = !PartialReads.check(value, Sameness.keptBy(codec));
     // Readers share the copy, so the bytes are made from it: another thread may be changing the
     // value.
-    V copy = mayShareParts && codec instanceof JsonCodec<V> json ? json.readBack(value) : null;
+    V copy = codec instanceof JsonCodec<V> json ? json.readBack(value) : null;
     Value encoded = sized(codec.encode(copy == null ? value : copy));
     if (copy == null) {
       encoded.requireReadsBack(codec, value);
@@ -197,35 +193,9 @@ public final class Value {
   @SuppressWarnings("unchecked") // A process has one codec for each table.
   public <V> @Nullable V decode(Codec<V> codec) {
     Object shared = decoded;
-    return shared != null ? (V) shared : decodeForReader(codec);
-  }
-
-  private <V> @Nullable V decodeForReader(Codec<V> codec) {
-    List<UnknownFields> unknown = new ArrayList<>(0);
-    V value = decodeBytes(codec, unknown::add);
-    if (value != null && !unknown.isEmpty()) {
-      V twin = Objects.requireNonNull(of(bytes).decodeBytes(codec, again -> {}));
-      PartialReads.add(
-          codec,
-          value,
-          twin,
-          unknown.get(0),
-          Sameness.keptBy(codec),
-          wholeness(bytes, new WeakReference<>(codec)));
-    }
-    return value;
-  }
-
-  /** The test may be kept for long, so it keeps neither the codec nor a decoding alive. */
-  private static BooleanSupplier wholeness(byte @Nullable [] bytes, WeakReference<Codec<?>> with) {
-    return () -> {
-      Codec<?> codec = with.get();
-      try {
-        return codec != null && of(bytes).decodeWhole(codec) != null;
-      } catch (CodecException stillUnknown) {
-        return false;
-      }
-    };
+    return shared != null
+        ? (V) shared
+        : decodeBytes(codec, unknown -> OutdatedTypes.read(codec, unknown));
   }
 
   /**

@@ -276,6 +276,12 @@ class SchemaEntryTest {
             + "{'step':'FIELD','name':'lives','kinds':['number'],'unset':'0',"
             + "'notes':['ADDED','LEFT_OUT']}]]}";
     openAll(AliasedGold.class, SparseLives.class);
+    String held = sample.replace("'places'", "'held':['$.lives'],'places'");
+    assertThat(SchemaEntry.of(json(held))).isEqualTo(entry);
+    assertThat(text(entry.toBytes())).isEqualTo(held);
+    assertThat(text(entry.retiring("$.x").toBytes()))
+        .contains("'retirements':1,'retired':['$.x'],'held'");
+    entry = entry.with(entry.rollout().allowing("$.lives"));
     assertThat(SchemaEntry.of(json(sample))).isEqualTo(entry);
     assertThat(text(entry.toBytes())).isEqualTo(sample);
   }

@@ -26,6 +26,8 @@ import dev.leasehold.Command;
 import dev.leasehold.RefusedException;
 import dev.leasehold.Retired;
 import dev.leasehold.Transfer;
+import dev.leasehold.internal.codec.OutdatedTypes;
+import dev.leasehold.internal.codec.Setting;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,13 +35,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An old build meets what a newer one stored. Names that start with x are the newer build's. */
+/**
+ * An old build meets what a newer one stored. Names that start with x are the newer build's. A read
+ * of such a field outdates its class in this JVM, so each test that reads one has its own classes.
+ */
 class UnknownFieldsTest {
   @JsonIgnoreProperties(ignoreUnknown = true)
   record Item(String name) {}
@@ -155,7 +161,7 @@ class UnknownFieldsTest {
   record Purse(long gold) {}
 
   @Test
-  void aNestedObjectOfNumbersThatWasReadInPartIsNotRebuilt() {
+  void aProcessThatHasReadOneWritesNothingThatCanHoldItsClass() {
     Codec<Chest> chests = Codecs.json(Chest.class);
     assertThat(Value.encode(chests, new Chest(List.of(new Sword(1)))).size()).isPositive();
     Value stored = json("{'gold':1,'sword':{'wear':5,'x':9}}");
@@ -165,30 +171,53 @@ class UnknownFieldsTest {
     assertRefused(Writes.update(Codecs.json(Knight.class), stored, knight -> knight));
     Sword copy = new Sword(read.sword().wear() + 1);
     assertRefused(Writes.update(chests, Value.ABSENT, none -> new Chest(List.of(copy))));
-    assertThatThrownBy(() -> Value.encode(Codecs.json(Sword.class), read.sword()))
+    assertThatThrownBy(() -> Value.encode(Codecs.json(Sword.class), copy))
         .isInstanceOf(CodecException.class)
         .hasMessageContainingAll("Sword", "[x]", "newer build", "@Retired");
-    assertThat(
-            updated(Knight.class, "{'gold':1,'sword':{'wear':1}}", k -> new Knight(2, k.sword())))
-        .contains("'gold':2");
+    assertThat(updated(Purse.class, "{'gold':1}", p -> new Purse(2))).isEqualTo("{'gold':2}");
   }
 
-  record Squire(String name, String lord, List<String> deeds) {
-    Squire {
-      lord = lord == null ? "nobody" : lord;
-      deeds = deeds == null ? List.of() : deeds;
-    }
-  }
+  record Squire(String name, long gold) {}
 
   @Test
-  void aCopyIsKnownByThePartsThatItSharesAndNotByConstants() {
+  void nothingIsStoredThatCouldHaveBeenMadeFromOne() {
     Codec<Squire> codec = Codecs.json(Squire.class);
-    Squire read = json("{'name':'ada','deeds':null,'x':9}").decode(codec);
-    assertRefused(Writes.update(codec, Value.ABSENT, none -> new Squire(read.name(), "bo", null)));
-    assertThat(Value.encode(codec, new Squire("ada", null, null)).size()).isPositive();
+    long gold = json("{'name':'ada','gold':70,'x':9}").decode(codec).gold();
+    Value bo = json("{'name':'bo','gold':0}");
+    Command<Squire, Void, Void> pay =
+        new Command<>(
+            "pay",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (cell, none) -> {
+              cell.set(new Squire(cell.get().name(), gold));
+              return null;
+            });
 
-    Squire vassal = Value.encode(codec, new Squire("bo", read.name(), null)).decode(codec);
-    assertThat(Value.encode(codec, new Squire(vassal.lord(), null, null)).size()).isPositive();
+    assertRefused(Writes.update(codec, Value.ABSENT, none -> new Squire("countess", gold)));
+    assertRefused(Writes.update(codec, bo, squire -> new Squire(squire.name(), gold)));
+    assertRefused(call(pay, Value.ABSENT, codec, bo));
+  }
+
+  record Page(long gold) {}
+
+  @Test
+  void theRefusalEndsOnceEachFieldIsRetiredInItsTableOrFoundToHaveBeenUnset() {
+    Codec<Page> codec = Codecs.json(Page.class);
+    Supplier<Effect> write = () -> Writes.update(codec, Value.ABSENT, none -> new Page(1));
+    json("{'gold':1,'x':0,'xx':9}").decode(codec);
+    OutdatedTypes.readFrom("pages", "ada");
+    json("{'gold':1,'xxx':9}").decode(codec);
+    OutdatedTypes.readFrom("pages", "bo");
+
+    OutdatedTypes.unset("pages", Set.of(new Setting("x", "0"), new Setting("xx", "0")));
+    OutdatedTypes.retired("others", field -> true);
+    assertThat(write.get().cause()).hasMessageContaining("pages/ada");
+    OutdatedTypes.retired("pages", "xx"::equals);
+    assertThat(write.get().cause()).hasMessageContaining("pages/bo");
+    OutdatedTypes.retired("pages", "xxx"::equals);
+    assertThat(stored(write.get())).containsExactly("{'gold':1}");
   }
 
   record Scroll(int uses) {}
@@ -295,13 +324,12 @@ class UnknownFieldsTest {
   record Rod(int charges) {}
 
   @Test
-  void aWrappedCodecRefusesOnlyWhatWasReadInPart() {
+  void aWrappedCodecOutdatesItsTypesOnlyOnceTheProgramHasReadOne() {
     Codec<Rod> codec = new Wrapper<>(Codecs.json(Rod.class), true);
     assertRefused(Writes.update(codec, json("{'charges':1,'x':9}"), rod -> rod));
     assertThat(stored(Writes.update(codec, json("{'charges':1}"), rod -> rod))).hasSize(1);
-    Rod read = json("{'charges':1,'x':9}").decode(codec);
-    assertRefused(Writes.update(Codecs.json(Rod.class), json("{'charges':1}"), rod -> read));
-    assertThat(stored(Writes.update(codec, json("{'charges':1}"), rod -> rod))).hasSize(1);
+    assertThat(json("{'charges':1,'x':9}").decode(codec)).isEqualTo(new Rod(1));
+    assertRefused(Writes.update(Codecs.json(Rod.class), json("{'charges':1}"), rod -> rod));
   }
 
   record Wand(int charges) {}
@@ -344,8 +372,8 @@ class UnknownFieldsTest {
     assertRefused(Writes.put(new FirstByte(), json("12"), json("3")));
     assertRefused(Writes.update(new FirstByte(), json("12"), value -> value));
     assertThat(stored(Writes.update(new FirstByte(), json("1"), v -> v))).containsExactly("1");
-    byte[] read = json("12").decode(new FirstByte());
-    assertRefused(Writes.update(new FirstByte(), json("1"), value -> read));
+    assertThat(json("12").decode(new FirstByte())).hasSize(2);
+    assertRefused(Writes.update(new FirstByte(), json("1"), value -> value));
   }
 
   static final class Ring {

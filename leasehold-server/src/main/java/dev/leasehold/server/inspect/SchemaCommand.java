@@ -2,9 +2,12 @@ package dev.leasehold.server.inspect;
 
 import static dev.leasehold.server.inspect.Terminal.row;
 
+import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdException;
+import dev.leasehold.Table;
 import dev.leasehold.internal.schema.Line;
+import dev.leasehold.internal.schema.Rollout;
 import dev.leasehold.internal.schema.SchemaEntry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,6 +36,14 @@ public final class SchemaCommand extends MemberCommand {
           "Removes a field, such as '$.fame', from each value that has it set, so that builds which"
               + " lack it can write those keys. Needs --save or --dry-run.")
   @Nullable String retired;
+
+  @Option(
+      names = "--allow",
+      paramLabel = "PATH",
+      description =
+          "Lets writes set a new field although members that lack it still run. One of those that"
+              + " reads such a value then writes its class only through registered procedures.")
+  @Nullable String allowed;
 
   @Option(
       names = "--save",
@@ -75,7 +86,9 @@ public final class SchemaCommand extends MemberCommand {
   @Override
   Report ask(Inquiry inquiry) throws IOException {
     String table = tableName(tableName);
-    if (retired == null && (dryRun || file != null)) {
+    if (retired != null && allowed != null) {
+      throw new IllegalArgumentException("Give either --retire or --allow");
+    } else if (retired == null && (dryRun || file != null)) {
       throw new IllegalArgumentException("--save and --dry-run go with --retire");
     } else if (retired != null && !dryRun && file == null) {
       throw new IllegalArgumentException(
@@ -98,21 +111,38 @@ public final class SchemaCommand extends MemberCommand {
     if (retired != null) {
       return retire(member, table, entry, retired);
     }
+    return fields(table, allowed == null ? entry : allow(member, table, entry, allowed));
+  }
+
+  private static SchemaEntry allow(Leasehold member, String table, SchemaEntry entry, String path) {
+    if (entry.field(path) == null) {
+      throw new IllegalArgumentException(
+          "No build of the table '%s' has a field %s. A path looks like '$.bag[].rune'"
+              .formatted(table, path));
+    }
+    Table<byte[]> entries = member.table(SchemaEntry.TABLE, Codecs.bytes());
+    return SchemaEntry.of(entries.update(table, stored -> Rollout.allowing(stored, path)));
+  }
+
+  private static Fields fields(String table, SchemaEntry entry) {
     return new Fields(
         table,
         entry.list().stream()
             .filter(listed -> !listed.line().kinds().isEmpty())
-            .map(SchemaCommand::describe)
+            .map(listed -> describe(listed, entry.rollout()))
             .toList());
   }
 
-  private static Field describe(SchemaEntry.Listed listed) {
+  private static Field describe(SchemaEntry.Listed listed, Rollout rollout) {
     Line line = listed.line();
     List<String> notes = new ArrayList<>();
     line.notes().stream()
         .sorted()
         .forEach(note -> notes.add(note.name().toLowerCase(Locale.ROOT).replace('_', ' ')));
     line.aliases().stream().sorted().forEach(alias -> notes.add("alias " + alias));
+    if (rollout.held().contains(listed.path())) {
+      notes.add("held");
+    }
     if (listed.like() != null) {
       notes.add("like " + listed.like());
     }

@@ -96,7 +96,14 @@ class SchemaCommandsTest {
   void anItemThatMayHaveBeenRebuiltFromItsNumbersIsRefusedUntilItsFieldIsRetired() {
     Table<Bag> bags = game.table("bags", Codecs.json(Bag.class));
     Table<RunedBag> runed = member().table("bags", Codecs.json(RunedBag.class));
-    runed.put("ada", new RunedBag(List.of(new RunedItem(1, 9))));
+    Runnable engrave = () -> runed.put("ada", new RunedBag(List.of(new RunedItem(1, 9))));
+    assertThatThrownBy(engrave::run).hasMessageContaining("--allow");
+    assertThat(cluster.run("schema", "bags").out()).contains("held");
+    assertThat(cluster.run("schema", "bags", "--allow", "$.rune").status()).isOne();
+    assertThat(cluster.run("schema", "bags", "--allow", "$.items[].rune").out())
+        .contains("$.items[].rune")
+        .doesNotContain("held");
+    TestCluster.until(() -> catchThrowable(engrave::run) == null);
     runed.put("bo", new RunedBag(List.of(new RunedItem(2, 0))));
     Command<Bag, Item, Void> grant =
         new Command<>(
@@ -105,7 +112,7 @@ class SchemaCommandsTest {
             Codecs.json(Item.class),
             Codecs.none(),
             (cell, item) -> {
-              cell.set(new Bag(List.of(item == null ? new Item(3) : item)));
+              cell.set(new Bag(List.of(item)));
               return null;
             });
     Item copy = new Item(bags.get("ada").items().get(0).id());
@@ -118,9 +125,6 @@ class SchemaCommandsTest {
 
     writes.forEach(
         write -> assertThatThrownBy(write::run).hasMessageContainingAll("bags/ada", "rune"));
-    bags.update("bo", bo -> new Bag(bo.items()));
-    bags.apply("cy", grant, bags.get("bo").items().get(0));
-    bags.apply("cy", grant, null);
 
     String saved = folder.resolve("runes.jsonl").toString();
     assertThat(
@@ -128,16 +132,20 @@ class SchemaCommandsTest {
         .isZero();
     TestCluster.until(() -> catchThrowable(() -> writes.forEach(Runnable::run)) == null);
     assertThat(bags.get("cy")).isEqualTo(bag);
+    assertThat(cluster.run("schema", "bags").out()).contains("held");
   }
 
   @Test
   void retiringARolledBackFieldSavesItAndFreesItsKeysWithNoRestart() throws IOException {
-    Table<Player> players = game.table("rolled", Codecs.json(Player.class));
+    try (Leasehold first = member()) {
+      first.table("rolled", Codecs.json(Player.class));
+    }
     try (Leasehold canary = member()) {
       Table<Famous> famous = canary.table("rolled", Codecs.json(Famous.class));
       famous.expiringAfter(Duration.ofDays(1)).put("ada", new Famous(1, 7));
       famous.put("bo", new Famous(2, 0));
     }
+    Table<Player> players = game.table("rolled", Codecs.json(Player.class));
     assertThat(cluster.run("schema", "rolled").out())
         .containsPattern("\\$\\.fame +number +0 +added");
     assertThat(players.get("ada")).isEqualTo(new Player(1));
@@ -160,6 +168,7 @@ class SchemaCommandsTest {
         .asString()
         .contains("\"fame\":7");
     assertThat(cluster.json("get", "rolled/ada").has("expires")).isTrue();
+    TestCluster.until(() -> catchThrowable(() -> players.update("bo", bo -> bo)) == null);
     assertThat(players.update("ada", ada -> new Player(ada.gold() + 1))).isEqualTo(new Player(2));
     assertThat(member().table("rolled", Codecs.json(Glorious.class)).update("bo", bo -> bo))
         .isEqualTo(new Glorious(2, 0));

@@ -156,14 +156,17 @@ final class Decoding implements Snapshots.Knowledge {
 
   /** Notes that a field has all that was stored, but also more, or in another order. */
   void altered(String place, Snapshots.Change change) {
-    unwritable(
-        binding.types(),
-        "a form of "
-            + place
-            + (change == Snapshots.Change.GROWN
-                ? " without the elements that decoding adds"
-                : " in another order than decoding gives it"),
-        "or if that change is meant, list the field in its class's @Retired");
+    boolean grown = change == Snapshots.Change.GROWN;
+    note(
+        new UnknownFields(
+            binding.types(),
+            "a form of "
+                + place
+                + (grown
+                    ? " without the elements that decoding adds"
+                    : " in another order than decoding gives it"),
+            "or if that change is meant, list the field in its class's @Retired",
+            grown ? Set.of(Setting.ABSENCE) : Set.of()));
   }
 
   void unwritable(Collection<?> types, String example, String removal) {

@@ -20,9 +20,9 @@ final class FieldProbe {
 
   static void run(Leasehold first, LeaseholdBuilder settings) {
     try (Leasehold second = settings.start()) {
-      check(
-          first.table("fields", Codecs.json(Older.class)),
-          second.table("fields", Codecs.json(Newer.class)));
+      // The newer build comes first, as before a rollback, or its field would be held.
+      Table<Newer> newer = second.table("fields", Codecs.json(Newer.class));
+      check(first.table("fields", Codecs.json(Older.class)), newer);
     }
   }
 

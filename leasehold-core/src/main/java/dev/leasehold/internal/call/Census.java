@@ -1,0 +1,188 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.Cell;
+import dev.leasehold.Codecs;
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.CensusMessage.DoYouLack;
+import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.schema.Rollout;
+import dev.leasehold.internal.schema.TableSchema;
+import dev.leasehold.internal.value.Logic;
+import dev.leasehold.internal.value.Value;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks every member that has a lease whether it lacks a held field, and has the entry allow the
+ * field if none does. Silence counts as lacking it. It runs only while writes wait for it, and
+ * begins with the member that stood in the way last time, so a refusal normally costs one question.
+ */
+final class Census extends Timer implements FleetList.Asker {
+  private static final int FIRST_WAVE = 4;
+  private static final int LARGEST_WAVE = 64;
+
+  /** No thread has this id, so the entry's write waits behind no caller's. */
+  private static final long NO_THREAD = -1;
+
+  private enum Stage {
+    IDLE,
+    ASKING_SUSPECT,
+    LISTING,
+    ASKING_ALL,
+    ALLOWING
+  }
+
+  /** How a census has ended. */
+  enum Verdict {
+    ALLOWED,
+    HELD,
+    /** It is held, and for another reason than refusals have given so far. */
+    HELD_ANEW
+  }
+
+  private final Router router;
+  private final Context context;
+  private final TableSchema schema;
+  private final DoYouLack question;
+  private final Queue<Address> unasked = new ArrayDeque<>();
+  private final Set<Address> unanswered = new LinkedHashSet<>();
+  private List<Consumer<Verdict>> waiting = new ArrayList<>();
+  private Stage stage = Stage.IDLE;
+  private @Nullable Address suspect;
+  private int wave;
+
+  Census(Router router, TableSchema schema, DoYouLack question) {
+    this.router = router;
+    this.schema = schema;
+    this.question = question;
+    context = router.context;
+  }
+
+  void await(Consumer<Verdict> then) {
+    waiting.add(then);
+    Address first = suspect;
+    if (stage == Stage.IDLE && first == null) {
+      list();
+    } else if (stage == Stage.IDLE && first != null) {
+      enter(Stage.ASKING_SUSPECT, Tuning.PING_NANOS);
+      ask(first);
+    }
+  }
+
+  private void list() {
+    enter(Stage.LISTING, Tuning.RESEND_NANOS);
+    router.fleet.list(this);
+  }
+
+  @Override
+  public void listed(List<Member> members) {
+    unanswered.clear();
+    members.stream().map(Member::address).filter(at -> !context.isSelf(at)).forEach(unasked::add);
+    wave = FIRST_WAVE;
+    askWave();
+  }
+
+  private void askWave() {
+    if (unasked.isEmpty()) {
+      allow();
+      return;
+    }
+    enter(Stage.ASKING_ALL, Tuning.RESEND_NANOS);
+    for (int i = 0; i < wave && !unasked.isEmpty(); i++) {
+      ask(unasked.remove());
+    }
+    wave = Math.min(wave * FIRST_WAVE, LARGEST_WAVE);
+  }
+
+  private void ask(Address member) {
+    unanswered.add(member);
+    context.env.send(member, question);
+  }
+
+  void heard(Address from, boolean lacks) {
+    if (!unanswered.remove(from)) {
+      return;
+    }
+    if (lacks) {
+      suspect = from;
+      hold("the member at " + from + " lacks it");
+    } else if (stage == Stage.ASKING_SUSPECT) {
+      list();
+    } else if (stage == Stage.ASKING_ALL && unanswered.isEmpty()) {
+      askWave();
+    }
+  }
+
+  @Override
+  protected void due(long nowNanos) {
+    if (stage == Stage.ASKING_SUSPECT) {
+      list();
+    } else if (stage == Stage.LISTING) {
+      hold("the coordinator has not listed the members");
+    } else {
+      suspect = unanswered.iterator().next();
+      hold("the member at " + suspect + " is silent, or runs a release before 0.9.0");
+    }
+  }
+
+  /** The write passes this member's lines, which the writes that wait for it may fill. */
+  private void allow() {
+    stage = Stage.ALLOWING;
+    suspect = null;
+    context.timers.cancel(this);
+    Logic logic =
+        cells -> {
+          Cell<byte[]> entry = cells.at(0);
+          entry.set(Rollout.allowing(entry.get(), question.path()));
+          return Value.ABSENT;
+        };
+    String name = "allow-" + router.host.member() + "-" + context.nextNumber();
+    Stamp stamp = new Stamp(new RequestId(name, 0, 0, context.env.clock().wallMillis()), true, 0);
+    WriteCall write =
+        new WriteCall(
+            router,
+            Change.running(List.of(schema.key), Codecs.bytes(), stamp, null, Value.ABSENT, logic),
+            NO_THREAD,
+            Completion.of(
+                unused -> {
+                  schema.held.allowed(question.path());
+                  end(Verdict.ALLOWED);
+                },
+                () -> hold(schema.key + " could not be written")));
+    router.order.add(write);
+    write.admittedNanos = context.now();
+    router.start(write, write.admittedNanos + context.settings.timeoutNanos());
+  }
+
+  private void enter(Stage next, long patienceNanos) {
+    stage = next;
+    long nowNanos = context.now();
+    context.timers.set(this, nowNanos + patienceNanos + router.peers.slownessNanos(nowNanos));
+  }
+
+  private void hold(String obstacle) {
+    end(schema.held.blame(question.path(), obstacle) ? Verdict.HELD_ANEW : Verdict.HELD);
+  }
+
+  private void end(Verdict verdict) {
+    stage = Stage.IDLE;
+    context.timers.cancel(this);
+    router.fleet.forget(this);
+    unasked.clear();
+    unanswered.clear();
+    List<Consumer<Verdict>> told = waiting;
+    waiting = new ArrayList<>();
+    told.forEach(each -> each.accept(verdict));
+  }
+}

@@ -1,0 +1,34 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.peer.CensusMessage;
+import dev.leasehold.internal.peer.CensusMessage.DoYouLack;
+import dev.leasehold.internal.peer.CensusMessage.LackIs;
+import dev.leasehold.internal.schema.TableSchema;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Keeps this member's {@link Census} of each held field, and answers those of others. */
+public final class Censuses {
+  private final Router router;
+  private final Map<DoYouLack, Census> byField = new HashMap<>();
+
+  Censuses(Router router) {
+    this.router = router;
+  }
+
+  Census of(TableSchema schema, String path) {
+    return byField.computeIfAbsent(
+        new DoYouLack(schema.key.name(), path), question -> new Census(router, schema, question));
+  }
+
+  public void receive(Address from, CensusMessage message) {
+    if (message instanceof DoYouLack question) {
+      TableSchema schema = router.host.keys.table(question.table()).schema;
+      boolean lacks = schema != null && schema.lacks(question.path());
+      router.context.env.send(from, new LackIs(question, lacks));
+    } else if (message instanceof LackIs answer && byField.containsKey(answer.question())) {
+      byField.get(answer.question()).heard(from, answer.lacks());
+    }
+  }
+}

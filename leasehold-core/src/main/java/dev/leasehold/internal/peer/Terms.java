@@ -1,0 +1,100 @@
+package dev.leasehold.internal.peer;
+
+import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.DeclaredTypes;
+import dev.leasehold.internal.codec.OutdatedTypes;
+import dev.leasehold.internal.codec.Schema;
+import dev.leasehold.internal.codec.Setting;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.schema.JsonSettings;
+import dev.leasehold.internal.value.ScratchCells;
+import dev.leasehold.internal.value.Value;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On which terms another member may run a caller's procedure. Its build may have fields that the
+ * caller's lacks, and must not lose them on that caller's word.
+ *
+ * @param argument the {@linkplain DeclaredTypes#digest digest} that the member's own argument must
+ *     have, or 0 if that can hold no type which the keys store. A newer build would take a field
+ *     that the argument lacks for unset, and might store it in place of an object that has it set
+ * @param unseen the fields without which the caller's program has been shown objects of the keys'
+ *     types. It may have decided on the call from those, so the keys must keep all that they hold
+ */
+public record Terms(long argument, List<String> unseen) {
+  public static final Terms NONE = new Terms(0, List.of());
+
+  /** Returns this process's terms for a call, or null if no other member could check them. */
+  public static @Nullable Terms of(Codec<?> argument, List<Codec<?>> tables) {
+    OptionalLong digest = digest(argument, tables);
+    List<String> unseen =
+        OutdatedTypes.mayBeAny()
+            ? tables.stream()
+                .flatMap(table -> OutdatedTypes.unseenIn(table).stream())
+                .distinct()
+                .sorted()
+                .toList()
+            : List.of();
+    return digest.isEmpty() || unseen.contains(Setting.UNNAMED.field())
+        ? null
+        : new Terms(digest.getAsLong(), unseen);
+  }
+
+  /** An application's codec does not say what it holds, so it may hold anything. */
+  private static OptionalLong digest(Codec<?> argument, List<Codec<?>> tables) {
+    for (int i = 0; i < tables.size() && argument.keepsUnknownFields(); i++) {
+      if (!tables.get(i).keepsUnknownFields()) {
+        continue;
+      }
+      if (!(argument instanceof Schema<?> schema)) {
+        return OptionalLong.empty();
+      }
+      DeclaredTypes given = DeclaredTypes.of(schema);
+      if (!(tables.get(i) instanceof Schema<?> table) || given.overlaps(DeclaredTypes.of(table))) {
+        return OptionalLong.of(given.digest());
+      }
+    }
+    return OptionalLong.of(0);
+  }
+
+  boolean isNone() {
+    return argument == 0 && unseen.isEmpty();
+  }
+
+  /** Whether a member with these codecs may try the call. Earlier releases send no terms. */
+  public boolean admit(Codec<?> ownArgument, List<Codec<?>> tables) {
+    OptionalLong own = digest(ownArgument, tables);
+    return own.isPresent()
+        && own.getAsLong() == argument
+        && (unseen.isEmpty()
+            || tables.stream()
+                .allMatch(each -> each instanceof Schema || !each.keepsUnknownFields()));
+  }
+
+  /** Throws {@link CodecException} if a run has changed or removed what an unseen field held. */
+  public void requireUnseenKept(ScratchCells cells, List<Codec<?>> tables) {
+    Map<Setting, Integer> lost = new HashMap<>();
+    for (int i = 0; i < tables.size(); i++) {
+      setIn(tables.get(i), cells.original(i)).forEach(set -> lost.merge(set, 1, Integer::sum));
+      setIn(tables.get(i), cells.value(i)).forEach(set -> lost.merge(set, -1, Integer::sum));
+    }
+    if (lost.values().stream().anyMatch(count -> count > 0)) {
+      throw new CodecException("The caller has not seen the fields " + unseen, null);
+    }
+  }
+
+  private List<Setting> setIn(Codec<?> codec, Value value) {
+    byte[] bytes = value.bare().bytes();
+    if (bytes == null || !(codec instanceof Schema<?> schema)) {
+      return List.of();
+    }
+    return codec instanceof JsonCodec<?> json
+        ? JsonSettings.in(json, bytes, unseen)
+        : schema.settings(bytes, unseen);
+  }
+}

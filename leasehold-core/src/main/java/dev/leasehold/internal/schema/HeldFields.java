@@ -1,0 +1,57 @@
+package dev.leasehold.internal.schema;
+
+import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.FieldRefusal.Remedy;
+import dev.leasehold.internal.value.ScratchCells;
+import dev.leasehold.internal.value.Value;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Keeps a member's writes from setting the fields that a table's entry {@linkplain Rollout holds}.
+ * A build that lacks such a field would read the value in part, and then store nothing of its
+ * class. So this spares that build refusals, and no data rests on it.
+ */
+public final class HeldFields {
+  private final String table;
+  private final Map<String, String> obstacles = new ConcurrentHashMap<>();
+  private volatile SchemaEntry entry = SchemaEntry.NONE;
+
+  HeldFields(String table) {
+    this.table = table;
+  }
+
+  void learn(SchemaEntry newest) {
+    entry = newest;
+  }
+
+  /** Hears that this member has had the entry allow a field. */
+  public void allowed(String path) {
+    entry = entry.with(entry.rollout().allowing(path));
+    obstacles.remove(path);
+  }
+
+  /** Notes why a field is still held, and returns whether refusals will say something new. */
+  public boolean blame(String path, String obstacle) {
+    return !obstacle.equals(obstacles.put(path, obstacle));
+  }
+
+  /** Throws {@link CodecException} if a write has set a held field in a key that had it unset. */
+  public void requireUnset(ScratchCells cells, int index) {
+    SchemaEntry known = entry;
+    for (String path : known.rollout().held()) {
+      if (isSet(known, path, cells.value(index)) && !isSet(known, path, cells.original(index))) {
+        String reason =
+            ("The new field %s cannot be set yet, since %s. Repeat the call once every member that"
+                    + " uses the table has the field, or see `leasehold schema %s --allow`")
+                .formatted(path, obstacles.getOrDefault(path, "a member may lack it"), table);
+        throw cells.refusal(new CodecException(reason, null), path, index, Remedy.CENSUS);
+      }
+    }
+  }
+
+  private static boolean isSet(SchemaEntry entry, String path, Value value) {
+    byte[] bytes = value.bare().bytes();
+    return bytes != null && !new StoredFields(entry, bytes).setAt(path).isEmpty();
+  }
+}
