@@ -104,13 +104,26 @@ public sealed interface PeerMessage extends Message {
 
     /** An owner that is asked for a procedure which nobody has leaves the call to its caller. */
     @Override
-    public Message at(Level level) {
-      if (!(ask instanceof Ask.Run run) || !run.procedure().isBeyond(level)) {
+    public @Nullable Message at(Level level) {
+      if (level.has(Level.V0_9)) {
         return this;
+      } else if (ask instanceof Ask.Run run && run.procedure().isBeyond(level)) {
+        return asking(
+            new Ask.Run(
+                run.stamp(),
+                Signature.NONE,
+                Value.ABSENT,
+                run.keys(),
+                run.loans(),
+                List.of(),
+                null));
+      } else if (ask instanceof Ask.Swap swap) {
+        return asking(swap.withImpliedCause());
       }
-      Ask.Run nameless =
-          new Ask.Run(
-              run.stamp(), Signature.NONE, Value.ABSENT, run.keys(), run.loans(), List.of(), null);
+      return ask instanceof Ask.Restore ? null : this;
+    }
+
+    private Forward asking(Ask other) {
       return new Forward(
           call,
           sequence,
@@ -121,33 +134,10 @@ public sealed interface PeerMessage extends Message {
           wantsKey,
           load,
           budgetMillis,
-          nameless,
+          other,
           after,
           startByMillis,
           retry);
-    }
-
-    @Override
-    public @Nullable Message at(Level level) {
-      if (level.has(Level.V0_9)) {
-        return this;
-      } else if (ask instanceof Ask.Swap swap) {
-        return new Forward(
-            call,
-            sequence,
-            fromMember,
-            toMember,
-            key,
-            confirmed,
-            wantsKey,
-            load,
-            budgetMillis,
-            swap.withImpliedCause(),
-            after,
-            startByMillis,
-            retry);
-      }
-      return ask instanceof Ask.Restore ? null : this;
     }
 
     @Override
