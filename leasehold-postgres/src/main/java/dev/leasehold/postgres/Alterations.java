@@ -7,8 +7,8 @@ import org.slf4j.Logger;
 
 /**
  * The part of a migration that may have to wait for a report or a vacuum: the function {@code
- * alter_rows}, and the indexes that find receipts by key and by name. What cannot be done at the
- * start is tried again on a connection of its own, while writes go on.
+ * alter_rows}, and the indexes that find receipts by key and by name, and rows by name. What cannot
+ * be done at the start is tried again on a connection of its own, while writes go on.
  */
 final class Alterations {
   private static final Logger LOG = Logs.of(Alterations.class);
@@ -18,7 +18,7 @@ final class Alterations {
       SELECT CASE
         WHEN indisvalid THEN 'ready'
         WHEN EXISTS (SELECT FROM pg_locks
-                     WHERE relation = 'leasehold.receipts'::regclass AND mode = 'ShareUpdateExclusiveLock'
+                     WHERE relation = to_regclass(?) AND mode = 'ShareUpdateExclusiveLock'
                        AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
           THEN 'busy'
         WHEN NOT indisvalid THEN 'abandoned'
@@ -27,24 +27,37 @@ final class Alterations {
       """;
 
   private static final Index BY_KEY =
-      new Index("receipts_key", "(key || '')", "key. Until that is done, erase is refused");
+      new Index(
+          "leasehold.receipts",
+          "receipts_key",
+          "(key || '')",
+          "key. Until that is done, erase is refused");
   private static final Index BY_NAME =
       new Index(
+          "leasehold.receipts",
           "receipts_name",
           "(substring(request FROM position('\\x00'::bytea IN request)) || key), (issued_millis + 0)",
           "name. Until that is done, a retry must carry its first time, which may be rounded");
+  private static final Index ROWS_BY_NAME =
+      new Index(
+          "leasehold.rows",
+          "rows_by_name",
+          "leasehold.as_text(substring(key FROM position('\\xff'::bytea IN key) + 1)) text_pattern_ops",
+          "name. Until that is done, a look-up in leasehold.entries reads them all");
 
   private final Database database;
   private final Thread thread = new Thread(this::run, "leasehold-postgres-migration");
   private boolean rowsAreAltered;
   private boolean hasNameIndex;
+  private boolean hasRowIndex;
   private volatile boolean hasIndex;
 
   Alterations(Database database, Session session) throws SQLException {
     this.database = database;
     rowsAreAltered = session.query(Boolean.class, ALTER_ROWS);
-    hasIndex = session.query(String.class, INDEX_STATE, BY_KEY.name).equals("ready");
-    hasNameIndex = session.query(String.class, INDEX_STATE, BY_NAME.name).equals("ready");
+    hasIndex = BY_KEY.isReady(session);
+    hasNameIndex = BY_NAME.isReady(session);
+    hasRowIndex = ROWS_BY_NAME.isReady(session);
     if (!rowsAreAltered) {
       LOG.info("The tables of the schema leasehold will be altered, each once it is free");
     }
@@ -63,7 +76,7 @@ final class Alterations {
   }
 
   private boolean isDone() {
-    return rowsAreAltered && hasIndex && hasNameIndex;
+    return rowsAreAltered && hasIndex && hasNameIndex && hasRowIndex;
   }
 
   private void run() {
@@ -80,6 +93,8 @@ final class Alterations {
           rowsAreAltered = rowsAreAltered || ask(Boolean.class, ALTER_ROWS);
           hasNameIndex = hasNameIndex || build(BY_NAME);
           hasIndex = hasIndex || build(BY_KEY);
+          // This one may take long, and erasures are refused until the last has been seen ready.
+          hasRowIndex = hasRowIndex || (hasIndex && build(ROWS_BY_NAME));
         } catch (SQLException e) {
           LOG.warn("Could not finish the migration, and will try again: {}", Link.reason(e));
         } catch (RuntimeException | Error e) {
@@ -94,13 +109,16 @@ final class Alterations {
 
   /** Takes the next step toward an index, and returns whether it was ready. */
   private boolean build(Index index) throws SQLException {
-    String state = ask(String.class, INDEX_STATE, index.name);
+    String state = ask(String.class, INDEX_STATE, index.table, index.name);
     if (state.equals("abandoned")) {
-      new IndexStatement(database, "DROP INDEX CONCURRENTLY leasehold." + index.name).run();
+      new IndexStatement(database, index.table, "DROP INDEX CONCURRENTLY leasehold." + index.name)
+          .run();
     } else if (state.equals("missing")) {
-      LOG.info("Indexing the receipts by {}", index.note);
-      String create = "CREATE INDEX CONCURRENTLY %s ON leasehold.receipts (%s)";
-      new IndexStatement(database, create.formatted(index.name, index.columns)).run();
+      LOG.info("Indexing {} by {}", index.table, index.note);
+      String create = "CREATE INDEX CONCURRENTLY %s ON %s (%s)";
+      new IndexStatement(
+              database, index.table, create.formatted(index.name, index.table, index.columns))
+          .run();
     }
     return state.equals("ready");
   }
@@ -111,5 +129,9 @@ final class Alterations {
     }
   }
 
-  private record Index(String name, String columns, String note) {}
+  private record Index(String table, String name, String columns, String note) {
+    boolean isReady(Session session) throws SQLException {
+      return session.query(String.class, INDEX_STATE, table, name).equals("ready");
+    }
+  }
 }

@@ -3,9 +3,12 @@ package dev.leasehold.postgres;
 import dev.leasehold.internal.protocol.Anchor;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.store.Row;
+import dev.leasehold.store.Store;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -49,6 +52,17 @@ final class Columns {
   static Row getRow(Buffer in) {
     return new Row(
         in.readLong(), in.readLong(), Objects.requireNonNull(getSized(in)), getSized(in));
+  }
+
+  /** Reads whether a row is old, and so {@code oldNanos} old, and then {@code row_bytes}. */
+  static Store.Reading getReading(Buffer in, long horizonMillis, long oldNanos) {
+    long ageNanos = in.readBoolean() ? oldNanos : 0;
+    long waitNanos = Math.max(0, TimeUnit.MILLISECONDS.toNanos(in.readInt()) - ageNanos);
+    return new Store.Reading(getRow(in), waitNanos, horizonMillis);
+  }
+
+  static String getText(Buffer in) {
+    return new String(in.readBytes(in.readInt()), StandardCharsets.UTF_8);
   }
 
   static byte @Nullable [] getSized(Buffer in) {

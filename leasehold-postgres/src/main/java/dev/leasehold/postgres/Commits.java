@@ -8,6 +8,7 @@ import dev.leasehold.store.Receipt;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Sends commits through the procedure {@code commit_3}. */
+/** Sends commits through the procedure {@code commit_4}. */
 final class Commits implements Lane.Work<Commits.Pending> {
   private final RowAges ages;
 
@@ -57,9 +58,9 @@ final class Commits implements Lane.Work<Commits.Pending> {
 
   private static String call(Session session, List<Part> parts, List<Archived> receipts)
       throws SQLException {
-    return session.call(
-        String.class,
-        "commit_3",
+    List<Object> columns = new ArrayList<>();
+    Collections.addAll(
+        columns,
         Columns.numbers(parts, Part::number),
         Columns.numbers(parts, part -> part.commit.member()),
         Columns.numbers(parts, part -> part.commit.sequence()),
@@ -79,6 +80,11 @@ final class Commits implements Lane.Work<Commits.Pending> {
         Columns.numbers(receipts, archived -> archived.receipt.id().issuedAtMillis()),
         Columns.bytes(receipts, archived -> Schema.requestBytes(archived.receipt.id())),
         Columns.bytes(receipts, Archived::encoded));
+    if (parts.stream().anyMatch(Part::isRecorded)) {
+      columns.add(Columns.flags(parts, Part::isRecorded));
+      columns.addAll(RecordColumns.of(parts.stream().flatMap(Part::records).toList()));
+    }
+    return session.call(String.class, "commit_4", columns.toArray());
   }
 
   private static BitSet numbers(String list) {
@@ -106,7 +112,17 @@ final class Commits implements Lane.Work<Commits.Pending> {
   }
 
   /** A write, with its commit and that commit's number in the batch. */
-  private record Part(int number, Commit commit, byte[] key, Commit.Write write) {}
+  private record Part(int number, Commit commit, byte[] key, Commit.Write write) {
+    boolean isRecorded() {
+      return write.records() != null;
+    }
+
+    Stream<RecordColumns.Filed> records() {
+      return Stream.ofNullable(write.records())
+          .flatMap(attached -> attached.records().stream())
+          .map(record -> new RecordColumns.Filed(number, write.key(), record));
+    }
+  }
 
   private record Archived(int commit, byte[] key, Receipt receipt) {
     byte[] encoded() {

@@ -8,8 +8,8 @@ import org.postgresql.PGConnection;
 import org.slf4j.Logger;
 
 /**
- * One concurrent build or drop of an index on the receipts. It has no time limit, but gives way to
- * whoever asks for that table.
+ * One concurrent build or drop of an index. It has no time limit, but gives way to whoever asks for
+ * its table.
  *
  * <p>Such a statement holds a lock on the table while it waits for older transactions. An
  * operator's {@code ALTER TABLE} or {@code ANALYZE} that waits for the lock is one of those, and
@@ -30,16 +30,18 @@ final class IndexStatement {
   private static final String IS_WANTED =
       """
       SELECT EXISTS (SELECT FROM pg_locks
-                     WHERE relation = to_regclass('leasehold.receipts') AND NOT granted
+                     WHERE locktype = 'relation' AND relation = to_regclass(?) AND NOT granted
                        AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
       """;
 
   private final Database database;
+  private final String table;
   private final String sql;
   private volatile boolean hasEnded;
   private volatile boolean gaveWay;
 
-  IndexStatement(Database database, String sql) {
+  IndexStatement(Database database, String table, String sql) {
+    this.table = table;
     this.database = database;
     this.sql = sql;
   }
@@ -57,7 +59,7 @@ final class IndexStatement {
     } catch (SQLException e) {
       throw new SQLException(
           gaveWay
-              ? "Another session wants the table of receipts, so this gave way: " + sql
+              ? "Another session wants " + table + ", so this gave way: " + sql
               : Link.reason(e) + ". If a timeout keeps ending it, run it with none: " + sql,
           e);
     } finally {
@@ -71,12 +73,12 @@ final class IndexStatement {
     try (Session session = new Session(database)) {
       for (Thread.sleep(WATCH_GAP_MILLIS); !hasEnded; Thread.sleep(WATCH_GAP_MILLIS)) {
         try {
-          if (session.query(Boolean.class, IS_WANTED) && !hasEnded) {
+          if (session.query(Boolean.class, IS_WANTED, table) && !hasEnded) {
             gaveWay = true;
             working.cancelQuery();
           }
         } catch (SQLException e) {
-          LOG.debug("Could not see whether anyone waits for the receipts", e);
+          LOG.debug("Could not see whether anyone waits for {}", table, e);
           session.discard();
           Thread.sleep(5 * WATCH_GAP_MILLIS);
         }

@@ -262,7 +262,7 @@ final class Lane<R extends Request> {
   /** What a lane sends. */
   @FunctionalInterface
   interface Work<R> {
-    /** Answers at least one of the requests. */
+    /** Answers at least one of the requests, or does a part of its work. */
     void send(Session session, List<R> batch) throws SQLException;
   }
 }

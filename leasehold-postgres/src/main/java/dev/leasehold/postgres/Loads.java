@@ -7,14 +7,12 @@ import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Store;
-import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,9 +45,7 @@ final class Loads implements Lane.Work<Loads.Ask> {
     return new Ask(key, 0, null, false) {
       @Override
       void read(Buffer in, long horizonMillis, long oldNanos) {
-        long ageNanos = in.skipBytes(1).readBoolean() ? oldNanos : 0;
-        long waitNanos = Math.max(0, TimeUnit.MILLISECONDS.toNanos(in.readInt()) - ageNanos);
-        answer(caller, new Store.Reading(Columns.getRow(in), waitNanos, horizonMillis));
+        answer(caller, Columns.getReading(in.skipBytes(1), horizonMillis, oldNanos));
       }
     };
   }
@@ -101,7 +97,7 @@ final class Loads implements Lane.Work<Loads.Ask> {
                 Columns.bytes(batch, ask -> ask.request),
                 Columns.flags(batch, ask -> ask.isClaim)));
     long horizonMillis = in.readLong();
-    ages.saw(new String(in.readBytes(in.readInt()), StandardCharsets.US_ASCII), sent);
+    ages.saw(Columns.getText(in), sent);
     for (int i = 0; in.isReadable(); i++) {
       batch.get(i).read(in, horizonMillis, old.nanos());
     }

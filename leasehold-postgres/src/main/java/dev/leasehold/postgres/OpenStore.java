@@ -3,6 +3,8 @@ package dev.leasehold.postgres;
 import dev.leasehold.RequestId;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.HistoryQuery;
+import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
 import dev.leasehold.store.Store;
@@ -24,6 +26,10 @@ final class OpenStore implements Store {
   private final Lane<Loads.Ask> loads;
   private final Lane<QuickReads.Read> reads;
   private final Lane<Scans.Ask> scans;
+  private final Lane<HistoryReads.Ask> pages;
+  private final Lane<HistorySettings.Ask<?>> settings;
+  private final Lane<HistoryRemovals.Erasure> arguments;
+  private final List<Lane<?>> lanes;
   private final Supplier<Duration> retention;
   private final Admission admission;
   private final Upkeep upkeep;
@@ -41,6 +47,11 @@ final class OpenStore implements Store {
         connections.lane(
             new QuickReads(database, retention, this::readDurably), engine, Lane.Kind.QUICK_READS);
     scans = connections.lane(new Scans(), engine, Lane.Kind.CHORES);
+    pages = connections.lane(new HistoryReads(database.ages, retention), engine, Lane.Kind.CHORES);
+    settings =
+        connections.lane((session, batch) -> batch.get(0).run(session), engine, Lane.Kind.CHORES);
+    arguments = connections.lane(HistoryRemovals::eraseArguments, engine, Lane.Kind.CHORES);
+    lanes = List.of(commits, erasures, reads, scans, loads, pages, settings, arguments);
     upkeep = new Upkeep(database, connections, admission);
     connections.start(sessions);
     upkeep.start();
@@ -88,22 +99,43 @@ final class OpenStore implements Store {
   }
 
   @Override
+  public boolean keepsHistory() {
+    return true;
+  }
+
+  @Override
+  public Call setHistory(HistorySetting setting, Consumer<HistorySetting> reply) {
+    return settings.add(HistorySettings.set(setting, reply));
+  }
+
+  @Override
+  public Call historySettings(Consumer<List<HistorySetting>> reply) {
+    return settings.add(HistorySettings.list(reply));
+  }
+
+  @Override
+  public Call readHistory(HistoryQuery query, Consumer<HistoryQuery.Page> reply) {
+    return pages.add(new HistoryReads.Ask(query, reply));
+  }
+
+  @Override
+  public Call eraseArguments(Key erased, long upToVersion, Runnable reply) {
+    return arguments.add(new HistoryRemovals.Erasure(erased, upToVersion, reply));
+  }
+
+  @Override
   public long silentNanos() {
     return connections.silentNanos();
   }
 
   @Override
   public void flush() {
-    connections.flush(commits);
-    connections.flush(erasures);
-    connections.flush(reads);
-    connections.flush(scans);
-    connections.flush(loads);
+    lanes.forEach(connections::flush);
   }
 
   @Override
   public void close() {
-    List.of(commits, erasures, reads, loads, scans).forEach(Lane::close);
+    lanes.forEach(Lane::close);
     alterations.close();
     upkeep.close();
     connections.close();

@@ -60,11 +60,7 @@ final class Scans implements Lane.Work<Scans.Ask> {
     if (key == null) {
       return new Scan.Page(List.of(), null);
     }
-    int length = 0;
-    while (key[length] != (byte) 0xFF) {
-      length++;
-    }
-    String table = new String(key, 0, length, StandardCharsets.UTF_8);
+    String table = Schema.keyOf(key).table();
     return new Scan.Page(scan.tableNamed(table), table);
   }
 

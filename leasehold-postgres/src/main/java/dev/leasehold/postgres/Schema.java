@@ -16,13 +16,13 @@ import java.util.stream.Stream;
 
 /** Creates or migrates the schema from the scripts beside it, and names a row in it. */
 final class Schema {
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
   /**
    * Counts changes to the procedures that processes of the same format need not know of. They are
    * replaced by the first process with a higher revision, and earlier ones then call the new ones.
    */
-  private static final int REVISION = 9;
+  private static final int REVISION = 10;
 
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
 
@@ -62,6 +62,9 @@ final class Schema {
       END IF;
       IF NOT %6$s THEN
       %7$s
+      END IF;
+      IF NOT %9$s THEN
+      %10$s
       END IF;
       IF is_new THEN
         PERFORM leasehold.alter_rows() FROM unnest(leasehold.unaltered_tables());
@@ -105,17 +108,21 @@ final class Schema {
                   "retired.sql",
                   "coordinator.sql",
                   "calls.sql",
+                  "view.sql",
                   "admission.sql",
                   "expiry.sql",
                   "batches.sql",
                   "reads.sql",
                   "json.sql",
-                  "view.sql",
                   "purge.sql",
+                  "history.sql",
+                  "history-removal.sql",
                   "alterations.sql"),
               hasTable("calls"),
               script("migration.sql"),
-              script("fitness.sql")));
+              script("fitness.sql"),
+              hasTable("records"),
+              script("history-tables.sql")));
     } catch (SQLException e) {
       if (!INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
         throw e;
@@ -153,6 +160,16 @@ final class Schema {
     bytes[table.length] = (byte) 0xFF;
     System.arraycopy(name, 0, bytes, table.length + 1, name.length);
     return bytes;
+  }
+
+  static Key keyOf(byte[] bytes) {
+    int length = 0;
+    while (bytes[length] != (byte) 0xFF) {
+      length++;
+    }
+    return new Key(
+        new String(bytes, 0, length, StandardCharsets.UTF_8),
+        new String(bytes, length + 1, bytes.length - length - 1, StandardCharsets.UTF_8));
   }
 
   static byte[] requestBytes(RequestId id) {

@@ -19,7 +19,7 @@ final class Session extends Link {
   private static final String WRITES_LOST = "LH001";
 
   /**
-   * The function {@code only_in} says so, or a copy that an older release made lacks a procedure.
+   * The function {@code only_in_4} says so, or a copy that an older release made lacks a procedure.
    */
   private static final Set<String> NOT_ADMITTED = Set.of("LH002", "42883");
 
@@ -38,6 +38,12 @@ final class Session extends Link {
   Session(Database database) {
     super(database.connector.forSession(), database.preparesStatements);
     this.database = database;
+  }
+
+  /** What is done with a session. */
+  @FunctionalInterface
+  interface Work<T> {
+    T run(Session session) throws SQLException;
   }
 
   /** A procedure's last parameter, the call that gave it, and the calls that it found. */
@@ -115,9 +121,9 @@ final class Session extends Link {
     String sql =
         "CALL leasehold."
             + procedure
-            + "(leasehold.only_in(?, ?), "
+            + "(leasehold.only_in_4(?, ?), "
             + "?, ".repeat(all.length - 2)
-            + "NULL)";
+            + "answer => NULL)";
     try {
       T value = query(type, sql, all);
       oldestKeptCall = tidies ? number : oldestKeptCall;

@@ -47,6 +47,8 @@ final class Upkeep {
   private long purgedMillis = Long.MIN_VALUE;
   private long purgeAtNanos = System.nanoTime();
   private long fullPurgeAtNanos = purgeAtNanos;
+  private long historyAtNanos = purgeAtNanos + PERIOD_NANOS;
+  private boolean historyFromStart;
 
   Upkeep(Database database, Connections connections, Admission admission) {
     this.database = database;
@@ -94,8 +96,11 @@ final class Upkeep {
       heartbeat();
     } else if (now - purgeAtNanos >= 0) {
       purge(now);
+    } else if (now - historyAtNanos >= 0) {
+      purgeHistory(now);
     } else {
-      LockSupport.parkNanos(Math.min(heartbeatAtNanos - now, purgeAtNanos - now));
+      LockSupport.parkNanos(
+          Math.min(heartbeatAtNanos - now, Math.min(purgeAtNanos - now, historyAtNanos - now)));
     }
   }
 
@@ -120,6 +125,7 @@ final class Upkeep {
     if (now - fullPurgeAtNanos >= 0) {
       fullPurgeAtNanos = now + FULL_PURGE_GAP_NANOS;
       purgedMillis = Long.MIN_VALUE;
+      historyFromStart = true;
     }
     long fromMillis = purgedMillis;
     Duration kept = admission.retention();
@@ -128,6 +134,15 @@ final class Upkeep {
       purgedMillis = done == null ? fromMillis : done;
       purgeAtNanos =
           now + Math.min(LONGEST_PURGE_GAP_NANOS, TimeUnit.NANOSECONDS.convert(kept) / 4);
+    }
+  }
+
+  private void purgeHistory(long now) throws InterruptedException {
+    boolean fromStart = historyFromStart;
+    historyFromStart = false;
+    Boolean hasMore = await(session -> HistoryRemovals.purge(session, fromStart));
+    if (hasMore == null || !hasMore) {
+      historyAtNanos = now + LONGEST_PURGE_GAP_NANOS;
     }
   }
 
@@ -143,7 +158,7 @@ final class Upkeep {
   }
 
   /** Tries a chore once, on the next free connection. Returns null if that gave no answer. */
-  private <T> @Nullable T await(Work<T> work) throws InterruptedException {
+  private <T> @Nullable T await(Session.Work<T> work) throws InterruptedException {
     Chore<T> chore = new Chore<>(work);
     chores.add(chore);
     connections.flush(chores);
@@ -156,16 +171,11 @@ final class Upkeep {
     }
   }
 
-  @FunctionalInterface
-  private interface Work<T> {
-    T run(Session session) throws SQLException;
-  }
-
   private static final class Chore<T> extends Request {
-    private final Work<T> work;
+    private final Session.Work<T> work;
     private final CompletableFuture<T> result = new CompletableFuture<>();
 
-    Chore(Work<T> work) {
+    Chore(Session.Work<T> work) {
       this.work = work;
     }
 

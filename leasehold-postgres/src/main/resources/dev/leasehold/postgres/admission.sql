@@ -5,7 +5,7 @@ CREATE OR REPLACE FUNCTION leasehold.situation() RETURNS text LANGUAGE sql STABL
 AS $$ SELECT leasehold.server() || ' ' || current_setting('synchronous_standby_names') $$;
 
 -- Passes a ticket on. A new connection, or a pooler, can lead any call to another server.
-CREATE OR REPLACE FUNCTION leasehold.only_in(admitted text, ticket bigint[]) RETURNS bigint[]
+CREATE OR REPLACE FUNCTION leasehold.only_in_4(admitted text, ticket bigint[]) RETURNS bigint[]
 LANGUAGE plpgsql
 AS $$
 BEGIN
@@ -13,6 +13,18 @@ BEGIN
     RAISE SQLSTATE 'LH002' USING MESSAGE = 'The server, or one of its settings, has changed.';
   END IF;
   RETURN ticket;
+END $$;
+
+-- What a process of 0.8.0 calls. Through such a gateway, a table would seem to keep no history, and an
+-- erasure to have reached it. So it is sent to be admitted again, and is then told of the format.
+CREATE OR REPLACE FUNCTION leasehold.only_in(admitted text, ticket bigint[]) RETURNS bigint[]
+LANGUAGE plpgsql
+AS $$
+BEGIN
+  IF (SELECT format FROM leasehold.store WHERE only_row) > 3 THEN
+    RAISE SQLSTATE 'LH002' USING MESSAGE = 'A table keeps its history, which this release cannot. Upgrade it.';
+  END IF;
+  RETURN leasehold.only_in_4(admitted, ticket);
 END $$;
 
 -- Gives a new database to the cluster, or makes sure that it is the cluster's already. It answers the

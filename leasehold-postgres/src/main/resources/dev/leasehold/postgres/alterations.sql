@@ -10,6 +10,15 @@ BEGIN
     'Members cache these rows, and would not notice this change. Make it through a member.';
 END $$;
 
+CREATE OR REPLACE FUNCTION leasehold.guard_table(target regclass) RETURNS void LANGUAGE plpgsql
+AS $$
+BEGIN
+  EXECUTE format($trigger$
+    CREATE OR REPLACE TRIGGER only_by_members BEFORE UPDATE OR DELETE OR TRUNCATE ON %s
+    FOR EACH STATEMENT WHEN (current_setting('leasehold.entered', true) IS DISTINCT FROM 'yes')
+    EXECUTE FUNCTION leasehold.refuse_change() $trigger$, target);
+END $$;
+
 -- Takes a table until the transaction ends, or fails with lock_not_available.
 CREATE OR REPLACE FUNCTION leasehold.lock_table(target regclass) RETURNS void LANGUAGE plpgsql
 SET lock_timeout = '2s'
@@ -46,7 +55,7 @@ AS $$
 BEGIN
   IF EXISTS (SELECT FROM pg_attribute
              WHERE attrelid = 'leasehold.rows'::regclass AND attname = 'era' AND attgenerated = '') THEN
-    EXECUTE replace(pg_get_functiondef('leasehold.commit_3'::regproc),
+    EXECUTE replace(pg_get_functiondef('leasehold.commit_4'::regproc),
       '-- The function write_eras sets the era here.', 'era = w.version >> 7,');
   END IF;
 END $$;
@@ -110,10 +119,7 @@ BEGIN
     RETURN false;
   END IF;
   PERFORM leasehold.lock_table(target);
-  EXECUTE format($trigger$
-    CREATE OR REPLACE TRIGGER only_by_members BEFORE UPDATE OR DELETE OR TRUNCATE ON %s
-    FOR EACH STATEMENT WHEN (current_setting('leasehold.entered', true) IS DISTINCT FROM 'yes')
-    EXECUTE FUNCTION leasehold.refuse_change() $trigger$, target);
+  PERFORM leasehold.guard_table(target);
   IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'era' AND attgenerated <> '') THEN
     ALTER TABLE leasehold.rows ALTER era DROP EXPRESSION;
     ALTER TABLE leasehold.rows ALTER era SET DEFAULT 0;
@@ -136,6 +142,10 @@ IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'leasehold.rows'::regcl
   AS $$
   BEGIN
     PERFORM pg_advisory_xact_lock(1818583411, 1);
+    -- The build of an index gives way to this, and no call queues behind it.
+    SET LOCAL lock_timeout = '2s';
+    LOCK leasehold.rows IN SHARE UPDATE EXCLUSIVE MODE;
+    SET LOCAL lock_timeout = '1s';
     PERFORM leasehold.lock_table('leasehold.rows');
     DROP FUNCTION leasehold.era;
     DROP PROCEDURE leasehold.finish_upgrade;

@@ -21,18 +21,20 @@ AS $$ SELECT request || '\x808080808020'::bytea
        ELSE substring(receipt FROM leasehold.fingerprint_end(request, receipt) + 2 FOR 1) END
   || '\x00'::bytea $$;
 
--- This takes as long as the keys have receipts, and would be sent again for ever if a statement_timeout
--- ended it. Such a timeout strikes only once in a statement, so a second try has none.
-CREATE OR REPLACE FUNCTION leasehold.erase_receipts(keys bytea[]) RETURNS void LANGUAGE plpgsql
+-- This takes as long as the keys have receipts and records, and would be sent again for ever if a
+-- statement_timeout ended it, or its caller, who cancels it before hanging up. Each of those strikes
+-- only once in a statement, so a third try meets neither.
+CREATE OR REPLACE FUNCTION leasehold.erase_past(keys bytea[]) RETURNS void LANGUAGE plpgsql
 AS $$
 BEGIN
-  FOR try IN 1 .. 2 LOOP
+  FOR try IN 1 .. 3 LOOP
     BEGIN
       UPDATE leasehold.receipts SET receipt = leasehold.erased(request, receipt)
         WHERE key || '' = ANY (keys);
+      PERFORM leasehold.erase_records(keys) WHERE leasehold.has_history();
       RETURN;
     EXCEPTION WHEN query_canceled THEN
-      IF try = 2 THEN
+      IF try = 3 THEN
         RAISE;
       END IF;
     END;
@@ -79,18 +81,23 @@ END $$;
 -- Takes the writes of several commits, in the order of their keys, no key twice. It locks and checks
 -- every row, and then writes those of the commits that fit. A new value keeps so many bytes of the old
 -- one's head and tail. It answers the commits that did not fit, those that had landed earlier, and a
--- snapshot.
+-- snapshot. "recorded" says which writes bring their records. A batch in which none does ends before it.
 --
 -- Starting a statement costs several times what one more row does, so none is in a loop. A lateral
 -- subquery with a limit, and a join on ctid, each leave the planner only one plan. Arrays are unnested
 -- in a select list, since FROM would first copy each into a table of its own.
-CREATE OR REPLACE PROCEDURE leasehold.commit_3(
+CREATE OR REPLACE PROCEDURE leasehold.commit_4(
   ticket bigint[], known_lineage uuid, declared text,
   commits bigint[], members bigint[], sequences bigint[], show_olds bigint[],
   keys bytea[], epochs bigint[], versions bigint[], newest_requests bigint[], ledgers bytea[],
   new_values bytea[], heads bigint[], tails bigint[], claims boolean[], erases boolean[],
   receipt_commits bigint[], receipt_keys bytea[], receipt_issues bigint[], requests bytea[],
-  new_receipts bytea[], INOUT answer text) LANGUAGE plpgsql
+  new_receipts bytea[], recorded boolean[] = NULL,
+  record_commits bigint[] = NULL, record_tables bytea[] = NULL, record_names bytea[] = NULL,
+  record_versions bigint[] = NULL, record_places bigint[] = NULL, times bigint[] = NULL, kinds bigint[] = NULL,
+  record_requests bytea[] = NULL, procedures bytea[] = NULL, procedure_versions bigint[] = NULL,
+  statuses bigint[] = NULL, arguments bytea[] = NULL, partner_lists bytea[] = NULL,
+  version_lists bytea[] = NULL, undos bytea[] = NULL, INOUT answer text = NULL) LANGUAGE plpgsql
 AS $$
 DECLARE
   lowest_epoch constant bigint := leasehold.lowest_epoch(ticket);
@@ -119,6 +126,13 @@ BEGIN
     LEFT JOIN LATERAL (
       SELECT ctid, epoch, version, commit_member, commit_sequence, octet_length(value) AS bytes
       FROM leasehold.rows r WHERE key = w.key ORDER BY r.era DESC LIMIT 1 FOR NO KEY UPDATE) r ON true;
+  -- The setting needs no lock. A key's next commit is sent after this one has ended, and so finds none older.
+  IF leasehold.has_history() THEN
+    unfit := unfit || ARRAY(
+      SELECT w.commit FROM (SELECT unnest(commits), unnest(keys), unnest(recorded)) AS w(commit, key, has_records)
+      WHERE w.has_records IS NOT TRUE AND leasehold.table_of(w.key) = ANY (ARRAY(
+        SELECT name FROM leasehold.history_tables WHERE name < '\xff' AND keep_millis > 0)));
+  END IF;
   UPDATE leasehold.rows r SET
     epoch = w.epoch,
     version = w.version,
@@ -139,7 +153,7 @@ BEGIN
          ledger, value, head, tail)
   WHERE r.ctid = w.place AND w.commit <> ALL (unfit);
   IF true = ANY (erases) THEN
-    PERFORM leasehold.erase_receipts(ARRAY(
+    PERFORM leasehold.erase_past(ARRAY(
       SELECT w.key FROM unnest(keys, erases, commits) AS w(key, erases, commit)
       WHERE w.erases AND w.commit <> ALL (unfit)));
   END IF;
@@ -152,9 +166,51 @@ BEGIN
       WHERE r.commit <> ALL (unfit)
       ON CONFLICT DO NOTHING;
   END IF;
+  IF cardinality(undos) > 0 THEN
+    INSERT INTO leasehold.records (version, era, filed_millis, time_millis, table_id, place, procedure_version, kind,
+                                   argument_status, key, request, procedure, argument, undo, partners, partner_versions)
+      SELECT r.version, t.era,
+             greatest((SELECT leasehold.now_millis()), t.horizon_millis + 1, t.sealed_millis + 1, (
+               SELECT filed_millis FROM leasehold.records last
+               WHERE key = leasehold.record_key(r.name) AND table_id = t.id AND last.version < r.version
+               ORDER BY last.version DESC, last.place DESC LIMIT 1)),
+             r.time, t.id, r.place, r.procedure_version, r.kind, r.status, leasehold.record_key(r.name),
+             r.request, r.procedure, r.argument, r.undo,
+             convert_from(r.partners, 'UTF8')::bytea[], convert_from(r.partner_versions, 'UTF8')::bigint[]
+      FROM (SELECT unnest(record_commits), unnest(record_tables), unnest(record_names), unnest(record_versions),
+                   unnest(record_places), unnest(times), unnest(kinds), unnest(record_requests), unnest(procedures),
+                   unnest(procedure_versions), unnest(statuses), unnest(arguments), unnest(partner_lists),
+                   unnest(version_lists), unnest(undos))
+        AS r(commit, table_name, name, version, place, time, kind, request, procedure,
+             procedure_version, status, argument, partners, partner_versions, undo),
+        LATERAL (SELECT * FROM leasehold.history_tables WHERE name = r.table_name LIMIT 1) t
+      WHERE t.keep_millis > 0 AND r.commit <> ALL (unfit);
+  END IF;
   answer := concat(array_to_string(unfit, ','), ';', array_to_string(earlier, ','), ';', answer);
   COMMIT;
 END $$;
+
+-- What a process of 0.8.0 calls.
+CREATE OR REPLACE PROCEDURE leasehold.commit_3(
+  ticket bigint[], known_lineage uuid, declared text,
+  commits bigint[], members bigint[], sequences bigint[], show_olds bigint[],
+  keys bytea[], epochs bigint[], versions bigint[], newest_requests bigint[], ledgers bytea[],
+  new_values bytea[], heads bigint[], tails bigint[], claims boolean[], erases boolean[],
+  receipt_commits bigint[], receipt_keys bytea[], receipt_issues bigint[], requests bytea[],
+  new_receipts bytea[], INOUT answer text) LANGUAGE plpgsql
+AS $$
+BEGIN
+  CALL leasehold.commit_4(ticket, known_lineage, declared, commits, members, sequences, show_olds, keys, epochs,
+    versions, newest_requests, ledgers, new_values, heads, tails, claims, erases, receipt_commits, receipt_keys,
+    receipt_issues, requests, new_receipts, answer => answer);
+END $$;
+
+-- A row as an answer holds it. For a key that has none, all but the version are null.
+CREATE OR REPLACE FUNCTION leasehold.row_bytes(
+  show_old_millis integer, version bigint, newest_request_millis bigint, ledger bytea, value bytea)
+RETURNS bytea LANGUAGE sql IMMUTABLE
+AS $$ SELECT int4send(coalesce(show_old_millis, 0)) || int8send(version)
+  || int8send(coalesce(newest_request_millis, 0)) || leasehold.sized(coalesce(ledger, '')) || leasehold.sized(value) $$;
 
 -- Finds a request's receipt. If there is none and by_name is true, it finds the newest of that name.
 -- If by_name is false, it looks for that name only among the times to which this one may be rounded.
@@ -225,11 +281,8 @@ BEGIN
            ELSE boolsend(true)
              || boolsend(NOT is_claim AND leasehold.is_in(earlier, writer,
                   (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint)) IS TRUE)
-             || int4send(coalesce(show_old_millis, 0))
-             || int8send(coalesce(version, purged.purged_version))
-             || int8send(coalesce(newest_request_millis, 0))
-             || leasehold.sized(coalesce(ledger, ''))
-             || leasehold.sized(value) END, ''),
+             || leasehold.row_bytes(show_old_millis, coalesce(version, purged.purged_version),
+                  newest_request_millis, ledger, value) END, ''),
          array_agg(place) FILTER (WHERE is_claim AND epoch < number AND lowest_epoch <= number),
          array_agg(number) FILTER (WHERE is_claim AND epoch < number AND lowest_epoch <= number)
     INTO parts, places, epochs

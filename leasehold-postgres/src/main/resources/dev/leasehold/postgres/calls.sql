@@ -99,10 +99,13 @@ BEGIN
     -- A server process that waits for its standby does not notice that its caller has hung up.
     -- Resends queue behind it here, so that they do not leave one more such process each.
     || pg_advisory_xact_lock(ticket[1])::text;
-  SELECT lineage, halted, pg_current_snapshot()::text AS snapshot INTO store FROM leasehold.store
+  SELECT format, lineage, halted, pg_current_snapshot()::text AS snapshot INTO store FROM leasehold.store
     WHERE only_row AND EXISTS (SELECT FROM leasehold.rows WHERE key = '\xffff');
   coordinator := leasehold.coordinator_note();
-  IF store.lineage IS NULL OR coordinator IS NULL THEN
+  IF store.format >= 4 THEN
+    ignored := set_config('leasehold.has_history', 'yes', true);
+  END IF;
+  IF store.lineage IS NULL OR coordinator IS NULL OR store.format >= 4 AND NOT leasehold.is_history_whole() THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'A table in the schema leasehold has been '
       'emptied, as an unlogged one is by a crash. Restore the database from a backup.';
   ELSIF known_lineage <> store.lineage THEN

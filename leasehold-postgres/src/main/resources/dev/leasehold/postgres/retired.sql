@@ -9,7 +9,7 @@ BEGIN
       'open_2', 'commit_2', 'load_2', 'purge_2', 'enter_2', 'describe', 'scan', 'read_old', 'forget_calls',
       'halt_if_behind', 'await_predecessor', 'succeed', 'survey', 'survey_2', 'followers', 'senders', 'leave',
       'place', 'is_loopback', 'continuity', 'own_continuity', 'note_unmarked_use', 'is_used_elsewhere',
-      'serve_coordinator', 'hides_headers', 'is_hidden', 'refuse_header')
+      'serve_coordinator', 'hides_headers', 'is_hidden', 'refuse_header', 'erase_receipts')
   LOOP
     EXECUTE format('DROP ROUTINE %s', routine);
   END LOOP;

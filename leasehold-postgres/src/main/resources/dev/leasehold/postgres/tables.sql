@@ -7,7 +7,7 @@ END IF;
 
 CREATE TABLE leasehold.store (
   only_row       boolean PRIMARY KEY DEFAULT true CHECK (only_row),
-  -- The oldest format whose procedures are here. A build that knows only older ones is refused.
+  -- A build that knows only older formats is refused. It becomes 4 when a table first keeps its history.
   format         integer NOT NULL DEFAULT 3,
   cluster_id     text,
   -- Changes with each restore, which shuts out the members that knew the data before it.

@@ -1,12 +1,32 @@
 -- For analysts. No key or value, whatever its bytes, may make a query fail.
 
-CREATE OR REPLACE FUNCTION leasehold.as_text(bytes bytea) RETURNS text LANGUAGE plpgsql STABLE STRICT
+-- Indexes hold its results, so they must never change, and must fit in one. A database keeps its encoding.
+CREATE OR REPLACE FUNCTION leasehold.as_text(bytes bytea) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT
 AS $$
+DECLARE
+  escaped constant text := encode(bytes, 'escape');
 BEGIN
-  RETURN convert_from(bytes, 'UTF8');
-EXCEPTION WHEN data_exception THEN
-  RETURN encode(bytes, 'escape');
+  -- Most names are plain ASCII, and so are spared the subtransaction below.
+  IF octet_length(escaped) = octet_length(bytes) THEN
+    RETURN escaped;
+  END IF;
+  BEGIN
+    RETURN convert_from(bytes, 'UTF8');
+  EXCEPTION WHEN data_exception THEN
+    RETURN left(escaped, 2600);
+  END;
 END $$;
+
+-- This is the column key of the view entries. Alterations builds it in a database that is migrated.
+IF is_new THEN
+  CREATE INDEX rows_by_name ON leasehold.rows
+    (leasehold.as_text(substring(key FROM position('\xff'::bytea IN key) + 1)) text_pattern_ops);
+END IF;
+
+-- The name that a caller gave its request, or null for an id that the library made. A request is its time,
+-- a zero and the name's length, all in groups of 7 bits, and then the name.
+CREATE OR REPLACE FUNCTION leasehold.request_name(request bytea) RETURNS bytea LANGUAGE sql IMMUTABLE
+RETURN decode(substring(encode(request, 'hex') FROM '^(?:[89a-f].)*[0-7].00(?:[89a-f].)*[0-7].(.*)$'), 'hex');
 
 -- Keeps the view's options, such as security_invoker, which a plain replacement would drop.
 CREATE OR REPLACE FUNCTION leasehold.replace_entries(query text) RETURNS void LANGUAGE plpgsql

@@ -248,7 +248,7 @@ class DurabilityTest {
     TestServer.await(
         () ->
             !SERVER
-                .sql("select pid" + WAITING_FOR_STANDBY + " and query like '%.commit_3(%'")
+                .sql("select pid" + WAITING_FOR_STANDBY + " and query like '%.commit_4(%'")
                 .isEmpty());
   }
 

@@ -112,8 +112,8 @@ class OpeningTest {
   @Test
   void aNewerFormatIsRefused() throws Exception {
     SERVER.member("first");
-    SERVER.sql("set session_replication_role = replica; update leasehold.store set format = 4");
-    assertThatThrownBy(() -> SERVER.member("second")).hasMessageContaining("format 4");
+    SERVER.sql("set session_replication_role = replica; update leasehold.store set format = 5");
+    assertThatThrownBy(() -> SERVER.member("second")).hasMessageContaining("format 5");
   }
 
   /** These URLs are only parsed. */
@@ -203,6 +203,6 @@ class OpeningTest {
     assertThat(member.client().findReceipt(TestMember.key("ada"), order).receipt().result())
         .containsExactly(9);
     assertThat(member.commit(TestMember.write("ada", 7, 2, "shield")).get()).isTrue();
-    assertThat(SERVER.sql("select leasehold.revision()")).containsExactly("9");
+    assertThat(SERVER.sql("select leasehold.revision()")).containsExactly("10");
   }
 }

@@ -2,6 +2,7 @@ package dev.leasehold.postgres;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
@@ -62,6 +63,10 @@ record TestMember(StoreClient client) {
 
   CompletableFuture<Scan.Page> scan(Scan scan) {
     return start(reply -> client.store().scan(scan, reply));
+  }
+
+  CompletableFuture<HistoryQuery.Page> history(HistoryQuery query) {
+    return start(reply -> client.store().readHistory(query, reply));
   }
 
   /** Claims a new key at epoch 1, and gives it version 1. */

@@ -156,8 +156,8 @@ final class TestServer
   /** Waits until a process has made the changes that it makes in the background. */
   void awaitAlterations() throws Exception {
     String indexes =
-        "select 1 from pg_index where indisvalid and indexrelid::regclass::text like 'leasehold.receipts%'";
-    await(() -> sql(indexes).size() == 3);
+        "select 1 from pg_index where indisvalid and indexrelid::regclass::text ~ 'leasehold.(receipts|rows_by)'";
+    await(() -> sql(indexes).size() == 4);
     await(() -> sql("select leasehold.alter_rows()").contains("t"));
   }
 
