@@ -206,7 +206,7 @@ public final class Records {
       for (Story story : stories.values()) {
         if (story.request.kind() == Request.Kind.ERASE && story.request.keys().contains(other)) {
           // Before history was on everywhere, an erasure may have left no record of its own.
-          mayBeErased |= story.start < keptFrom && story.start <= landed;
+          mayBeErased |= story.start < keptFrom;
           // The retry of one that another has followed cannot tell where its own commit was.
           mayBeErased |= story.mayHaveChanged() && ++erasures > 1;
           boolean finished = story.answer != null && story.answer.text().equals("done");
