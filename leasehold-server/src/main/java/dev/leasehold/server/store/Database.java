@@ -165,8 +165,8 @@ final class Database implements AutoCloseable {
     return entry;
   }
 
-  <T> T read(Function<Storage.Cursor, T> reader) {
-    try (ReadOptions options = new ReadOptions().setFillCache(false);
+  <T> T read(@Nullable Snapshot pinned, Function<Storage.Cursor, T> reader) {
+    try (ReadOptions options = new ReadOptions().setFillCache(false).setSnapshot(pinned);
         RocksIterator records = rocks.newIterator(options)) {
       return reader.apply(new RocksCursor(records));
     }

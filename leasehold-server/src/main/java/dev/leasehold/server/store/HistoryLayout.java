@@ -7,6 +7,7 @@ import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -64,6 +65,28 @@ final class HistoryLayout {
 
   static byte[] erasureKey(Key key) {
     return Wire.toBytes(out -> Encodings.putKey(out.writeBytes(ERASURES), key));
+  }
+
+  /** Passes a key's records and the mark of its erasure. */
+  static Storage.KeyFilter ofKey(HistorySetting setting, Key key) {
+    byte[] mark = erasureKey(key);
+    return Storage.KeyFilter.anyOf(
+        List.of(
+            inAnyPeriod(setting, filedOf(setting, 0, key.name())),
+            (bytes, start, length) ->
+                length == mark.length
+                    && Arrays.equals(bytes, start, start + length, mark, 0, length)));
+  }
+
+  /** Passes the keys that have this prefix, apart from its period. */
+  static Storage.KeyFilter inAnyPeriod(HistorySetting setting, byte[] prefix) {
+    int after = startOf(setting, 0).length;
+    int before = after - Long.BYTES;
+    return (bytes, start, length) ->
+        length >= prefix.length
+            && Arrays.equals(
+                bytes, start + after, start + prefix.length, prefix, after, prefix.length)
+            && Arrays.equals(bytes, start, start + before, prefix, 0, before);
   }
 
   /** Returns the value of a mention, or of an erasure's mark. */

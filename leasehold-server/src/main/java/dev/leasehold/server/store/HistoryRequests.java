@@ -1,6 +1,7 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
@@ -38,15 +39,19 @@ final class HistoryRequests {
   HistoryRequests(
       ShardState state,
       Proposals proposals,
-      RangeReads reads,
-      Clock clock,
+      LockWaits lockWaits,
+      Env env,
       BooleanSupplier leading) {
     this.state = state;
     this.tables = state.summary.history;
     this.proposals = proposals;
-    this.reads = reads;
-    this.clock = clock;
+    this.reads = new RangeReads(state, lockWaits, env);
+    this.clock = env.clock();
     this.leading = leading;
+  }
+
+  void endTurn() {
+    reads.endTurn();
   }
 
   void keep(Caller caller, KeepHistory request) {
@@ -89,10 +94,12 @@ final class HistoryRequests {
           }
           TableHistory table = tables.of(key.table());
           Store.Reading reading = query.wantsRow() ? row.get() : null;
-          return cursor -> {
-            HistorySearch.Found found = new HistorySearch(cursor).page(table, query);
-            return () -> caller.reply(page(table, reading, found));
-          };
+          return new RangeReads.Work(
+              HistoryLayout.ofKey(table.setting(), key),
+              cursor -> {
+                HistorySearch.Found found = new HistorySearch(cursor).page(table, query);
+                return () -> caller.reply(page(table, reading, found));
+              });
         });
   }
 
@@ -116,13 +123,23 @@ final class HistoryRequests {
           }
           List<TableHistory> all = tables.all();
           Predicate<Key> own = key -> request.map().groupOf(key) == state.holdings.group();
-          return cursor -> {
-            Blank step =
-                new HistorySearch(cursor)
-                    .nextBlank(all, request.erased(), request.upToVersion(), own);
-            return () -> blank(caller, request, step);
-          };
+          return new RangeReads.Work(
+              mentionsOf(request.erased(), all),
+              cursor -> {
+                Blank step =
+                    new HistorySearch(cursor)
+                        .nextBlank(all, request.erased(), request.upToVersion(), own);
+                return () -> blank(caller, request, step);
+              });
         });
+  }
+
+  private static Storage.KeyFilter mentionsOf(Key partner, List<TableHistory> tables) {
+    return Storage.KeyFilter.anyOf(
+        tables.stream()
+            .map(TableHistory::setting)
+            .map(s -> HistoryLayout.inAnyPeriod(s, HistoryLayout.mentionsOf(s, 0, partner)))
+            .toList());
   }
 
   private void blank(Caller caller, EraseArguments request, Blank step) {

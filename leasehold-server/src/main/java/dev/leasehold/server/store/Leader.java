@@ -72,7 +72,6 @@ final class Leader implements Leadership {
 
   private final Queries queries;
   private final RowReads rowReads;
-  private final RangeReads rangeReads;
   private final Scans scans;
   private final HistoryRequests history;
   private final HistoryUpkeep historyUpkeep;
@@ -118,9 +117,8 @@ final class Leader implements Leadership {
         new Attempts(state, proposals, lockWaits, handovers, rpc.book().sightings(), env);
     this.queries = new Queries(log);
     this.rowReads = new RowReads(state, env);
-    this.rangeReads = new RangeReads(state, lockWaits, env);
-    this.scans = new Scans(state.holdings, rangeReads);
-    this.history = new HistoryRequests(state, proposals, rangeReads, env.clock(), () -> leading);
+    this.scans = new Scans(state, lockWaits, env);
+    this.history = new HistoryRequests(state, proposals, lockWaits, env, () -> leading);
     this.historyUpkeep = new HistoryUpkeep(state, proposals, env, () -> leading);
     this.upkeep = new Upkeep(state, proposals, env, retention, () -> leading);
     this.backups = new BackupSource(state, proposals, attempts, env);
@@ -431,7 +429,8 @@ final class Leader implements Leadership {
     state.lookahead.load();
     boolean moreQueries = queries.endTurn();
     rowReads.endTurn();
-    rangeReads.endTurn();
+    scans.endTurn();
+    history.endTurn();
     proposals.endTurn();
 
     return Math.min(moreQueries ? now : choresNanos, Math.min(movesNanos, rpc.endTurn()));

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
@@ -13,23 +14,29 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's reads of ranges of records, for scans and history. One batch at a time is read in the
+ * A leader's queue of reads of ranges: of scans, or of history. One batch at a time is read in the
  * background, so they cannot crowd it.
  */
 final class RangeReads {
   private static final int MOST_WAITING = 1024;
   private static final int MOST_IN_BATCH = 16;
 
-  /** One request's work. */
+  /**
+   * One request's part in the background.
+   *
+   * @param few the only records that it looks at, or null if it may look at many
+   * @param reader its result runs on the role's thread again
+   */
+  record Work(Storage.@Nullable KeyFilter few, Function<Storage.Cursor, Runnable> reader) {}
+
+  /** One request. */
   @FunctionalInterface
   interface Read {
     /**
      * Runs on the role's thread, at the moment that the cursor will show. No move is sealed then.
-     *
-     * @return the part for the background, whose result runs on the role's thread again; or null if
-     *     the caller has been answered
+     * It returns null if it has answered the caller.
      */
-    @Nullable Function<Storage.Cursor, Runnable> begin();
+    @Nullable Work begin();
   }
 
   private record Waiting(Caller caller, Read read) {}
@@ -85,10 +92,10 @@ final class RangeReads {
       return;
     }
     List<Caller> askers = new ArrayList<>();
-    List<Function<Storage.Cursor, Runnable>> batch = new ArrayList<>();
+    List<Work> batch = new ArrayList<>();
     while (batch.size() < MOST_IN_BATCH && !waiting.isEmpty()) {
       Waiting next = waiting.remove();
-      Function<Storage.Cursor, Runnable> work = next.read.begin();
+      Work work = next.read.begin();
       if (work == null) {
         callers.remove(next.caller);
       } else {
@@ -96,9 +103,18 @@ final class RangeReads {
         batch.add(work);
       }
     }
+    if (batch.isEmpty()) {
+      return;
+    }
     reading = true;
+    Function<Storage.Cursor, List<Runnable>> reader =
+        cursor -> batch.stream().map(work -> work.reader.apply(cursor)).toList();
+    List<Storage.KeyFilter> filters =
+        batch.stream().map(Work::few).filter(Objects::nonNull).toList();
     Tasks.then(
-        state.storage.read(cursor -> batch.stream().map(work -> work.apply(cursor)).toList()),
+        filters.size() == batch.size()
+            ? state.storage.readFew(Storage.KeyFilter.anyOf(filters), reader)
+            : state.storage.read(reader),
         env,
         answers -> {
           reading = false;

@@ -7,6 +7,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -131,6 +132,15 @@ final class RecordTable {
       sum += slab[at];
     }
     return sum;
+  }
+
+  /** Passes on the keys that a filter wants, in no order. The table must not change meanwhile. */
+  void forEachKey(Storage.KeyFilter wanted, Consumer<byte[]> action) {
+    for (long slot : slots) {
+      if (slot != 0 && wanted.passes(slab(slot), offset(slot) + KEY, field(slot, KEY_LENGTH))) {
+        action.accept(key(slot));
+      }
+    }
   }
 
   /**

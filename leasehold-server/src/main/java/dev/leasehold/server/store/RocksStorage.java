@@ -36,6 +36,9 @@ import org.rocksdb.Snapshot;
 public final class RocksStorage implements Storage {
   private static final byte[] DELETED = {};
 
+  /** Each frozen buffer slows every get, so beyond this many a read waits for them to drain. */
+  private static final int MOST_FROZEN_BY_READS = 16;
+
   private final Path folder;
   private final long bufferBytes;
   private final ResidentRows resident;
@@ -44,6 +47,12 @@ public final class RocksStorage implements Storage {
   private final Prefetcher prefetcher = new Prefetcher();
   private final ExecutorService worker =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "leasehold-store-writer"));
+
+  private final ExecutorService searcher =
+      Executors.newSingleThreadExecutor(task -> new Thread(task, "leasehold-store-search"));
+
+  /** Completes when the searcher no longer uses the database. */
+  private CompletableFuture<?> lastSearch = CompletableFuture.completedFuture(null);
 
   /** The buffers that may not be in the database yet, newest first. */
   private final List<RecordTable> frozen = new CopyOnWriteArrayList<>();
@@ -235,7 +244,33 @@ public final class RocksStorage implements Storage {
 
   @Override
   public <T> CompletableFuture<T> read(Function<Cursor, T> reader) {
-    return whenDrained(false, () -> database.read(reader));
+    return whenDrained(false, () -> database.read(null, reader));
+  }
+
+  @Override
+  public <T> CompletableFuture<T> readFew(KeyFilter wanted, Function<Cursor, T> reader) {
+    if (frozen.size() >= MOST_FROZEN_BY_READS) {
+      return read(reader);
+    }
+    if (!buffer.isEmpty()) {
+      freeze(false);
+    }
+    // In this order, since a buffer leaves the list only once the database has all of it.
+    List<RecordTable> buffers = List.copyOf(frozen);
+    Snapshot pinned = database.pin();
+    CompletableFuture<T> result =
+        CompletableFuture.supplyAsync(
+            () -> {
+              try {
+                return database.read(
+                    pinned, stored -> reader.apply(new BufferedCursor(stored, buffers, wanted)));
+              } finally {
+                database.unpin(pinned);
+              }
+            },
+            searcher);
+    lastSearch = result.handle((found, failure) -> true);
+    return result;
   }
 
   @Override
@@ -293,6 +328,7 @@ public final class RocksStorage implements Storage {
   public void restore(Path directory) throws IOException {
     CheckpointSeal.check(directory);
     prefetcher.leaveDatabase();
+    lastSearch.join();
     lastDrain.join();
     resident.clear();
     buffer = buffer.successor();
@@ -322,6 +358,8 @@ public final class RocksStorage implements Storage {
   public void close() {
     if (!worker.isShutdown()) {
       prefetcher.close();
+      lastSearch.join();
+      searcher.shutdown();
       lastDrain
           .handleAsync((result, failure) -> database, worker)
           .thenAccept(Database::close)

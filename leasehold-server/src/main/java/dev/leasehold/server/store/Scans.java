@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.shard.ScanMessages.KeysScanned;
 import dev.leasehold.internal.shard.ScanMessages.ScanKeys;
 import dev.leasehold.server.reshape.Holdings;
@@ -10,9 +11,13 @@ final class Scans {
   private final Holdings holdings;
   private final RangeReads reads;
 
-  Scans(Holdings holdings, RangeReads reads) {
-    this.holdings = holdings;
-    this.reads = reads;
+  Scans(ShardState state, LockWaits lockWaits, Env env) {
+    this.holdings = state.holdings;
+    this.reads = new RangeReads(state, lockWaits, env);
+  }
+
+  void endTurn() {
+    reads.endTurn();
   }
 
   /** Takes a scan that came before this replica last made sure that it leads. */
@@ -26,7 +31,7 @@ final class Scans {
         () ->
             caller.correctMap(request.map(), holdings)
                 ? null
-                : cursor -> read(caller, request, cursor));
+                : new RangeReads.Work(null, cursor -> read(caller, request, cursor)));
   }
 
   private Runnable read(Caller caller, ScanKeys request, Storage.Cursor cursor) {

@@ -64,6 +64,14 @@ public interface Storage extends AutoCloseable {
   /** Runs {@code reader} in the background, on all the records as they are now. */
   <T> CompletableFuture<T> read(Function<Cursor, T> reader);
 
+  /**
+   * As {@link #read(Function)}, but it seldom waits for writing. Records that the filter does not
+   * pass may be shown as they were earlier, and so may those of a range that has been expired.
+   */
+  default <T> CompletableFuture<T> readFew(KeyFilter wanted, Function<Cursor, T> reader) {
+    return read(reader);
+  }
+
   /** Returns about how much room a range takes, without reading it. It may miss recent changes. */
   long bytesIn(byte[] from, byte[] to);
 
@@ -97,6 +105,25 @@ public interface Storage extends AutoCloseable {
 
     @Override
     void close();
+  }
+
+  /** Tests a key where it lies, since there may be millions. */
+  @FunctionalInterface
+  interface KeyFilter {
+    boolean passes(byte[] bytes, int start, int length);
+
+    /** Returns the filter that passes what any of these does. */
+    static KeyFilter anyOf(List<KeyFilter> filters) {
+      KeyFilter[] all = filters.toArray(new KeyFilter[0]);
+      return (bytes, start, length) -> {
+        for (KeyFilter filter : all) {
+          if (filter.passes(bytes, start, length)) {
+            return true;
+          }
+        }
+        return false;
+      };
+    }
   }
 
   /** A position among the records, in the order of their keys. */

@@ -79,6 +79,11 @@ final class WatchedStorage implements Storage {
   }
 
   @Override
+  public <T> CompletableFuture<T> readFew(KeyFilter wanted, Function<Cursor, T> reader) {
+    return storage.readFew(wanted, reader);
+  }
+
+  @Override
   public long bytesPerSecond() {
     return storage.bytesPerSecond();
   }

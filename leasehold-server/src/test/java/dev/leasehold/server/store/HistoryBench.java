@@ -116,6 +116,8 @@ final class HistoryBench {
   private void read(int count, int gapSeconds) {
     double[] millis = new double[count];
     for (int i = 0; i < count; i++) {
+      // The seconds are not waited out, but in them the last read's buffer would have drained.
+      storage.read(cursor -> true).join();
       for (int left = gapSeconds * WRITES_A_SECOND; left > 0; left--) {
         write(random.nextInt(versions.length));
       }
@@ -124,7 +126,9 @@ final class HistoryBench {
       long startNanos = System.nanoTime();
       int found =
           storage
-              .read(cursor -> new HistorySearch(cursor).page(table, query))
+              .readFew(
+                  HistoryLayout.ofKey(SETTING, query.key()),
+                  cursor -> new HistorySearch(cursor).page(table, query))
               .join()
               .records()
               .size();

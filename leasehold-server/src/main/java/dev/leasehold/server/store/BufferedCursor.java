@@ -1,0 +1,77 @@
+package dev.leasehold.server.store;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cursor of the database that also shows some records of the buffers which are on their way
+ * there.
+ */
+final class BufferedCursor implements Storage.Cursor {
+  private final Storage.Cursor database;
+
+  /** The newest buffer that has each key. An empty value there is a deletion. */
+  private final NavigableMap<byte[], RecordTable> buffered = new TreeMap<>(Arrays::compareUnsigned);
+
+  private byte @Nullable [] key;
+
+  /** The value at that key, if it comes from a buffer. */
+  private byte @Nullable [] value;
+
+  /** Takes the buffers newest first. */
+  BufferedCursor(Storage.Cursor database, List<RecordTable> buffers, Storage.KeyFilter wanted) {
+    this.database = database;
+    buffers.forEach(
+        buffer -> buffer.forEachKey(wanted, found -> buffered.putIfAbsent(found, buffer)));
+  }
+
+  @Override
+  public void seek(byte[] target) {
+    database.seek(target);
+    takeLeast(buffered.ceilingEntry(target));
+    skipDeleted();
+  }
+
+  @Override
+  public byte @Nullable [] key() {
+    return key;
+  }
+
+  @Override
+  public byte[] value() {
+    return value == null ? database.value() : value;
+  }
+
+  @Override
+  public void next() {
+    step();
+    skipDeleted();
+  }
+
+  private void skipDeleted() {
+    while (value != null && value.length == 0) {
+      step();
+    }
+  }
+
+  private void step() {
+    if (value == null || Arrays.equals(database.key(), key)) {
+      database.next();
+    }
+    takeLeast(buffered.higherEntry(key));
+  }
+
+  private void takeLeast(Map.@Nullable Entry<byte[], RecordTable> nextBuffered) {
+    key = database.key();
+    value = null;
+    if (nextBuffered != null
+        && (key == null || Arrays.compareUnsigned(nextBuffered.getKey(), key) <= 0)) {
+      key = nextBuffered.getKey();
+      value = nextBuffered.getValue().get(key);
+    }
+  }
+}
