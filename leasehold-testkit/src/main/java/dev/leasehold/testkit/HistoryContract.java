@@ -352,6 +352,7 @@ abstract class HistoryContract extends ScanContract {
     return Objects.requireNonNull(write.records()).records();
   }
 
+  @SuppressWarnings("NullAway") // It misses the annotation of a nested type in another module.
   private static HistoryQuery.Page page(
       StoreClient store, Key key, History.@Nullable Id before, int limit) {
     return store.readHistory(new HistoryQuery(key, before, limit));

@@ -14,5 +14,6 @@ public abstract class StoreContract extends HistoryContract {
    * Connects one more member to a store that keeps receipts for this long. Within a test the
    * retention is the same, and so must the store be. The subclass closes what it opened.
    */
+  @Override
   protected abstract StoreClient connect(Duration retention) throws Exception;
 }
