@@ -53,3 +53,7 @@ In one run with 200,000 keys and a million records, all in memory:
 | The purge, with no other load | 416,000 records a second |
 
 A hundred million records were not tried. A key's records lie on different pages, so from a cold disk each costs a read.
+
+## Under faults
+
+One run of `lab run trades --store postgres --history` at 1,500 calls a second, with an owner and each gateway killed and two outages of the database, checked 90,752 operations and found no violation.
