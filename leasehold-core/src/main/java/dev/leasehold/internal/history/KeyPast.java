@@ -76,9 +76,9 @@ public final class KeyPast {
     HistoryRecord oldest = records.get(records.size() - 1);
     Walk walk = walk(newest);
     if (newest.more() && oldest.timeMillis() > millis) {
-      History.Id end = new History.Id(firstVersionAfter(millis, oldest.id().version()) + 1, 0);
+      History.Id last = endOfFirstCommitAfter(millis, oldest.id());
       // An erasure may have misled the search, so no page from before it is used again.
-      walk = walkFrom(end, read(null, 1));
+      walk = walkFrom(new History.Id(last.version(), last.index() + 1), read(null, 1));
     }
     Write later = null;
     for (HistoryRecord next = walk.peek();
@@ -106,17 +106,17 @@ public final class KeyPast {
     }
   }
 
-  /** Returns the lowest version with a write after a time, given one that has such a write. */
-  private long firstVersionAfter(long millis, long known) {
+  /** Returns a write after a time in the first commit that has one, given any such write. */
+  private History.Id endOfFirstCommitAfter(long millis, History.Id known) {
     long low = 0;
-    long high = known;
-    while (low < high) {
-      long middle = (low + high) >>> 1;
+    History.Id high = known;
+    while (low < high.version()) {
+      long middle = (low + high.version()) >>> 1;
       List<HistoryRecord> last = read(new History.Id(middle + 1, 0), 1).records();
       if (last.isEmpty() || last.get(0).timeMillis() <= millis) {
         low = middle + 1;
       } else {
-        high = last.get(0).id().version();
+        high = last.get(0).id();
       }
     }
     return high;
@@ -124,8 +124,8 @@ public final class KeyPast {
 
   /** Starts ever further ahead of an id, until a whole value lies on the way to it. */
   private Walk walkFrom(History.Id before, Page newest) {
-    for (long ahead = 1; ahead <= row(newest).version() - before.version(); ahead *= 8) {
-      Walk walk = walk(read(new History.Id(before.version() + ahead, 0), PAGE_RECORDS));
+    for (long ahead = 1; ahead < row(newest).version() - before.version(); ahead *= 8) {
+      Walk walk = walk(read(new History.Id(before.version() + ahead + 1, 0), PAGE_RECORDS));
       if (walk.skipTo(before) || walk.peek() == null) {
         return walk;
       }
@@ -150,7 +150,9 @@ public final class KeyPast {
     era = setting.era();
     long beganMillis =
         setting.sinceMillis() == HistorySetting.NOT_YET ? nowMillis : setting.sinceMillis();
-    sinceMillis = Math.max(sinceMillis, Math.max(beganMillis, page.horizonMillis()));
+    // The horizon is by the store's clock, which may be behind the one that dates the records.
+    long keptMillis = Math.max(page.horizonMillis(), nowMillis - setting.keepMillis());
+    sinceMillis = Math.max(sinceMillis, Math.max(beganMillis, keptMillis));
     return page;
   }
 

@@ -31,6 +31,7 @@ class KeyPastTest {
   private long version;
   private long writes;
   private long horizonMillis;
+  private long keepMillis = 1_000_000;
   private int reads;
   private Runnable beforeRead = () -> {};
 
@@ -72,7 +73,7 @@ class KeyPastTest {
     List<HistoryRecord> found =
         older.descendingMap().values().stream().limit(query.limit() + 1L).toList();
     return new HistoryQuery.Page(
-        new HistorySetting(KEY.table(), 2, 1, 1000, 1),
+        new HistorySetting(KEY.table(), 2, 1, keepMillis, 1),
         horizonMillis,
         query.wantsRow() ? new Store.Reading(new Row(version, 0, new byte[0], value), 0) : null,
         found.subList(0, Math.min(found.size(), query.limit())),
@@ -147,6 +148,26 @@ class KeyPastTest {
       }
       assertThat(outcomes).contains("found", "erased");
     }
+  }
+
+  @Test
+  void aClockThatWentBackWithinACommitEndsTheSearchAllTheSame() {
+    for (version = 1; version <= 2; version++) {
+      for (int index = 0; index < 200; index++) {
+        writes = version == 1 && index == 199 ? 5 : 100;
+        file(index, Kind.DELETE, Undo.of(null, null, false));
+      }
+    }
+    assertThat(past().at(50).end()).isEqualTo(new History.Id(1, 0));
+  }
+
+  @Test
+  void aStoreWhoseClockIsBehindGivesNoValueFromRecordsThatHaveLeft() {
+    commit(1000, 2);
+    keepMillis = writes - 500;
+    horizonMillis = 400;
+    records.values().removeIf(record -> record.timeMillis() <= 500);
+    assertThatThrownBy(() -> past().at(450)).hasMessageContaining("reaches back to");
   }
 
   @Test
