@@ -18,7 +18,8 @@ public interface History<V> {
   /**
    * Has the whole cluster keep this table's history for so long. Every write that starts after this
    * returns is recorded, whichever process makes it. It changes nothing if that is the setting
-   * already. A shorter time than before drops the older records for good.
+   * already. A shorter time than before drops the older records for good. From then on the cluster
+   * admits no member of a release before 0.9.0.
    *
    * @throws IllegalArgumentException unless the time is from 1 second to 100 years
    * @throws IllegalStateException if a member runs a release that cannot record its writes

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.api;
 
 import dev.leasehold.History;
+import dev.leasehold.NotAppliedException;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.call.HistoryCall;
@@ -38,9 +39,19 @@ final class TableHistory<V> implements History<V> {
   public void keepFor(Duration time) {
     long keepMillis = Settings.keepMillis(time);
     // This comes first, so that a store which cannot keep history shuts no member out.
-    HistorySetting present = setting();
+    requireWholeStoreRecords();
     requireEveryMemberRecords();
-    change(present, keepMillis);
+    change(keepMillis);
+  }
+
+  /** This setting changes nothing, but only a store that could keep another one answers it. */
+  private void requireWholeStoreRecords() {
+    try {
+      set(HistorySetting.none(table));
+    } catch (NotAppliedException e) {
+      throw new NotAppliedException(
+          e.getMessage() + ". To keep a history, all of the store must be up, at 0.9.0 or later");
+    }
   }
 
   private void requireEveryMemberRecords() {
@@ -63,20 +74,24 @@ final class TableHistory<V> implements History<V> {
 
   @Override
   public void discard() {
-    change(setting(), 0);
+    change(0);
   }
 
-  private void change(HistorySetting found, long keepMillis) {
-    HistorySetting present = found;
+  private void change(long keepMillis) {
+    HistorySetting present = setting();
     while (true) {
       HistorySetting next = Settings.next(present, keepMillis, gate.clock.historyMillis());
       if (next.equals(present)) {
         return;
       }
-      HistorySetting newest = ask(wholeTable(), (store, reply) -> store.setHistory(next, reply));
+      HistorySetting newest = set(next);
       // Another caller's setting may have reached only a part of the store.
       present = newest.equals(next) ? next : setting();
     }
+  }
+
+  private HistorySetting set(HistorySetting setting) {
+    return ask(wholeTable(), (store, reply) -> store.setHistory(setting, reply));
   }
 
   @Override
