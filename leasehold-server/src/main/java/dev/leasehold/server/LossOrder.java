@@ -1,6 +1,7 @@
 package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.ListedServers;
@@ -221,7 +222,7 @@ final class LossOrder {
 
   private void requireUpgraded(List<ReplicaStatus> answers) throws IOException {
     List<Address> old =
-        addresses(answers).stream().filter(a -> !client.canBeginHistory(a)).toList();
+        addresses(answers).stream().filter(a -> !client.has(a, Level.V0_8)).toList();
     if (!old.isEmpty()) {
       throw new IOException(
           "The replicas %s of %s run a release before 0.8.0, which does not go by the registry. Restart their servers on this release, with the folders that they have, and run this command again"

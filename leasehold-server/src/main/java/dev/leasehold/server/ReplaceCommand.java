@@ -51,24 +51,24 @@ final class ReplaceCommand implements Callable<Integer> {
     ClusterFile cluster = edited(read);
     try (ReplicaClient client = cluster.client()) {
       Group first = cluster.groupsOf(successor).get(0);
-      boolean led = awaitLeader(Replacement.of(client, first, old, successor));
-      for (Group partition : led ? partitionsWith(first, cluster) : List.<Group>of()) {
-        Replacement.of(client, partition, old, successor).check(Duration.ZERO);
+      boolean led = awaitLeader(ReplicaChange.replacing(client, first, old, successor));
+      for (Group partition : led ? ShapeChange.partitionsBeside(first, cluster) : List.<Group>of()) {
+        ReplicaChange.replacing(client, partition, old, successor).check(Duration.ZERO);
       }
-      if (first.kind() == Group.Kind.SHARD && led) {
-        announce(cluster, first);
+      if (led) {
+        ReplicaChange.announce(cluster, first);
       }
       if (!cluster.equals(read)) {
-        read.edit(config.path, present -> editedAsChecked(present, first));
+        read.edit(config.path, present -> edited(present).requireStill(first, config.path));
       }
       System.out.printf(
           "%s now lists %s. Start a server there with this file and an empty folder.%n",
           config.path, successor);
       if (!led) {
-        awaitRescue(Replacement.of(client, first, old, successor), cluster);
+        awaitRescue(ReplicaChange.replacing(client, first, old, successor), cluster);
       }
       make(client, first);
-      for (Group partition : partitionsWith(first, cluster)) {
+      for (Group partition : ShapeChange.partitionsBeside(first, cluster)) {
         make(client, partition);
       }
     }
@@ -76,14 +76,8 @@ final class ReplaceCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** The registry must know of a server before the shard takes it, or trust-disk could miss it. */
-  private static void announce(ClusterFile cluster, Group shard) throws IOException {
-    try (RegistryCalls registry = new RegistryCalls(cluster)) {
-      registry.announce(shard);
-    }
-  }
 
-  private static void awaitRescue(Replacement replacement, ClusterFile cluster) throws IOException {
+  private static void awaitRescue(ReplicaChange replacement, ClusterFile cluster) throws IOException {
     Group group = replacement.wanted();
     boolean shard = group.kind() == Group.Kind.SHARD;
     System.out.printf(
@@ -92,9 +86,7 @@ final class ReplaceCommand implements Callable<Integer> {
     if (!replacement.check(LIMIT)) {
       throw new IOException(group.name() + " has had no leader for an hour");
     }
-    if (shard) {
-      announce(cluster, group);
-    }
+    ReplicaChange.announce(cluster, group);
   }
 
   private ClusterFile edited(ClusterFile cluster) {
@@ -111,18 +103,6 @@ final class ReplaceCommand implements Callable<Integer> {
     return edited;
   }
 
-  private ClusterFile editedAsChecked(ClusterFile present, Group checked) {
-    ClusterFile edited = edited(present);
-    if (!edited.groups().contains(checked)) {
-      throw new IllegalArgumentException(
-          "Another command has just changed "
-              + checked.name()
-              + " in "
-              + config.path
-              + ". Let that one finish first");
-    }
-    return edited;
-  }
 
   /**
    * Only a leader can say whether the file is right. But a group that has lost most of its hosts
@@ -130,7 +110,7 @@ final class ReplaceCommand implements Callable<Integer> {
    *
    * @return false if it has none, and only a survivor's disk to go on from
    */
-  private static boolean awaitLeader(Replacement replacement) throws IOException {
+  private static boolean awaitLeader(ReplicaChange replacement) throws IOException {
     String group = replacement.wanted().name();
     long deadlineNanos = Clock.SYSTEM.nanos() + LIMIT.toNanos();
     for (boolean said = false; !replacement.check(ELECTION); said = true) {
@@ -148,25 +128,8 @@ final class ReplaceCommand implements Callable<Integer> {
   }
 
   private void make(ReplicaClient client, Group group) throws IOException {
-    Replacement.of(client, group, old, successor).make(LIMIT);
+    ReplicaChange.replacing(client, group, old, successor).make(LIMIT);
     System.out.println(group.name() + " is now " + group.replicas());
   }
 
-  /**
-   * Returns the partitions that share a group's servers. Only the lease group's leader is sure to
-   * know of those that were added.
-   */
-  private static List<Group> partitionsWith(Group group, ClusterFile cluster) throws IOException {
-    if (group.kind() != Group.Kind.LEASES) {
-      return List.of();
-    }
-    try (ShapeChange shape =
-        new ShapeChange(cluster, Tier.PARTITIONS, new PrintWriter(Writer.nullWriter()))) {
-      RangeMap map = shape.plan().map();
-      return IntStream.range(0, map.groups().size())
-          .filter(i -> !map.removed(i))
-          .mapToObj(i -> new Group(Group.Kind.DIRECTORY, i, cluster.layout().listedPartition(i)))
-          .toList();
-    }
-  }
 }

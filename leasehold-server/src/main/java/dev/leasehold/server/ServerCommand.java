@@ -3,6 +3,7 @@ package dev.leasehold.server;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.server.config.OutgoingServer;
 import dev.leasehold.server.gateway.Gateway;
 import dev.leasehold.server.monitor.Monitor;
 import dev.leasehold.server.monitor.StandardError;
@@ -59,7 +60,7 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterFile cluster = config.read();
+    ClusterFile cluster = listingThisServer(config.read());
     Monitor monitor =
         http == null
             ? null
@@ -90,6 +91,16 @@ final class ServerCommand implements Callable<Integer> {
     String groups =
         cluster.groupsOf(listen).stream().map(Group::name).collect(Collectors.joining(", "));
     return run(groups, server.ready(), server.failure(), server::close);
+  }
+
+  /** Undoes, for this server alone, the edit of a replace that has not been finished. */
+  private ClusterFile listingThisServer(ClusterFile cluster) {
+    if (cluster.servers().contains(listen) || cluster.gateways().contains(listen)) {
+      return cluster;
+    }
+    return OutgoingServer.successorOf(listen, cluster)
+        .map(successor -> cluster.replacing(successor, listen))
+        .orElse(cluster);
   }
 
   private int run(

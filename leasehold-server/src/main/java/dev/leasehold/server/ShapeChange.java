@@ -14,6 +14,7 @@ import dev.leasehold.server.reshape.PlanMessages.Progress;
 import dev.leasehold.server.reshape.PlanMessages.Reshape;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * A command's side of a change of shape. The coordinator makes the change, so the command only asks
@@ -166,5 +168,23 @@ final class ShapeChange implements AutoCloseable {
   @Override
   public void close() {
     leases.close();
+  }
+
+  /**
+   * Returns the partitions that share a group's servers. Only the lease group's leader is sure to
+   * know of those that were added.
+   */
+  static List<Group> partitionsBeside(Group group, ClusterFile cluster) throws IOException {
+    if (group.kind() != Group.Kind.LEASES) {
+      return List.of();
+    }
+    try (ShapeChange shape =
+        new ShapeChange(cluster, Tier.PARTITIONS, new PrintWriter(Writer.nullWriter()))) {
+      RangeMap map = shape.plan().map();
+      return IntStream.range(0, map.groups().size())
+          .filter(i -> !map.removed(i))
+          .mapToObj(i -> new Group(Group.Kind.DIRECTORY, i, cluster.layout().listedPartition(i)))
+          .toList();
+    }
   }
 }

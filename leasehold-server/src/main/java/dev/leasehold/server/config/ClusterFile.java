@@ -222,8 +222,16 @@ public record ClusterFile(
   }
 
   public ClusterFile replacing(Address old, Address successor) {
-    UnaryOperator<List<Address>> swap =
-        group -> group.stream().map(server -> server.equals(old) ? successor : server).toList();
+    return withEachLine(
+        line -> line.stream().map(server -> server.equals(old) ? successor : server).toList());
+  }
+
+  /** Returns these settings with other servers for the lease group or a shard. */
+  public ClusterFile withServers(Group group, List<Address> servers) {
+    return withEachLine(line -> line.equals(group.replicas()) ? servers : line);
+  }
+
+  private ClusterFile withEachLine(UnaryOperator<List<Address>> swap) {
     return new ClusterFile(
         clusterId,
         generation,
@@ -317,6 +325,15 @@ public record ClusterFile(
               file + " has become another cluster's file, and was left as it is");
           return change.apply(present);
         });
+  }
+
+  /** Returns these settings, unless a group is no longer as the command that edits them found it. */
+  public ClusterFile requireStill(Group checked, Path file) {
+    require(
+        groups().contains(checked),
+        "Another command has just changed %s in %s. Let that one finish first"
+            .formatted(checked.name(), file));
+    return this;
   }
 
   Map<String, String> settings() {

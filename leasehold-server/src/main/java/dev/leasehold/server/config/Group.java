@@ -24,6 +24,11 @@ public record Group(Kind kind, int index, List<Address> replicas) {
     return id().toString();
   }
 
+  /** Returns what an operator calls the group's servers: {@code coordinator} or {@code shard-N}. */
+  public String serversName() {
+    return kind == Kind.SHARD ? name() : "coordinator";
+  }
+
   public GroupId id() {
     return switch (kind) {
       case LEASES -> GroupId.LEASES;

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * What the replicas at some addresses say that they are. A cluster file may be an old or an edited
@@ -43,18 +44,18 @@ public record ListedServers(Map<Address, ReplicaStatus> answers) {
     return answers;
   }
 
-  /** Returns the sentence for an operator, if a group's leader has a replica that is not listed. */
+  /** Returns the sentence for an operator, if a group's leader has other replicas than the listed. */
   public static Optional<String> unlisted(Group group, List<ReplicaStatus> answers) {
     return answers.stream()
         .filter(answer -> answer.state() == ReplicaStatus.State.LEADER)
         .filter(leader -> leader.group().equals(group.name()))
         .map(ReplicaStatus::replicas)
-        .filter(live -> !group.replicas().containsAll(live))
+        .filter(live -> !Set.copyOf(group.replicas()).equals(Set.copyOf(live)))
         .findFirst()
         .map(
             live ->
-                "%s is at %s, and the cluster file lists %s. Use a current file, or finish the replace."
-                    .formatted(group.name(), live, group.replicas()));
+                "%s is at %s, and the cluster file lists %s. Use a current file, or finish the %s."
+                    .formatted(group.name(), live, group.replicas(), live.size() == group.replicas().size() ? "replace" : "grow"));
   }
 
   /** Returns the sentence for an operator, if a replica that is listed for a group runs another. */

@@ -44,7 +44,7 @@ public record Survival(List<String> groups, Outcome outcome, String unit, List<S
         alike
             .computeIfAbsent(
                 worstLoss(group.replicas(), cluster.zones()), loss -> new ArrayList<>())
-            .add(group.kind() == Group.Kind.LEASES ? "coordinator" : group.name());
+            .add(group.serversName());
       }
     }
     String unit = cluster.zones().areNamed() ? "zone" : "host";

@@ -104,10 +104,10 @@ public final class ReplicaClient implements AutoCloseable {
     order(present, new BeginHistory(term, replicas, present));
   }
 
-  /** Whether a replica that has just answered is of a release that goes by the registry. */
-  public boolean canBeginHistory(Address replica) {
+  /** Whether a replica that has just answered is of a release that has this level. */
+  public boolean has(Address replica, Level least) {
     var level = CompletableFuture.supplyAsync(() -> node.env().level(replica), node.env());
-    return node.await(level, ORDER) && level.join().has(Level.V0_8);
+    return node.await(level, ORDER) && level.join().has(least);
   }
 
   /** Lets the replicas of a shard that has missed a move give up the keys that are elsewhere. */

@@ -10,10 +10,11 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * The parts of {@code replace} and {@code trust-disk} that talk to the cluster, on simulated nodes.
+ * The parts of {@code replace}, {@code grow} and {@code trust-disk} that talk to the cluster, on simulated nodes.
  * It is in this package because those parts are not public.
  */
 public final class SimulatedCommands implements AutoCloseable {
@@ -33,14 +34,24 @@ public final class SimulatedCommands implements AutoCloseable {
 
   /** Replaces a server by the one that this file lists, which {@code start} must start. */
   public void replace(Address old, Address successor, Runnable start) throws IOException {
-    List<Group> groups = file.groupsOf(successor);
-    Replacement.of(client, groups.get(0), old, successor).check(LIMIT);
+    change(successor, group -> ReplicaChange.replacing(client, group, old, successor), start);
+  }
+
+  /** Gives a group the new servers that this file lists, which {@code start} must start. */
+  public void grow(List<Address> added, Runnable start) throws IOException {
+    change(added.get(0), group -> ReplicaChange.adding(client, group, added), start);
+  }
+
+  private void change(Address newServer, Function<Group, ReplicaChange> change, Runnable start)
+      throws IOException {
+    List<Group> groups = file.groupsOf(newServer);
+    change.apply(groups.get(0)).check(LIMIT);
     if (groups.get(0).kind() == Group.Kind.SHARD) {
       registry.announce(groups.get(0));
     }
     start.run();
     for (Group group : groups) {
-      Replacement.of(client, group, old, successor).make(LIMIT);
+      change.apply(group).make(LIMIT);
     }
   }
 
