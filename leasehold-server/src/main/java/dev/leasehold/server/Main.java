@@ -51,6 +51,7 @@ import picocli.CommandLine;
       ExportCommand.class,
       ImportCommand.class,
       ReplaceCommand.class,
+      GrowCommand.class,
       AddShardCommand.class,
       RemoveShardCommand.class,
       PartitionsCommand.class,

@@ -17,6 +17,7 @@ import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.replication.GroupMemory;
 import dev.leasehold.server.replication.LogPosition;
+import dev.leasehold.server.replication.Quorums;
 import dev.leasehold.server.replication.ServerFacts;
 import dev.leasehold.server.replication.ServerFacts.BeginGroup;
 import dev.leasehold.server.replication.ServerFacts.CommitMark;
@@ -218,11 +219,11 @@ public final class ServerMemory implements GroupMemory, Actor {
     return witnessWaitEndNanos != Long.MAX_VALUE;
   }
 
-  /** A coordinator on an empty folder has forgotten what a shard told it, so it is no witness. */
+  /** A coordinator on an empty folder has forgotten what a shard told it, so it is no witness. The coordinators themselves need only half of six, since the other half may have yet to be added. */
   private boolean haveMostCoordinatorsAnswered() {
     List<Address> all = book.coordinators();
     return agreement.answersOf(all).stream().filter(each -> coordinator || each.hasLog()).count()
-        > all.size() / 2;
+        >= (coordinator ? Quorums.meetingEveryMajority(all.size()) : Quorums.majority(all.size()));
   }
 
   @Override

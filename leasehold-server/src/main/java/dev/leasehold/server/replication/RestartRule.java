@@ -3,8 +3,10 @@ package dev.leasehold.server.replication;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.server.replication.ServerFacts.BeginGroup;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,10 +37,18 @@ import org.jspecify.annotations.Nullable;
 final class RestartRule {
   private final Address self;
   private final Disk disk;
-  private final long nonce;
   private final long startNanos;
   private final Map<Address, RaftMessages.Report> reports = new HashMap<>();
   private final Set<Address> ofOtherHistory = new HashSet<>();
+
+  /** Every other replica that the cluster file or a peer's log names. Any of them may lead. */
+  private final Set<Address> named = new LinkedHashSet<>();
+
+  private long nonce;
+
+  /** Whether the poll began at once, which only a group of three may do. */
+  private boolean hasty;
+
   private List<Address> replicas;
   private RaftMessages.@Nullable Report newestSound;
   private RaftMessages.@Nullable Report leader;
@@ -96,6 +106,8 @@ final class RestartRule {
     this.floorTerm = disk.term();
     this.nonce = nonce;
     this.startNanos = nowNanos;
+    this.hasty = replicas.size() <= 3;
+    name(replicas);
     if (peers().isEmpty()) {
       polled = true;
       bestCandidate = new LogPosition(disk.term(), disk.lastIndex());
@@ -110,9 +122,18 @@ final class RestartRule {
   List<Address> toPoll(long nowNanos) {
     // In a group of five the poll may miss a candidate that holds a vote from before the restart.
     // After this wait that election is over, or its other voters know its term.
-    boolean early =
-        replicas.size() > 3 && nowNanos - startNanos < Timing.surelyAfter(Election.OPEN_NANOS);
-    return caughtUp || early ? List.of() : peers();
+    boolean early = !hasty && nowNanos - startNanos < Timing.surelyAfter(Election.OPEN_NANOS);
+    return caughtUp || early ? List.of() : asked();
+  }
+
+  private List<Address> asked() {
+    return leader != null || lossAccepted
+        ? peers()
+        : Stream.concat(peers().stream(), named.stream()).distinct().toList();
+  }
+
+  private void name(List<Address> list) {
+    list.stream().filter(replica -> !replica.equals(self)).forEach(named::add);
   }
 
   /**
@@ -125,7 +146,7 @@ final class RestartRule {
   }
 
   void reported(Address from, RaftMessages.Report report) {
-    if (caughtUp || report.nonce() != nonce || !peers().contains(from)) {
+    if (caughtUp || report.nonce() != nonce || !asked().contains(from)) {
       return;
     }
     if (!polled && isOfOtherHistory(report)) {
@@ -134,6 +155,11 @@ final class RestartRule {
       return;
     }
     ofOtherHistory.remove(from);
+    if (!report.isBlank()) {
+      name(report.replicas());
+      name(report.outgoing());
+    }
+    int sizeBefore = replicas.size();
     boolean givenUp = lossAccepted && report.term() < floorTerm;
     if (report.caughtUp() && !givenUp && (newestSound == null || report.isAheadOf(newestSound))) {
       // A replica may have been replaced since the cluster file or this disk was written.
@@ -143,6 +169,13 @@ final class RestartRule {
     // An empty majority may have had a term that no report has shown yet.
     boolean polling = !polled || (awaitsDisks() && !lossAccepted);
     reports.put(from, report);
+    if (newestSound == null && !lossAccepted) {
+      takeSizeFromLogs();
+    }
+    if (replicas.size() > sizeBefore && bound == null && !lossAccepted) {
+      pollLargerGroup();
+      return;
+    }
     if (polling) {
       floorTerm = Math.max(floorTerm, Math.max(report.term(), highestReported()));
       polled = polled || meetsEveryQuorum();
@@ -155,6 +188,30 @@ final class RestartRule {
     }
     if (bound == null && !lossAccepted && leader != null && mayFollow(leader.term())) {
       bound = new LogPosition(leader.term(), leader.lastIndex());
+    }
+  }
+
+  /**
+   * The cluster file may be from before the group grew, or list a growth that has yet to be made.
+   * One log with the longer list shows the first. Only all of the shorter list can show the second.
+   */
+  private void takeSizeFromLogs() {
+    reports.values().stream()
+        .filter(report -> !report.isBlank())
+        .map(RaftMessages.Report::replicas)
+        .max(Comparator.comparingInt(List::size))
+        .filter(logged -> logged.contains(self) && logged.size() != replicas.size())
+        .filter(logged -> logged.size() > replicas.size() || haveAllAnswered(logged))
+        .ifPresent(logged -> replicas = logged);
+  }
+
+  /** What met every quorum of the smaller group may miss one of this. */
+  private void pollLargerGroup() {
+    polled = false;
+    if (hasty) {
+      hasty = false;
+      nonce++;
+      reports.clear();
     }
   }
 
@@ -173,8 +230,11 @@ final class RestartRule {
   /** A peer that is catching up may have forgotten too, so it counts only if all have answered. */
   private boolean meetsEveryQuorumOf(List<Address> list) {
     long sound = heardOf(list).stream().filter(RaftMessages.Report::caughtUp).count();
-    return list.stream().allMatch(each -> each.equals(self) || reports.containsKey(each))
-        || sound >= Quorums.meetingEveryMajority(list.size());
+    return haveAllAnswered(list) || sound >= Quorums.meetingEveryMajority(list.size());
+  }
+
+  private boolean haveAllAnswered(List<Address> list) {
+    return list.stream().allMatch(each -> each.equals(self) || reports.containsKey(each));
   }
 
   /** Returns the old list, if the furthest peer that has caught up is between two. */

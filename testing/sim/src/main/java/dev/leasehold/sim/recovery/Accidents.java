@@ -40,16 +40,7 @@ final class Accidents {
       long nanos = world.between(50 * MILLISECOND, 5 * SECOND);
       endNanos = Math.max(endNanos, world.now() + nanos);
       List<Host> group = world.pick(site.groups());
-      List<Host> victims = site.some(group, world.chance(0.3) ? group.size() : 1);
-      switch (world.random().nextInt(3)) {
-        case 0 -> victims.forEach(host -> host.machine.pause(nanos));
-        case 1 ->
-            site.network.separate(Site.machinesOf(victims), Site.machinesOf(site.all()), nanos);
-        default -> {
-          victims.forEach(Host::kill);
-          world.after(nanos, () -> victims.forEach(Host::start));
-        }
-      }
+      site.strike(site.some(group, world.chance(0.3) ? group.size() : 1), nanos);
       site.run(10 * MILLISECOND, 2 * SECOND);
     }
     world.runFor(Math.max(0, endNanos - world.now()) + 1);

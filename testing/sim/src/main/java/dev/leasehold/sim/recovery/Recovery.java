@@ -41,6 +41,10 @@ public final class Recovery {
         new Disaster("starts on snapshots", accidents::mountSnapshots),
         new Disaster("rebuilds", repairs::rebuild),
         new Disaster("replacements", repairs::replace),
+        new Disaster("growths", new Growing(site, repairs)::grow),
+        new Disaster("kill-zone", new ZoneLosses(site)::kill),
+        new Disaster("partition-zone", new ZoneLosses(site)::partition),
+        new Disaster("cut-zone-link", new ZoneLosses(site)::cutLink),
         new Disaster("trust-disk", repairs::trustDisk),
         new Disaster("trust-disk with an old file", repairs::trustDiskWithOldFile));
   }

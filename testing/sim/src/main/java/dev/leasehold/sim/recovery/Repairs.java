@@ -22,7 +22,7 @@ final class Repairs {
   private final Site site;
   private final World world;
 
-  private interface Command {
+  interface Command {
     void run(SimulatedCommands commands) throws IOException;
   }
 
@@ -175,7 +175,7 @@ final class Repairs {
     retired.forEach(Host::kill);
   }
 
-  private void insist(Command command) {
+  void insist(Command command) {
     Optional<String> refusal = attempt(site.file, command);
     for (int tries = 1; tries < TRIES && refusal.isPresent(); tries++) {
       world.runFor(SECOND);

@@ -142,6 +142,18 @@ final class Site {
     }
   }
 
+  /** Pauses, cuts off or kills servers for a time. Each keeps its disk. */
+  void strike(List<Host> victims, long nanos) {
+    switch (world.random().nextInt(3)) {
+      case 0 -> victims.forEach(host -> host.machine.pause(nanos));
+      case 1 -> network.separate(machinesOf(victims), machinesOf(all()), nanos);
+      default -> {
+        victims.forEach(Host::kill);
+        world.after(nanos, () -> victims.forEach(Host::start));
+      }
+    }
+  }
+
   /** Puts a ticket beside each coordinator's cluster file: one that they share, or a copy each. */
   void giveTickets() {
     Ticket shared = Ticket.inMemory();
@@ -164,14 +176,20 @@ final class Site {
 
   /** Starts whatever is stopped, and fails unless every server gets ready and every key written. */
   void requireService() {
-    all().forEach(Host::start);
+    requireServiceWithout(List.of());
+  }
+
+  /** The same, except that these servers are neither started nor waited for. */
+  void requireServiceWithout(List<Host> excused) {
+    List<Host> needed = all().stream().filter(host -> !excused.contains(host)).toList();
+    needed.forEach(Host::start);
     while (clerks.size() < 2) {
       addClerk();
     }
     BooleanSupplier written = tally.everyKeyIsWrittenAgain();
     long endNanos = world.now() + RECOVERY_NANOS;
     while (!(written.getAsBoolean()
-        && all().stream().allMatch(Host::isReady)
+        && needed.stream().allMatch(Host::isReady)
         && clerks.stream().allMatch(Clerk::holdsLease))) {
       world.require(
           world.now() < endNanos,
@@ -180,7 +198,7 @@ final class Site {
               "every key is written: %s; not ready: %s; with no lease: %s"
                   .formatted(
                       written.getAsBoolean(),
-                      all().stream().filter(host -> !host.isReady()).toList(),
+                      needed.stream().filter(host -> !host.isReady()).toList(),
                       clerks.stream().filter(clerk -> !clerk.holdsLease()).toList()));
       world.runFor(100 * World.MILLISECOND);
     }

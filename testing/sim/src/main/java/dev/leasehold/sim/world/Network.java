@@ -82,6 +82,14 @@ public final class Network {
     cut(otherSide, side, nanos);
   }
 
+  /** Cuts both directions, and returns what heals them. */
+  public Runnable separate(List<Machine> side, List<Machine> otherSide) {
+    world.trace(() -> "FAULT " + side + " is cut off from " + otherSide);
+    List<Cut> both = List.of(new Cut(side, otherSide), new Cut(otherSide, side));
+    cuts.addAll(both);
+    return () -> both.forEach(cuts::remove);
+  }
+
   /** Delays by {@code delayNanos} every matching message that is sent in the next {@code nanos}. */
   public void delay(Predicate<Packet> matches, long delayNanos, long nanos) {
     Rule rule = new Rule(matches, delayNanos);
