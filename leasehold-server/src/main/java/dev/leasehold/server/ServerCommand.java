@@ -60,7 +60,7 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterFile cluster = listingThisServer(config.read());
+    ClusterFile cluster = OutgoingServer.fileFor(listen, config.read());
     Monitor monitor =
         http == null
             ? null
@@ -91,16 +91,6 @@ final class ServerCommand implements Callable<Integer> {
     String groups =
         cluster.groupsOf(listen).stream().map(Group::name).collect(Collectors.joining(", "));
     return run(groups, server.ready(), server.failure(), server::close);
-  }
-
-  /** Undoes, for this server alone, the edit of a replace that has not been finished. */
-  private ClusterFile listingThisServer(ClusterFile cluster) {
-    if (cluster.servers().contains(listen) || cluster.gateways().contains(listen)) {
-      return cluster;
-    }
-    return OutgoingServer.successorOf(listen, cluster)
-        .map(successor -> cluster.replacing(successor, listen))
-        .orElse(cluster);
   }
 
   private int run(

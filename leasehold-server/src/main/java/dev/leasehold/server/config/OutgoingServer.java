@@ -14,12 +14,18 @@ import java.util.Optional;
 public final class OutgoingServer {
   private OutgoingServer() {}
 
-  /**
-   * Asks the listed servers whether a group still has an unlisted one in the place of one of them.
-   *
-   * @return the one that the file lists in that place
-   */
-  public static Optional<Address> successorOf(Address server, ClusterFile cluster) {
+  /** Returns the file with that edit undone, if this is such a server. */
+  public static ClusterFile fileFor(Address server, ClusterFile cluster) {
+    if (cluster.servers().contains(server) || cluster.gateways().contains(server)) {
+      return cluster;
+    }
+    return successorOf(server, cluster)
+        .map(successor -> cluster.replacing(successor, server))
+        .orElse(cluster);
+  }
+
+  /** Asks the listed servers whether a group still has an unlisted one in the place of one of them. */
+  private static Optional<Address> successorOf(Address server, ClusterFile cluster) {
     List<Group> groups = LiveGroups.ask(cluster).all();
     Collection<ReplicaStatus> answers;
     try (ReplicaClient client = cluster.client()) {

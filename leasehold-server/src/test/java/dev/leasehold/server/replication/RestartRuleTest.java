@@ -417,4 +417,38 @@ class RestartRuleTest {
     follower(D, 4);
     assertThat(rule.polled()).isTrue();
   }
+
+  @Test
+  void aPollThatBeganAsForThreeBeginsAgainOnceALogShowsMore() {
+    group = List.of(A, B, C, D, E, new Address("f", 1));
+    follower(B, 4);
+    follower(C, 4);
+    follower(D, 4);
+
+    assertThat(rule.polled()).as("by answers from before the wait").isFalse();
+    assertThat(rule.toPoll(Election.OPEN_NANOS)).isEmpty();
+    assertThat(rule.toPoll(2 * Election.OPEN_NANOS)).isEqualTo(group.subList(1, 6));
+    for (Address peer : List.of(B, C, D)) {
+      rule.reported(peer, new RaftMessages.Report(rule.poll().nonce(), true, false, 4, 9, group));
+    }
+    assertThat(rule.polled()).isTrue();
+  }
+
+  @Test
+  void aFileThatListsSixYieldsToThreeLogsOnlyIfNoneOfThemHasMore() {
+    List<Address> three = group;
+    List<Address> six = List.of(A, B, C, D, E, new Address("f", 1));
+    for (List<Address> third : List.of(three, six)) {
+      group = six;
+      rule = restart(0);
+      group = three;
+      restarted(B, 4);
+      assertThat(rule.polled()).isFalse();
+
+      group = third;
+      restarted(C, 4);
+
+      assertThat(rule.polled()).isEqualTo(third.equals(three));
+    }
+  }
 }
