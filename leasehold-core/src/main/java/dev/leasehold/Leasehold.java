@@ -142,6 +142,13 @@ public interface Leasehold extends AutoCloseable {
   boolean isLive();
 
   /**
+   * Returns a sentence for each thing that is wrong with this member now: it is not live, the store
+   * does not answer it, or it reaches a leader only through a follower. Show them in a health
+   * check. The command {@code status} prints the same, and their wording may change.
+   */
+  List<String> problems();
+
+  /**
    * Returns when this process's TLS certificate expires; see {@link Security#certificateExpiry}.
    */
   Optional<Instant> certificateExpiry();

@@ -5,6 +5,7 @@ import dev.leasehold.UnwritableValues;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import org.springframework.beans.factory.FactoryBean;
 import org.springframework.beans.factory.ObjectProvider;
 
@@ -51,6 +52,10 @@ final class StoreHealth implements FactoryBean<Object> {
     Object builder = type.getMethod(stallMillis == 0 ? "up" : "down").invoke(null);
     Method withDetail = builder.getClass().getMethod("withDetail", String.class, Object.class);
     withDetail.invoke(builder, "storeStallMillis", stallMillis);
+    List<String> problems = members.stream().flatMap(member -> member.problems().stream()).toList();
+    if (!problems.isEmpty()) {
+      withDetail.invoke(builder, "problems", problems);
+    }
     // Every instance may refuse the same key, so that must not take them out of service.
     for (UnwritableValues unwritable : members.stream().map(Leasehold::unwritable).toList()) {
       if (unwritable.writes() > 0) {

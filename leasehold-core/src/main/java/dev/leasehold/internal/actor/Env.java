@@ -2,6 +2,7 @@ package dev.leasehold.internal.actor;
 
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -38,6 +39,11 @@ public interface Env extends Executor {
    * shell may connect to it through the follower. The actor sees no difference.
    */
   default void offerDetour(Address leader, Address follower) {}
+
+  /** Returns a sentence for each detour that is in use. Any thread may ask. */
+  default List<String> detours() {
+    return List.of();
+  }
 
   /** Names a server that may have to be called, so that its host is looked up beforehand. */
   default void expect(Address server) {}

@@ -40,6 +40,8 @@ public final class Client implements Leasehold {
 
     boolean isLive();
 
+    List<String> problems();
+
     Optional<Instant> certificateExpiry();
 
     void close();
@@ -196,6 +198,11 @@ public final class Client implements Leasehold {
   @Override
   public boolean isLive() {
     return lifecycle.isLive();
+  }
+
+  @Override
+  public List<String> problems() {
+    return lifecycle.problems();
   }
 
   @Override

@@ -3,6 +3,8 @@ package dev.leasehold.internal.net;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.log.Logs;
+import dev.leasehold.internal.net.ProblemMessages.AskProblems;
+import dev.leasehold.internal.net.ProblemMessages.Problems;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.socket.Dial;
 import dev.leasehold.internal.wire.Level;
@@ -63,6 +65,9 @@ final class LinkTable {
   volatile String clusterId;
   volatile Level leastLevel = Level.OLDEST;
   volatile @Nullable String lastProblem;
+
+  /** A sentence for each detour that was in use at the last sweep. */
+  volatile List<String> detours = List.of();
 
   LinkTable(NodeSettings settings, Address self, ActorLoop loop, Sockets sockets) {
     this.settings = settings;
@@ -143,6 +148,7 @@ final class LinkTable {
       }
       whereabouts.sweep(peers.values(), now);
       peers.values().removeIf(peer -> unused(peer, now));
+      detours = links.stream().filter(link -> isDetourInUse(link, now)).map(LinkTable::describeDetour).toList();
     }
     long lookNanos = intake.look(now);
     return !toFlush.isEmpty()
@@ -371,15 +377,30 @@ final class LinkTable {
       detour.retire();
       return;
     }
-    LOG.warn("{} does not answer directly, so it is called through {}", peer.address, detour.via);
+    LOG.warn("{}", describeDetour(detour));
     use(peer, detour, null);
     if (earlier != null) {
       earlier.retire();
     }
   }
 
+  /** The direct way is tried only beside traffic, so an idle detour says nothing of it. */
+  private boolean isDetourInUse(Link link, long now) {
+    Peer peer = link.via == null ? null : peers.get(link.dialled);
+    return peer != null && peer.link == link && now - peer.replaceNanos < REPLACE_GAP_NANOS;
+  }
+
+  private static String describeDetour(Link detour) {
+    return detour.dialled + " does not answer directly, so it is called through " + detour.via + ".";
+  }
+
   void deliver(Address from, Message message) {
-    if (LinkFilter.passes(from, false)) {
+    if (!LinkFilter.passes(from, false)) {
+      return;
+    }
+    if (message instanceof AskProblems ask) {
+      send(from, new Problems(ask.call(), settings.problems == null ? detours : settings.problems.get()));
+    } else {
       loop.deliver(from, message);
     }
   }

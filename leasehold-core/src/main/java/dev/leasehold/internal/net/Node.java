@@ -224,6 +224,11 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
+    public List<String> detours() {
+      return linkTable.detours;
+    }
+
+    @Override
     public void offerDetour(Address leader, Address follower) {
       linkTable.offerDetour(leader, follower);
     }

@@ -5,6 +5,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Message;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -21,6 +22,7 @@ public final class NodeSettings {
   boolean admitsNewcomers;
   boolean sharesPort;
   @Nullable Supplier<@Nullable Address> relayTarget;
+  @Nullable Supplier<List<String>> problems;
   boolean batchesPolls = true;
   Security security = Security.loopbackOnly();
   Consumer<Throwable> onFailure = failure -> {};
@@ -35,7 +37,13 @@ public final class NodeSettings {
    */
   public NodeSettings(String name, Message.Reader reader) {
     this.name = name;
-    this.reader = reader;
+    this.reader = reader.or(ProblemMessages.READER);
+  }
+
+  /** Sets what the node tells {@code status}, in place of only its own detours. */
+  public NodeSettings problems(Supplier<List<String>> sentences) {
+    problems = sentences;
+    return this;
   }
 
   /** Listens on this address. Port 0 stands for any free port. */

@@ -52,6 +52,7 @@ public final class Assembly {
   private final Supervisor supervisor;
   private final LeaseKeeper keeper;
   private final Client client;
+  private final MemberProblems problems;
   private final BooleanSupplier mustNotBlock;
   private final Executor spareThread;
   private final Security security;
@@ -91,6 +92,7 @@ public final class Assembly {
     keeper = new LeaseKeeper(keeperEnv, coordinators, engineEnv.self(), new KeeperLink());
     supervisor =
         new Supervisor(env, settings, counters, keys, calls, watches, keeper.book(), reserve);
+    problems = new MemberProblems(supervisor, counters, List.of(engineEnv, keeperEnv));
     CallersLink link = new CallersLink();
     client = new Client(new Gate(env, settings, calls, watches, link), keys, counters, link);
   }
@@ -205,6 +207,11 @@ public final class Assembly {
     @Override
     public boolean isLive() {
       return supervisor.hang() == null && !supervisor.hasLostTooManyThreads();
+    }
+
+    @Override
+    public List<String> problems() {
+      return problems.sentences();
     }
 
     @Override

@@ -48,6 +48,7 @@ public final class MemberProcess {
             .listen(launch.listen())
             .advertise(launch.advertise())
             .security(launch.security())
+            .problems(this::problems)
             .onFailure(this::failed);
     engineNode = Node.bind(engineSettings);
     // A user may name a coordinator in any way that reaches it.
@@ -161,6 +162,10 @@ public final class MemberProcess {
   /** Returns the address that this member's peers know it by. */
   public Address address() {
     return engineNode.env().self();
+  }
+
+  private List<String> problems() {
+    return assembly.leasehold().problems();
   }
 
   private void failed(Throwable cause) {

@@ -48,6 +48,10 @@ final class Supervisor implements Actor {
   private volatile @Nullable Engine engine;
 
   private volatile long failedNanos;
+
+  /** A member is put together before its warm-up, and owes no work until it has been started. */
+  private volatile boolean started;
+
   private Consumer<Router> bequest = next -> {};
   private volatile @Nullable Joined joined;
   private @Nullable Supplier<Store> store;
@@ -174,6 +178,9 @@ final class Supervisor implements Actor {
 
   @Override
   public long endTurn() {
+    if (!started) {
+      started = true;
+    }
     Engine engine = engine();
     long nextNanos = engine.endTurn();
     if (drain == null) {
@@ -237,7 +244,7 @@ final class Supervisor implements Actor {
           ? null
           : "its engine has failed, and another cannot be built; the heap may be full";
     }
-    return env.clock().nanos() - current.context.stepDueNanos() < Tuning.HUNG_NANOS
+    return !started || env.clock().nanos() - current.context.stepDueNanos() < Tuning.HUNG_NANOS
         ? null
         : "its engine has done nothing for seconds; it may have no CPU, or a callback may block it";
   }

@@ -102,4 +102,19 @@ class DetourTest {
       assertThat(reaches(leader, stranger, 30)).isFalse();
     }
   }
+
+  @Test
+  void aDetourIsReportedUntilTheDirectWayWorks() throws Exception {
+    while (caller.node.env().detours().isEmpty()) {
+      reaches(leader, caller, 1);
+    }
+    assertThat(caller.node.env().detours()).singleElement().asString().contains(listed.toString(), follower.address().toString());
+
+    mute.close();
+    try (Station direct = new Station(Station.server().listen(listed))) {
+      while (!caller.node.env().detours().isEmpty()) {
+        reaches(direct, caller, 1);
+      }
+    }
+  }
 }

@@ -117,6 +117,11 @@ public final class Gateway implements AutoCloseable {
     return ask(role::isServing, false);
   }
 
+  /** Returns a sentence for each leader that it reaches only through a follower. */
+  public List<String> detours() {
+    return node.env().detours();
+  }
+
   public List<Figure> figures() {
     return ask(role::figures, List.of());
   }

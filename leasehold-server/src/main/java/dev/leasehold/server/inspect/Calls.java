@@ -6,6 +6,8 @@ import dev.leasehold.internal.inspect.InspectMessages;
 import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.net.ProblemMessages.AskProblems;
+import dev.leasehold.internal.net.ProblemMessages.Problems;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.Answer;
@@ -19,6 +21,7 @@ import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Routes;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
@@ -68,6 +71,10 @@ final class Calls implements AutoCloseable {
    * An answer that is on its way. {@code who} starts the sentence that says why it did not come.
    */
   record Pending(String who, CompletableFuture<Message> answer) {
+    boolean isAnswered() {
+      return answer.handle((message, failure) -> failure == null).join();
+    }
+
     <T> T await(Class<T> type) throws IOException {
       try {
         return type.cast(answer.join());
@@ -158,6 +165,21 @@ final class Calls implements AutoCloseable {
         (id, reply) -> node.env().send(replica, new Probe(id)));
   }
 
+  /** Asks a process what is wrong with it. One that is older, or has not just answered, has nothing. */
+  Pending problemsOf(Address process) {
+    return start(
+        process.toString(),
+        List.of(process),
+        PATIENCE,
+        (id, reply) -> {
+          if (node.env().level(process).has(Level.V0_9)) {
+            node.env().send(process, new AskProblems(id));
+          } else {
+            reply.accept(new Problems(id, List.of()));
+          }
+        });
+  }
+
   /** Returns the release that a process runs, if it has just answered. */
   Optional<String> releaseOf(Address process) {
     return node.releaseOf(process);
@@ -195,6 +217,8 @@ final class Calls implements AutoCloseable {
       rpc.receive(from, message);
       if (message instanceof Reply reply) {
         complete(reply.call(), reply.body());
+      } else if (message instanceof Problems problems) {
+        complete(problems.call(), problems);
       } else if (message instanceof NotLeader || message instanceof Leading) {
         complete(((Answer) message).call(), message);
       }

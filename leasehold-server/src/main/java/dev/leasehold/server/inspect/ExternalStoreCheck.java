@@ -37,9 +37,9 @@ record ExternalStoreCheck(List<ReplicaLine> gateways, List<String> problems, boo
     List<ReplicaLine> lines = new ArrayList<>();
     for (int i = 0; i < gateways.size(); i++) {
       String state =
-          isAnswered(reads.get(i))
+          reads.get(i).isAnswered()
               ? SERVING
-              : isAnswered(greetings.get(i)) ? "no-database" : StatusCommand.SILENT;
+              : greetings.get(i).isAnswered() ? "no-database" : StatusCommand.SILENT;
       String version = inquiry.calls.releaseOf(gateways.get(i)).orElse(null);
       lines.add(
           new ReplicaLine("gateways", gateways.get(i).toString(), state, null, null, version));
@@ -71,9 +71,5 @@ record ExternalStoreCheck(List<ReplicaLine> gateways, List<String> problems, boo
   private static Calls.Pending ask(Inquiry inquiry, Address gateway, Message question) {
     return inquiry.calls.members(
         "The gateway " + gateway, List.of(gateway), question, Calls.PATIENCE);
-  }
-
-  private static boolean isAnswered(Calls.Pending pending) {
-    return pending.answer().handle((answer, failure) -> failure == null).join();
   }
 }

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -33,7 +34,7 @@ import picocli.CommandLine;
 @CommandLine.Command(
     name = "status",
     description =
-        "Shows every replica. Exits with 3 if one is missing, and 1 if a group has no leader.")
+        "Shows every replica. Exits with 3 if one is missing or a process reports a problem, and 1 if a group has no leader.")
 public final class StatusCommand extends InspectCommand {
   static final String SILENT = "no-answer";
 
@@ -150,6 +151,7 @@ public final class StatusCommand extends InspectCommand {
     }
     Health health = !leaderless.isEmpty() ? Health.DOWN : whole ? Health.HEALTHY : Health.DEGRADED;
     Fleet fleet = null;
+    Map<Address, String> running = leadersAmong(statuses, inquiry.calls);
     if (leaderless.stream().allMatch(group -> group.kind() == Group.Kind.SHARD)) {
       try {
         Members leases = inquiry.leases();
@@ -158,10 +160,11 @@ public final class StatusCommand extends InspectCommand {
                 leases.members().size(),
                 inquiry.ownedKeys(),
                 leases.expiries(),
-                memberVersions(inquiry, leases));
+                memberVersions(inquiry, leases, running, problems));
         if (cluster.shards().isEmpty()) {
           ExternalStoreCheck store = ExternalStoreCheck.of(inquiry, !leases.members().isEmpty());
           lines.addAll(store.gateways());
+          store.gateways().forEach(line -> running.put(Address.parse(line.address()), "The gateway"));
           problems.addAll(store.problems());
           if (!store.answers()) {
             health = Health.DOWN;
@@ -177,6 +180,9 @@ public final class StatusCommand extends InspectCommand {
         health = Health.DOWN;
       }
     }
+    if (problems.addAll(Complaints.of(inquiry.calls, running)) && health == Health.HEALTHY) {
+      health = Health.DEGRADED;
+    }
     return new Status(
         cluster.clusterId(),
         Terminal.word(health),
@@ -187,16 +193,37 @@ public final class StatusCommand extends InspectCommand {
         problems);
   }
 
-  /** A member that is silent has no bearing on the cluster's health, so it is only left out. */
-  private static Map<String, Integer> memberVersions(Inquiry inquiry, Members leases) {
+  /** Connects to the leaders, which are the only replicas that call other groups, and names them. */
+  private static Map<Address, String> leadersAmong(Map<Address, ReplicaStatus> statuses, Calls calls) {
+    Map<Address, String> leaders = new LinkedHashMap<>();
+    statuses.values().stream()
+        .filter(status -> status.state() == ReplicaStatus.State.LEADER)
+        .forEach(status -> leaders.put(status.replica(), "The leader of " + status.group()));
+    leaders.keySet().stream().map(calls::probe).toList().forEach(Calls.Pending::isAnswered);
+    return leaders;
+  }
+
+  /**
+   * Also adds the members that answer to {@code running}. The others may only be behind a firewall,
+   * or be closing, so they are named and have no bearing on the cluster's health.
+   */
+  private static Map<String, Integer> memberVersions(
+      Inquiry inquiry, Members leases, Map<Address, String> running, List<String> problems) {
     List<Member> members = leases.members().stream().map(MemberAge::member).toList();
-    Set<Long> answered =
-        inquiry.ask(members, new Describe(), Description.class, Duration.ZERO).byMember().keySet();
+    Inquiry.Answers<Description> answers =
+        inquiry.ask(members, new Describe(), Description.class, Duration.ZERO);
     Map<String, Integer> versions = new TreeMap<>();
-    members.stream()
-        .filter(member -> answered.contains(member.id()))
-        .flatMap(member -> inquiry.calls.releaseOf(member.address()).stream())
-        .forEach(version -> versions.merge(version, 1, Integer::sum));
+    for (Member member : members) {
+      if (answers.byMember().containsKey(member.id())) {
+        running.put(member.address(), "Member " + member.id());
+        inquiry.calls.releaseOf(member.address()).ifPresent(version -> versions.merge(version, 1, Integer::sum));
+      }
+    }
+    if (!answers.problems().isEmpty()) {
+      problems.add(
+          "Members that hold a lease and do not answer this command: %d. %s."
+              .formatted(answers.problems().size(), answers.problems().get(0)));
+    }
     return versions;
   }
 

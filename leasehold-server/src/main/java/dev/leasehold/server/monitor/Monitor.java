@@ -100,19 +100,22 @@ public final class Monitor implements AutoCloseable {
         // Not the quorum: restarting a server whose peers are down only makes things worse.
         Server started = server;
         answer(
-            exchange, started != null && started.failure().isDone() ? "a replica has failed" : "");
+            exchange, started != null && started.failure().isDone() ? "a replica has failed" : "", List.of());
       }
       case "/ready" -> {
         Gateway watched = gateway;
         if (watched != null) {
-          answer(exchange, watched.isServing() ? "" : "the database does not answer");
+          answer(exchange, watched.isServing() ? "" : "the database does not answer", watched.detours());
           return;
         }
         // Until then it may have replicas to start that it does not know of.
         Server started = server;
         boolean starting = started == null || !started.ready().isDone();
+        Map<String, Optional<Vitals>> vitals = vitals();
+        List<String> detours =
+            vitals.values().stream().flatMap(Optional::stream).flatMap(each -> each.detours().stream()).toList();
         String problems =
-            vitals().entrySet().stream()
+            vitals.entrySet().stream()
                 .filter(group -> group.getValue().filter(Vitals::ready).isEmpty())
                 .map(
                     group ->
@@ -120,7 +123,7 @@ public final class Monitor implements AutoCloseable {
                             + " "
                             + group.getValue().map(Monitor::whyNotReady).orElse("does not answer"))
                 .collect(Collectors.joining("\n"));
-        answer(exchange, starting && problems.isEmpty() ? "starting" : problems);
+        answer(exchange, starting && problems.isEmpty() ? "starting" : problems, detours);
       }
       default -> send(exchange, HttpURLConnection.HTTP_NOT_FOUND, "Try /metrics, /live or /ready.");
     }
@@ -132,9 +135,10 @@ public final class Monitor implements AutoCloseable {
         : "has no leader, or is stopping";
   }
 
-  private static void answer(HttpExchange exchange, String problem) throws IOException {
+  /** A process on a detour still works, so that is told and fails no check. */
+  private static void answer(HttpExchange exchange, String problem, List<String> detours) throws IOException {
     if (problem.isEmpty()) {
-      send(exchange, HttpURLConnection.HTTP_OK, "ok");
+      send(exchange, HttpURLConnection.HTTP_OK, detours.isEmpty() ? "ok" : "ok, but " + String.join("\n", detours));
     } else {
       send(exchange, HttpURLConnection.HTTP_UNAVAILABLE, problem);
     }

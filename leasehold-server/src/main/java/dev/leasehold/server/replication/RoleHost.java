@@ -266,7 +266,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
 
   Vitals vitals() {
     boolean working = serves() && !failed && !stopping;
-    return new Vitals(status(), working && isReady(), working ? role().figures() : List.of());
+    return new Vitals(status(), working && isReady(), working ? role().figures() : List.of(), env.detours());
   }
 
   ReplicaStatus status() {

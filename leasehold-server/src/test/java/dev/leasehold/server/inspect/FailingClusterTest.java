@@ -3,6 +3,7 @@ package dev.leasehold.server.inspect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.net.LinkFilter;
 import dev.leasehold.server.Main;
@@ -73,6 +74,30 @@ class FailingClusterTest {
       }
       assertThat(cluster.run("members").status()).isOne();
       assertThat(cluster.run("hot-keys").status()).isOne();
+    }
+  }
+
+  @Test
+  void aMemberThatAloneHasLostTheStoreShowsInStatus(@TempDir Path folder) throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 1, Protection.LOOPBACK)) {
+      Leasehold member = cluster.member(builder -> builder);
+      member.table("t", Codecs.string()).put("a", "sword");
+      String address = cluster.json("members").at("/members/0/address").asText();
+      LinkFilter.set(
+          (peer, outgoing) ->
+              !peer.toString().equals(address) || !Thread.currentThread().getName().contains("shard-0"));
+      try {
+        var unused = member.table("t", Codecs.string()).async().put("a", "shield");
+        TestCluster.until(() -> !member.problems().isEmpty());
+
+        TestCluster.Outcome status = cluster.run("status");
+
+        assertThat(status.out()).contains(address + ": The store has left its calls unanswered");
+        assertThat(status.status()).isEqualTo(3);
+      } finally {
+        LinkFilter.set(null);
+      }
+      TestCluster.until(() -> cluster.run("status").status() == 0);
     }
   }
 }

@@ -237,8 +237,8 @@ public final class Cluster implements AutoCloseable {
   /** Writes the cluster file with the build's own command, so that this build can read it. */
   private static void init(ClusterOptions options, Build build, IntSupplier ports, Path path)
       throws IOException {
-    if (options.shards < 1 || (options.replicas != 3 && options.replicas != 5)) {
-      throw new IllegalArgumentException("--shards must be at least 1, and --replicas 3 or 5");
+    if (options.shards < 1 || !Set.of(3, 5, 6).contains(options.replicas)) {
+      throw new IllegalArgumentException("--shards must be at least 1, and --replicas 3, 5 or 6");
     }
     List<String> init =
         new ArrayList<>(
@@ -354,6 +354,11 @@ public final class Cluster implements AutoCloseable {
 
   /** Waits until a group has a leader and all of its replicas serve, and returns the leader. */
   public Server leader(Group group) throws IOException, InterruptedException {
+    return leader(group, 0);
+  }
+
+  /** The same, except that so many of the replicas may be missing. */
+  public Server leader(Group group, int missing) throws IOException, InterruptedException {
     long start = System.nanoTime();
     while (true) {
       checkRunning();
@@ -362,8 +367,8 @@ public final class Cluster implements AutoCloseable {
       int leader = states.indexOf(ReplicaStatus.State.LEADER);
       if (leader >= 0
           && Collections.frequency(states, ReplicaStatus.State.FOLLOWER)
-              == group.replicas().size() - 1) {
-        return servers(group).get(leader);
+              >= group.replicas().size() - 1 - missing) {
+        return servers(group).get(group.replicas().indexOf(statuses.get(leader).replica()));
       }
       if (System.nanoTime() - start > PATIENCE_NANOS) {
         throw new IOException("The group " + group.name() + " did not become whole: " + statuses);

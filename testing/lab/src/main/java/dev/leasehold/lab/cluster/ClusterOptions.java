@@ -32,7 +32,7 @@ public final class ClusterOptions {
   @Option(
       names = "--replicas",
       paramLabel = "N",
-      description = "Replicas in each group, 3 or 5. Default: 3.")
+      description = "Replicas in each group, 3, 5 or 6. Default: 3.")
   int replicas = 3;
 
   @Option(

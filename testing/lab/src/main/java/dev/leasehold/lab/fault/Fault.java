@@ -34,6 +34,10 @@ public enum Fault {
   OVERLOAD(Target.EVERYTHING),
   SLOW_STORE(Target.ALONE),
   RESHARD(Target.SHAPE),
+  KILL_ZONE_SERVERS(Target.ZONE),
+  KILL_ZONE(Target.ZONE),
+  PARTITION_ZONE(Target.ZONE),
+  CUT_ZONE_LINK(Target.ZONE),
   KILL_HOST(Target.OTHER),
   UPGRADE(Target.OTHER),
   MIXED(Target.OTHER);
@@ -46,6 +50,7 @@ public enum Fault {
     SERVERS,
     DISKS,
     SHAPE,
+    ZONE,
     EVERYTHING,
     /** Nothing else goes on, not even a change of shape, since its effect is judged. */
     ALONE,
@@ -64,7 +69,7 @@ public enum Fault {
    */
   public static Set<Fault> mixed() {
     Set<Fault> faults = EnumSet.complementOf(EnumSet.of(DROP_PACKETS, HIDE_SHARD, RESHARD));
-    faults.removeIf(fault -> fault.target == Target.OTHER);
+    faults.removeIf(fault -> fault.target == Target.OTHER || fault.target == Target.ZONE);
     return faults;
   }
 

@@ -62,6 +62,10 @@ public final class FaultOptions {
     return !faults.isEmpty();
   }
 
+  public boolean cutsZoneLink() {
+    return faults.contains(Fault.CUT_ZONE_LINK);
+  }
+
   int victims(int faultIndex) {
     return victims.get(victims.size() == 1 ? 0 : faultIndex);
   }
@@ -86,7 +90,7 @@ public final class FaultOptions {
     if (faults.contains(Fault.UPGRADE) && !upgrades) {
       throw new IllegalArgumentException("The fault upgrade needs --upgrade-from");
     }
-    if (faults.contains(Fault.DROP_PACKETS)) {
+    if (faults.contains(Fault.DROP_PACKETS) || cutsZoneLink()) {
       Network.requireOwnNamespace();
     }
     for (Fault fault : faults) {

@@ -8,6 +8,7 @@ import dev.leasehold.lab.measure.Span;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
@@ -24,6 +25,11 @@ public final class Faults {
   private final Agenda agenda;
   private final MemberFaults members;
   private final Injector injector;
+  private final @Nullable Cluster cluster;
+  private final Consumer<String> say;
+  private final List<Span.Episode> episodes = new ArrayList<>();
+  private String episode = "";
+  private int began;
 
   /**
    * Readies the faults.
@@ -39,6 +45,8 @@ public final class Faults {
       Consumer<String> say) {
     this.options = options;
     this.fleet = fleet;
+    this.cluster = cluster;
+    this.say = say;
 
     agenda = new Agenda(fleet);
     members = new MemberFaults(fleet, cluster, owners, agenda, say);
@@ -52,7 +60,6 @@ public final class Faults {
   public List<Span.Episode> inflict(int fromSecond, int untilSecond)
       throws IOException, InterruptedException, ExecutionException {
     Random random = new Random(State.tag(fleet.world().seed()));
-    List<Span.Episode> episodes = new ArrayList<>();
     agenda.begin(fromSecond + options.steadySeconds(untilSecond - fromSecond));
     if (options.upgrades) {
       injector.startUpgrade(random.nextLong());
@@ -60,12 +67,20 @@ public final class Faults {
     for (int i = 0; i < options.faults.size(); i++) {
       Fault fault = options.faults.get(i);
       members.hitAtOnce(options.victims(i));
-      int began = fleet.second() - fromSecond;
-      if (fault == Fault.RESHARD || fault == Fault.UPGRADE) {
+      episode = fault.toString();
+      began = fleet.second() - fromSecond;
+      if (fault == Fault.RESHARD || fault == Fault.UPGRADE || fault.target == Fault.Target.ZONE) {
         injector.awaitUpgrade();
       }
       if (fault == Fault.MIXED) {
         injector.mix(Fault.mixed(), () -> fleet.second() < untilSecond, random);
+      } else if (fault.target == Fault.Target.ZONE) {
+        Consumer<String> nextStage =
+            stage -> {
+              endEpisode(fromSecond);
+              episode = fault + " " + stage;
+            };
+        new ZoneFaults(Objects.requireNonNull(cluster), fleet, members, say, nextStage).inflict(fault);
       } else if (fault != Fault.UPGRADE) {
         injector.inflict(fault, false, random);
       }
@@ -74,10 +89,14 @@ public final class Faults {
       }
       Thread.sleep(Injector.CALM_MILLIS);
       agenda.next(HOMECOMING_SECONDS);
-      episodes.add(
-          new Span.Episode(
-              fault.toString(), began, fleet.second() - fromSecond, members.takeRecoveries()));
+      endEpisode(fromSecond);
     }
     return episodes;
+  }
+
+  private void endEpisode(int fromSecond) {
+    int now = fleet.second() - fromSecond;
+    episodes.add(new Span.Episode(episode, began, now, members.takeRecoveries()));
+    began = now;
   }
 }

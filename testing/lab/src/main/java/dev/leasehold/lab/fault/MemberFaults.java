@@ -67,7 +67,7 @@ final class MemberFaults implements Members {
   private int victimCount = 1;
 
   /** Something done to some members. */
-  private interface Harm {
+  interface Harm {
     void inflict() throws IOException;
   }
 
@@ -235,7 +235,7 @@ final class MemberFaults implements Members {
     }
   }
 
-  private void fail(String verb, Set<Integer> victims, Harm harm, long leastMillis)
+  void fail(String verb, Set<Integer> victims, Harm harm, long leastMillis)
       throws IOException, InterruptedException {
     fleet.doom(victims);
     markOrphans(victims);

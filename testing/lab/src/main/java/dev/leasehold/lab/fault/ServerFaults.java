@@ -155,7 +155,7 @@ final class ServerFaults {
     start(servers);
   }
 
-  private static void start(List<Server> servers) throws IOException {
+  static void start(List<Server> servers) throws IOException {
     for (Server server : servers) {
       server.start();
     }

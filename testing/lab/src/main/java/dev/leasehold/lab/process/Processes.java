@@ -34,6 +34,7 @@ public final class Processes implements AutoCloseable {
   private final Process reaper;
   private final PrintStream toReaper;
   private final List<Child> children = new CopyOnWriteArrayList<>();
+  private volatile boolean marksZones;
 
   /**
    * Starts with no processes.
@@ -68,6 +69,11 @@ public final class Processes implements AutoCloseable {
     lightKinds.add(kind);
   }
 
+  /** Has the processes that start from now on show their {@link Zones} to the kernel. */
+  public void markZones() {
+    marksZones = true;
+  }
+
   /** Starts a server, with its output added to the log of that name. */
   public Child start(String kind, String name, List<String> command) throws IOException {
     return start(kind, name, new ProcessBuilder(command).redirectErrorStream(true));
@@ -85,6 +91,9 @@ public final class Processes implements AutoCloseable {
       List<String> command = new ArrayList<>(List.of("setsid"));
       if (lightKinds.contains(kind)) {
         command.addAll(WITH_LEAST_WEIGHT);
+      }
+      if (marksZones) {
+        command.addAll(Zones.marking(name));
       }
       command.addAll(builder.command());
       builder.command(command);

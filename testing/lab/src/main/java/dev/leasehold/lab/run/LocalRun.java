@@ -75,6 +75,10 @@ final class LocalRun implements AutoCloseable {
     processes = new Processes(folder, List.of(folder.resolve("data"), records));
   }
 
+  void markZones() {
+    processes.markZones();
+  }
+
   /** Starts the servers and the members, and loads the keys. */
   Driver start() throws IOException, InterruptedException {
     if (options.serverWeight) {

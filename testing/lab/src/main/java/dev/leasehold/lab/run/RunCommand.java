@@ -46,6 +46,9 @@ public final class RunCommand implements Callable<Integer> {
     Figures figures;
     Findings findings;
     try (LocalRun run = new LocalRun(options, faults.any(), operations, new Progress())) {
+      if (faults.cutsZoneLink()) {
+        run.markZones();
+      }
       figures = new Figures(run.start().offer(load.rate, load.warmUp(), load.seconds, faults));
       run.requireAnswers(figures);
       findings = run.check();
