@@ -92,7 +92,8 @@ final class GrowCommand implements Callable<Integer> {
 
   private ClusterFile edited(ClusterFile cluster) {
     Group group = groupIn(cluster);
-    List<Address> all = Stream.concat(group.replicas().stream(), added().stream()).distinct().toList();
+    List<Address> all =
+        Stream.concat(group.replicas().stream(), added().stream()).distinct().toList();
     List<Address> kept = all.stream().filter(server -> !added().contains(server)).toList();
     if (all.size() != GROWN || !Set.of(3, 5).contains(kept.size())) {
       throw new IllegalArgumentException(
@@ -108,7 +109,8 @@ final class GrowCommand implements Callable<Integer> {
     Set<Address> running = ListedServers.ask(client, cluster.servers()).answers().keySet();
     List<Address> silent = kept.stream().filter(server -> !running.contains(server)).toList();
     if (!silent.isEmpty()) {
-      throw new IOException(silent + " must run. Start or replace them, and run this command again");
+      throw new IOException(
+          silent + " must run. Start or replace them, and run this command again");
     }
     List<Address> old = running.stream().filter(each -> !client.has(each, Level.V0_9)).toList();
     if (!old.isEmpty()) {

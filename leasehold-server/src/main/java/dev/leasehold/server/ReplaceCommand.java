@@ -2,18 +2,13 @@ package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.protocol.RangeMap;
-import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.replication.ReplicaClient;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.Writer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -52,7 +47,8 @@ final class ReplaceCommand implements Callable<Integer> {
     try (ReplicaClient client = cluster.client()) {
       Group first = cluster.groupsOf(successor).get(0);
       boolean led = awaitLeader(ReplicaChange.replacing(client, first, old, successor));
-      for (Group partition : led ? ShapeChange.partitionsBeside(first, cluster) : List.<Group>of()) {
+      for (Group partition :
+          led ? ShapeChange.partitionsBeside(first, cluster) : List.<Group>of()) {
         ReplicaChange.replacing(client, partition, old, successor).check(Duration.ZERO);
       }
       if (led) {
@@ -76,8 +72,8 @@ final class ReplaceCommand implements Callable<Integer> {
     return 0;
   }
 
-
-  private static void awaitRescue(ReplicaChange replacement, ClusterFile cluster) throws IOException {
+  private static void awaitRescue(ReplicaChange replacement, ClusterFile cluster)
+      throws IOException {
     Group group = replacement.wanted();
     boolean shard = group.kind() == Group.Kind.SHARD;
     System.out.printf(
@@ -102,7 +98,6 @@ final class ReplaceCommand implements Callable<Integer> {
     }
     return edited;
   }
-
 
   /**
    * Only a leader can say whether the file is right. But a group that has lost most of its hosts
@@ -131,5 +126,4 @@ final class ReplaceCommand implements Callable<Integer> {
     ReplicaChange.replacing(client, group, old, successor).make(LIMIT);
     System.out.println(group.name() + " is now " + group.replicas());
   }
-
 }

@@ -93,7 +93,9 @@ record ReplicaChange(ReplicaClient client, List<Address> before, Group wanted) {
     return client.statuses(going()).isEmpty() && survivors > 0 && survivors <= before.size() / 2;
   }
 
-  /** Has the leader fill the new replicas and switch to them, and waits until they have caught up. */
+  /**
+   * Has the leader fill the new replicas and switch to them, and waits until they have caught up.
+   */
   void make(Duration limit) throws IOException {
     // Another change may be made while this one waits, so each try is checked.
     if (client

@@ -148,7 +148,11 @@ final class LinkTable {
       }
       whereabouts.sweep(peers.values(), now);
       peers.values().removeIf(peer -> unused(peer, now));
-      detours = links.stream().filter(link -> isDetourInUse(link, now)).map(LinkTable::describeDetour).toList();
+      detours =
+          links.stream()
+              .filter(link -> isDetourInUse(link, now))
+              .map(LinkTable::describeDetour)
+              .toList();
     }
     long lookNanos = intake.look(now);
     return !toFlush.isEmpty()
@@ -391,7 +395,10 @@ final class LinkTable {
   }
 
   private static String describeDetour(Link detour) {
-    return detour.dialled + " does not answer directly, so it is called through " + detour.via + ".";
+    return detour.dialled
+        + " does not answer directly, so it is called through "
+        + detour.via
+        + ".";
   }
 
   void deliver(Address from, Message message) {
@@ -399,7 +406,9 @@ final class LinkTable {
       return;
     }
     if (message instanceof AskProblems ask) {
-      send(from, new Problems(ask.call(), settings.problems == null ? detours : settings.problems.get()));
+      send(
+          from,
+          new Problems(ask.call(), settings.problems == null ? detours : settings.problems.get()));
     } else {
       loop.deliver(from, message);
     }

@@ -108,7 +108,10 @@ class DetourTest {
     while (caller.node.env().detours().isEmpty()) {
       reaches(leader, caller, 1);
     }
-    assertThat(caller.node.env().detours()).singleElement().asString().contains(listed.toString(), follower.address().toString());
+    assertThat(caller.node.env().detours())
+        .singleElement()
+        .asString()
+        .contains(listed.toString(), follower.address().toString());
 
     mute.close();
     try (Station direct = new Station(Station.server().listen(listed))) {

@@ -327,7 +327,9 @@ public record ClusterFile(
         });
   }
 
-  /** Returns these settings, unless a group is no longer as the command that edits them found it. */
+  /**
+   * Returns these settings, unless a group is no longer as the command that edits them found it.
+   */
   public ClusterFile requireStill(Group checked, Path file) {
     require(
         groups().contains(checked),

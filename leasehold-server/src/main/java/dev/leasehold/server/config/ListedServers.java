@@ -44,7 +44,9 @@ public record ListedServers(Map<Address, ReplicaStatus> answers) {
     return answers;
   }
 
-  /** Returns the sentence for an operator, if a group's leader has other replicas than the listed. */
+  /**
+   * Returns the sentence for an operator, if a group's leader has other replicas than the listed.
+   */
   public static Optional<String> unlisted(Group group, List<ReplicaStatus> answers) {
     return answers.stream()
         .filter(answer -> answer.state() == ReplicaStatus.State.LEADER)
@@ -55,7 +57,11 @@ public record ListedServers(Map<Address, ReplicaStatus> answers) {
         .map(
             live ->
                 "%s is at %s, and the cluster file lists %s. Use a current file, or finish the %s."
-                    .formatted(group.name(), live, group.replicas(), live.size() == group.replicas().size() ? "replace" : "grow"));
+                    .formatted(
+                        group.name(),
+                        live,
+                        group.replicas(),
+                        live.size() == group.replicas().size() ? "replace" : "grow"));
   }
 
   /** Returns the sentence for an operator, if a replica that is listed for a group runs another. */

@@ -24,7 +24,9 @@ public final class OutgoingServer {
         .orElse(cluster);
   }
 
-  /** Asks the listed servers whether a group still has an unlisted one in the place of one of them. */
+  /**
+   * Asks the listed servers whether a group still has an unlisted one in the place of one of them.
+   */
   private static Optional<Address> successorOf(Address server, ClusterFile cluster) {
     List<Group> groups = LiveGroups.ask(cluster).all();
     Collection<ReplicaStatus> answers;

@@ -165,7 +165,9 @@ final class Calls implements AutoCloseable {
         (id, reply) -> node.env().send(replica, new Probe(id)));
   }
 
-  /** Asks a process what is wrong with it. One that is older, or has not just answered, has nothing. */
+  /**
+   * Asks a process what is wrong with it. One that is older, or has not just answered, has nothing.
+   */
   Pending problemsOf(Address process) {
     return start(
         process.toString(),

@@ -25,7 +25,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -164,7 +163,9 @@ public final class StatusCommand extends InspectCommand {
         if (cluster.shards().isEmpty()) {
           ExternalStoreCheck store = ExternalStoreCheck.of(inquiry, !leases.members().isEmpty());
           lines.addAll(store.gateways());
-          store.gateways().forEach(line -> running.put(Address.parse(line.address()), "The gateway"));
+          store
+              .gateways()
+              .forEach(line -> running.put(Address.parse(line.address()), "The gateway"));
           problems.addAll(store.problems());
           if (!store.answers()) {
             health = Health.DOWN;
@@ -193,8 +194,11 @@ public final class StatusCommand extends InspectCommand {
         problems);
   }
 
-  /** Connects to the leaders, which are the only replicas that call other groups, and names them. */
-  private static Map<Address, String> leadersAmong(Map<Address, ReplicaStatus> statuses, Calls calls) {
+  /**
+   * Connects to the leaders, which are the only replicas that call other groups, and names them.
+   */
+  private static Map<Address, String> leadersAmong(
+      Map<Address, ReplicaStatus> statuses, Calls calls) {
     Map<Address, String> leaders = new LinkedHashMap<>();
     statuses.values().stream()
         .filter(status -> status.state() == ReplicaStatus.State.LEADER)
@@ -216,7 +220,10 @@ public final class StatusCommand extends InspectCommand {
     for (Member member : members) {
       if (answers.byMember().containsKey(member.id())) {
         running.put(member.address(), "Member " + member.id());
-        inquiry.calls.releaseOf(member.address()).ifPresent(version -> versions.merge(version, 1, Integer::sum));
+        inquiry
+            .calls
+            .releaseOf(member.address())
+            .ifPresent(version -> versions.merge(version, 1, Integer::sum));
       }
     }
     if (!answers.problems().isEmpty()) {

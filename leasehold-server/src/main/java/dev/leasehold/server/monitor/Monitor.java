@@ -100,12 +100,17 @@ public final class Monitor implements AutoCloseable {
         // Not the quorum: restarting a server whose peers are down only makes things worse.
         Server started = server;
         answer(
-            exchange, started != null && started.failure().isDone() ? "a replica has failed" : "", List.of());
+            exchange,
+            started != null && started.failure().isDone() ? "a replica has failed" : "",
+            List.of());
       }
       case "/ready" -> {
         Gateway watched = gateway;
         if (watched != null) {
-          answer(exchange, watched.isServing() ? "" : "the database does not answer", watched.detours());
+          answer(
+              exchange,
+              watched.isServing() ? "" : "the database does not answer",
+              watched.detours());
           return;
         }
         // Until then it may have replicas to start that it does not know of.
@@ -113,7 +118,10 @@ public final class Monitor implements AutoCloseable {
         boolean starting = started == null || !started.ready().isDone();
         Map<String, Optional<Vitals>> vitals = vitals();
         List<String> detours =
-            vitals.values().stream().flatMap(Optional::stream).flatMap(each -> each.detours().stream()).toList();
+            vitals.values().stream()
+                .flatMap(Optional::stream)
+                .flatMap(each -> each.detours().stream())
+                .toList();
         String problems =
             vitals.entrySet().stream()
                 .filter(group -> group.getValue().filter(Vitals::ready).isEmpty())
@@ -136,9 +144,13 @@ public final class Monitor implements AutoCloseable {
   }
 
   /** A process on a detour still works, so that is told and fails no check. */
-  private static void answer(HttpExchange exchange, String problem, List<String> detours) throws IOException {
+  private static void answer(HttpExchange exchange, String problem, List<String> detours)
+      throws IOException {
     if (problem.isEmpty()) {
-      send(exchange, HttpURLConnection.HTTP_OK, detours.isEmpty() ? "ok" : "ok, but " + String.join("\n", detours));
+      send(
+          exchange,
+          HttpURLConnection.HTTP_OK,
+          detours.isEmpty() ? "ok" : "ok, but " + String.join("\n", detours));
     } else {
       send(exchange, HttpURLConnection.HTTP_UNAVAILABLE, problem);
     }

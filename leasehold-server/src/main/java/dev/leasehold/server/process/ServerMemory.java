@@ -219,7 +219,10 @@ public final class ServerMemory implements GroupMemory, Actor {
     return witnessWaitEndNanos != Long.MAX_VALUE;
   }
 
-  /** A coordinator on an empty folder has forgotten what a shard told it, so it is no witness. The coordinators themselves need only half of six, since the other half may have yet to be added. */
+  /**
+   * A coordinator on an empty folder has forgotten what a shard told it, so it is no witness. The
+   * coordinators themselves need only half of six, since the other half may have yet to be added.
+   */
   private boolean haveMostCoordinatorsAnswered() {
     List<Address> all = book.coordinators();
     return agreement.answersOf(all).stream().filter(each -> coordinator || each.hasLog()).count()

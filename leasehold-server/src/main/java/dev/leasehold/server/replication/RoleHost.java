@@ -266,7 +266,8 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
 
   Vitals vitals() {
     boolean working = serves() && !failed && !stopping;
-    return new Vitals(status(), working && isReady(), working ? role().figures() : List.of(), env.detours());
+    return new Vitals(
+        status(), working && isReady(), working ? role().figures() : List.of(), env.detours());
   }
 
   ReplicaStatus status() {

@@ -8,4 +8,5 @@ import java.util.List;
  * @param ready it has caught up, knows its group's leader, and is not stopping
  * @param detours a sentence for each other leader that it reaches only through a follower
  */
-public record Vitals(ReplicaStatus status, boolean ready, List<Figure> figures, List<String> detours) {}
+public record Vitals(
+    ReplicaStatus status, boolean ready, List<Figure> figures, List<String> detours) {}

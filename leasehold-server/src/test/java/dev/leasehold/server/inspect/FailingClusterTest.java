@@ -85,7 +85,8 @@ class FailingClusterTest {
       String address = cluster.json("members").at("/members/0/address").asText();
       LinkFilter.set(
           (peer, outgoing) ->
-              !peer.toString().equals(address) || !Thread.currentThread().getName().contains("shard-0"));
+              !peer.toString().equals(address)
+                  || !Thread.currentThread().getName().contains("shard-0"));
       try {
         var unused = member.table("t", Codecs.string()).async().put("a", "shield");
         TestCluster.until(() -> !member.problems().isEmpty());

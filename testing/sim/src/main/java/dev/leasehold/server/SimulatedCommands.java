@@ -14,8 +14,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * The parts of {@code replace}, {@code grow} and {@code trust-disk} that talk to the cluster, on simulated nodes.
- * It is in this package because those parts are not public.
+ * The parts of {@code replace}, {@code grow} and {@code trust-disk} that talk to the cluster, on
+ * simulated nodes. It is in this package because those parts are not public.
  */
 public final class SimulatedCommands implements AutoCloseable {
   private static final Duration LIMIT = Duration.ofSeconds(60);

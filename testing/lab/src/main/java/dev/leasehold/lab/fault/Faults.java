@@ -80,7 +80,8 @@ public final class Faults {
               endEpisode(fromSecond);
               episode = fault + " " + stage;
             };
-        new ZoneFaults(Objects.requireNonNull(cluster), fleet, members, say, nextStage).inflict(fault);
+        new ZoneFaults(Objects.requireNonNull(cluster), fleet, members, say, nextStage)
+            .inflict(fault);
       } else if (fault != Fault.UPGRADE) {
         injector.inflict(fault, false, random);
       }

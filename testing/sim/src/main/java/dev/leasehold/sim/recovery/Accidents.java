@@ -114,6 +114,11 @@ final class Accidents {
     Map<Host, Folder> others = new LinkedHashMap<>();
     group.forEach(host -> others.put(host, host.folder.copy()));
     site.requireService();
+    // Snapshots that lack nothing would rightly serve, and so make the true folders the old ones.
+    long held = others.values().stream().mapToLong(Folder::entries).max().orElseThrow();
+    while (group.stream().anyMatch(host -> host.folder.entries() <= held)) {
+      site.requireService();
+    }
     // A witness that is not heard in time is beyond the promises.
     site.network.setWeather(Network.Weather.CALM);
     site.run(3 * SECOND, 6 * SECOND);

@@ -19,6 +19,11 @@ final class Folder implements MemoryDisk {
     return groups.computeIfAbsent(group, unused -> new RaftDisk());
   }
 
+  /** Returns how many entries its logs have together. */
+  long entries() {
+    return groups.values().stream().mapToLong(RaftDisk::lastIndex).sum();
+  }
+
   /** Returns what a snapshot of the volume would hold. */
   Folder copy() {
     Folder copy = new Folder();

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** A group grows to six under faults, while its servers get the edited file early, late or never. */
+/**
+ * A group grows to six under faults, while its servers get the edited file early, late or never.
+ */
 final class Growing {
   private final Site site;
   private final World world;
