@@ -20,8 +20,8 @@ metadata:
   name: servers
 spec:
   serviceName: servers
-  # The cluster file lists the replicas, so scaling this changes no group.
-  replicas: 5
+  # The cluster file lists the replicas, so scaling this changes no group. The command `grow` does.
+  replicas: 6
   # A group's first election needs all of its replicas. Started in order, the first would never
   # be ready.
   podManagementPolicy: Parallel
@@ -48,10 +48,13 @@ spec:
               labelSelector:
                 matchLabels:
                   app.kubernetes.io/name: leasehold-server
+      # Two in each of three zones. A pod stays in the zone of its volume, so a first placement that
+      # is only preferred could leave three in one zone for good, whose loss would stop the group.
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
-          whenUnsatisfiable: ScheduleAnyway
+          minDomains: 3
+          whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels:
               app.kubernetes.io/name: leasehold-server
@@ -97,6 +100,7 @@ spec:
             httpGet: {path: /ready, port: http}
             periodSeconds: 2
             timeoutSeconds: 2
+          # The CPU request is a weight, which keeps these cores for the server on a full node.
           # No CPU limit: throttling is a pause, and a leader's pause delays every commit.
           resources:
             requests: {cpu: "2", memory: 4Gi}

@@ -1,4 +1,4 @@
-# One Raft group of five servers. The coordinator and each shard give it a name, and the gateways
+# One Raft group of six servers. The coordinator and each shard give it a name, and the gateways
 # borrow its shape.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization

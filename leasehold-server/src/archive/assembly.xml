@@ -14,6 +14,10 @@
       <source>src/archive/conf/jvm.options</source>
       <outputDirectory>conf</outputDirectory>
     </file>
+    <file>
+      <source>${project.basedir}/../deploy/systemd/leasehold@.service</source>
+      <outputDirectory>conf</outputDirectory>
+    </file>
   </files>
   <fileSets>
     <fileSet>
