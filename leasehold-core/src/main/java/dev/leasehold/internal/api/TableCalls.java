@@ -19,13 +19,13 @@ import dev.leasehold.internal.call.ScanCall;
 import dev.leasehold.internal.call.WriteCall;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.OutdatedTypes.Excuse;
-import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.key.WrittenTables;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.peer.Terms;
+import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Sameness;
@@ -35,7 +35,6 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -89,18 +88,16 @@ final class TableCalls<V> {
   }
 
   private V decode(Key key, Value value) {
-    V decoded = gate.calls.decode(key, value, codec);
-    // A build that does not fit the entry could fill a missing field with the wrong default.
-    if (decoded != null
-        && !table.isUsable()
-        && !Arrays.equals(((Schema<V>) codec).write(decoded), value.bare().bytes())) {
+    TableSchema unchecked = table.isUsable() ? null : table.schema;
+    byte[] bytes = unchecked == null ? null : value.bare().bytes();
+    if (unchecked != null && bytes != null && !unchecked.readsWithoutEntry(bytes)) {
       throw new NotAppliedException(
           "The value of "
               + key
               + " cannot be read until this build's fields have been checked against "
-              + table.schema.key);
+              + unchecked.key);
     }
-    return decoded;
+    return gate.calls.decode(key, value, codec);
   }
 
   /** Encodes what a caller has given to a write. */

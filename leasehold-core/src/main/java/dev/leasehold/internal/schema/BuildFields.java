@@ -1,10 +1,13 @@
 package dev.leasehold.internal.schema;
 
+import dev.leasehold.internal.codec.json.EnumConstant;
+import dev.leasehold.internal.codec.json.FieldDefault;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -15,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 /** One codec's fields, as the entry of a table that only this build has opened. */
 final class BuildFields {
   /** The kind of a field that each write replaces with a getter's result. */
-  static final String COMPUTED = "computed";
+  static final String COMPUTED = Outline.COMPUTED;
+
+  /** A field that is read. */
+  record Field(Defaults lines, FieldDefault missing) {}
 
   final SchemaEntry entry;
 
@@ -23,17 +29,48 @@ final class BuildFields {
   private final IdentityHashMap<Outline, Integer> numbers = new IdentityHashMap<>();
   private final Map<Integer, Outline> outlines = new HashMap<>();
 
+  private final Map<List<Object>, Field> fields = new HashMap<>();
+  private final Map<List<EnumConstant>, Integer> enums = new HashMap<>();
+
   /** It may run the constructors of the codec's classes. */
   BuildFields(JsonCodec<?> codec) {
     List<Line> top = new ArrayList<>();
     places.add(top);
     Outline root = codec.outline();
+    describeAll(root, Collections.newSetFromMap(new IdentityHashMap<>()));
     top.add(new Line(Step.VALUE, "", place(root), Set.of(root.kind()), Set.of(), null, Set.of()));
     entry = new SchemaEntry(places, Rollout.NONE);
   }
 
+  /**
+   * A class inside a leaf is described when it is first asked for, and may fill any other's fields.
+   */
+  private static void describeAll(Outline outline, Set<Outline> met) {
+    if (met.add(outline)) {
+      outline.members().forEach(member -> describeAll(member.value(), met));
+    }
+  }
+
   @Nullable Outline outline(int place) {
     return outlines.get(place);
+  }
+
+  /** Returns the build's field with a line's step and name, or null if it reads none. */
+  @Nullable Field field(int place, Line line) {
+    return fields.get(List.of(place, line.step(), line.name()));
+  }
+
+  /** Whether a value names all that it holds, so that no build can take it in another sense. */
+  boolean spellsAllOut(byte[] value) {
+    boolean isComplete = new StoredFields(entry, value).isComplete();
+    return places.stream()
+        .flatMap(List::stream)
+        .noneMatch(
+            line ->
+                (line.notes().contains(Note.LEFT_OUT) && !isComplete)
+                    || line.step() == Step.COLUMN
+                    || (line.step() == Step.CONSTANT
+                        && !line.name().equalsIgnoreCase(String.join("", line.kinds()))));
   }
 
   Set<String> retired(int place) {
@@ -47,17 +84,33 @@ final class BuildFields {
       return known;
     }
     List<Outline.Member> members = outline.members();
-    if (members.isEmpty() && outline.type() == null && !outline.open()) {
-      return SchemaEntry.NOTHING;
-    }
+    List<EnumConstant> constants = outline.constants();
     int place = places.size();
+    if (members.isEmpty() && outline.type() == null && !outline.open()) {
+      Integer same =
+          constants.isEmpty() ? (Integer) SchemaEntry.NOTHING : enums.putIfAbsent(constants, place);
+      if (same != null) {
+        return same;
+      }
+    }
     List<Line> lines = new ArrayList<>();
     places.add(lines);
     numbers.put(outline, place);
     outlines.put(place, outline);
     Step step = stepInto(outline);
-    for (Outline.Member member : members) {
-      lines.add(line(step, step == Step.COLUMN ? "" + lines.size() : member.name(), member));
+    for (int i = 0; i < members.size(); i++) {
+      add(place, step, step == Step.COLUMN ? "" + i : members.get(i).name(), members.get(i));
+    }
+    for (EnumConstant each : constants) {
+      lines.add(
+          new Line(
+              Step.CONSTANT,
+              each.text(),
+              SchemaEntry.NOTHING,
+              Set.of(each.name()),
+              each.aliases(),
+              null,
+              Set.of()));
     }
     outline.tolerated().stream().sorted().forEach(name -> lines.add(Line.bare(Step.IGNORED, name)));
     outline.retired().stream()
@@ -68,22 +121,29 @@ final class BuildFields {
     if (typeProperty != null) {
       lines.add(Line.bare(Step.TYPE_ID, typeProperty));
     }
-    if (outline.open() || (step == Step.SUBTYPE && typeProperty == null)) {
+    if (outline.isPartial() || (step == Step.SUBTYPE && typeProperty == null)) {
       lines.add(Line.bare(Step.ANY, ""));
     }
     return place;
   }
 
-  private Line line(Step step, String name, Outline.Member member) {
-    boolean stored = !member.computed();
-    return new Line(
-        step,
-        name,
-        place(member.value()),
-        Set.of(stored ? member.value().kind() : COMPUTED),
-        step == Step.COLUMN ? Set.of(member.name()) : member.aliases(),
-        stored ? member.defaultJson() : null,
-        stored && member.leftOut() ? Set.of(Note.LEFT_OUT) : Set.of());
+  private void add(int place, Step step, String name, Outline.Member member) {
+    FieldDefault missing = member.missing();
+    Line line =
+        new Line(
+            step,
+            name,
+            place(member.value()),
+            Set.of(member.kind()),
+            step == Step.COLUMN ? Set.of(member.name()) : member.aliases(),
+            missing == null ? null : missing.constant(),
+            member.leftOut() ? Set.of(Note.LEFT_OUT) : Set.of());
+    places.get(place).add(line);
+    if (missing != null) {
+      Line remark = Defaults.remarkOn(name, missing.initialJson(), missing.code());
+      places.get(place).add(remark);
+      fields.put(List.of(place, step, name), new Field(new Defaults(line, remark), missing));
+    }
   }
 
   private static Step stepInto(Outline outline) {
@@ -91,7 +151,7 @@ final class BuildFields {
       case "row" -> Step.COLUMN;
       case "list", "set" -> Step.ELEMENT;
       case "map", "unordered-map" -> Step.MAP_VALUE;
-      case "one-of" -> Step.SUBTYPE;
+      case "one-of", "converted" -> Step.SUBTYPE;
       default -> Step.FIELD;
     };
   }

@@ -13,7 +13,13 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** The stored form of a {@link SchemaEntry}. It is JSON, so that every tool can show it. */
+/**
+ * The stored form of a {@link SchemaEntry}. It is JSON, so that every tool can show it.
+ *
+ * <p>Release 0.8.0 refuses a step that it does not know, and drops a key that it does not know when
+ * it adds a field. So a later step is stored as an ignored name, {@code STEP:name}, which it keeps.
+ * Unlike a true one, that has kinds.
+ */
 final class EntryFormat {
   private static final int VERSION = 1;
 
@@ -43,8 +49,9 @@ final class EntryFormat {
 
   private static void write(JsonGenerator out, Line line) throws IOException {
     out.writeStartObject();
-    out.writeStringField("step", line.step().name());
-    out.writeStringField("name", line.name());
+    boolean later = line.step().isNewerThan08();
+    out.writeStringField("step", (later ? Step.IGNORED : line.step()).name());
+    out.writeStringField("name", later ? line.step() + ":" + line.name() : line.name());
     if (line.holds() != SchemaEntry.NOTHING) {
       out.writeNumberField("holds", line.holds());
     }
@@ -88,9 +95,19 @@ final class EntryFormat {
     int place = holds == null ? SchemaEntry.NOTHING : Integer.parseInt(holds.text());
     require(holds == null || (place > SchemaEntry.TOP && place < places), "it lacks a place");
     Span unset = line.get("unset");
+    Step step = Step.valueOf(required(line, "step").text());
+    String name = required(line, "name").text();
+    int colon = step == Step.IGNORED && line.get("kinds") != null ? name.indexOf(':') : -1;
+    for (Step later : Step.values()) {
+      if (colon == later.name().length() && name.startsWith(later.name())) {
+        step = later;
+        name = name.substring(colon + 1);
+        break;
+      }
+    }
     return new Line(
-        Step.valueOf(required(line, "step").text()),
-        required(line, "name").text(),
+        step,
+        name,
         place,
         words(line, "kinds", Function.identity()),
         words(line, "aliases", Function.identity()),

@@ -1,16 +1,20 @@
 package dev.leasehold.internal.schema;
 
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.json.Guest;
+import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds a build's fields to a table's entry, unless that build and an earlier one would take the
@@ -30,12 +34,20 @@ final class EntryMerge {
   private final SchemaEntry entry;
   private final BuildFields build;
   private final List<List<Line>> places = new ArrayList<>();
-  private final Map<Pair, Integer> merged = new HashMap<>();
+  private final Map<List<Object>, Integer> merged = new HashMap<>();
+
+  /** Whether only builds of 0.8.0 have opened the table. They have recorded less. */
+  private final boolean isOfRelease08;
+
   private boolean changed;
 
   private EntryMerge(SchemaEntry entry, BuildFields build) {
     this.entry = entry;
     this.build = build;
+    isOfRelease08 =
+        entry.places().stream()
+            .flatMap(List::stream)
+            .noneMatch(line -> line.step().isNewerThan08());
   }
 
   /**
@@ -55,28 +67,72 @@ final class EntryMerge {
       return SchemaEntry.NOTHING;
     }
     int place = places.size();
-    Integer earlier = merged.putIfAbsent(pair, place);
+    // A class has its own Retired. An enum's constants may be meant to change in one field only.
+    Outline outline = build.outline(pair.own);
+    Integer earlier =
+        merged.putIfAbsent(
+            List.of(pair, converts && outline != null && outline.type() == null), place);
     if (earlier != null) {
       return earlier;
     }
     List<Line> lines = new ArrayList<>();
     places.add(lines);
+    Names names = new Names(entry, build.entry, pair);
+    for (Line own : build.entry.at(pair.own)) {
+      if (own.isField() || (own.isStored() && !converts && !isOfRelease08)) {
+        names.requireDistinct(own, path);
+      }
+    }
     for (Line known : entry.at(pair.known)) {
-      Line own = build.entry.find(pair.own, known.step(), known.name());
-      boolean retired = isRetired(pair, known, converts);
-      Line line = own == null ? lacked(pair, known, retired) : shared(known, own, path, retired);
-      changed |= !line.equals(known);
-      Pair below = new Pair(known.holds(), own == null ? SchemaEntry.NOTHING : own.holds());
-      lines.add(line.holding(place(below, line.pathBelow(path), retired)));
+      if (known.step() != Step.DEFAULT && !(known.step() == Step.RENAMED && names.parts(known))) {
+        keep(names, known, path, isRetired(pair, known, converts), lines);
+      }
     }
     for (Line own : build.entry.at(pair.own)) {
-      requireDistinct(pair, own, path);
-      if (entry.find(pair.known, own.step(), own.name()) == null) {
+      boolean isNew = entry.find(pair.known, own.step(), own.name()) == null;
+      if (isNew && own.step() != Step.DEFAULT) {
         changed = true;
-        lines.add(added(pair, own, path, isRetired(pair, own, converts)));
+        add(pair, own, path, isRetired(pair, own, converts), lines);
+      }
+      if ((isNew || isOfRelease08) && own.isStored() && own.step() != Step.COLUMN) {
+        names.renaming(own).ifPresent(lines::add);
       }
     }
     return place;
+  }
+
+  /** Passes one of the entry's lines on, with what the build says of it. */
+  private void keep(Names names, Line known, String above, boolean converts, List<Line> lines) {
+    Pair pair = names.pair();
+    String path = known.pathBelow(above);
+    Line own = build.entry.find(pair.own, known.step(), known.name());
+    Line line =
+        own == null ? lacked(pair, known, converts) : shared(names, known, own, path, converts);
+    Line remark = remarkOn(pair, known);
+    BuildFields.Field field = build.field(pair.own, known);
+    if (field != null) {
+      Defaults both = field.lines().addedTo(line, remark, field.missing(), converts, path);
+      changed |= !both.remark().equals(remark);
+      line = both.field();
+      remark = both.remark();
+    }
+    changed |= !line.equals(known);
+    lines.add(line.holding(place(below(known, own), path, converts)));
+    Stream.ofNullable(remark).forEach(lines::add);
+  }
+
+  private @Nullable Line remarkOn(Pair pair, Line known) {
+    return known.isField() ? entry.find(pair.known, Step.DEFAULT, known.name()) : null;
+  }
+
+  /** The fields that a build finds where no earlier one could look are not new for that. */
+  private Pair below(Line known, @Nullable Line own) {
+    int place = own == null ? SchemaEntry.NOTHING : own.holds();
+    boolean opens =
+        UNSTATED.containsAll(known.kinds())
+            && entry.at(known.holds()).stream().noneMatch(Line::isStored)
+            && build.entry.at(place).stream().anyMatch(Line::isStored);
+    return new Pair(opens ? SchemaEntry.NOTHING : known.holds(), place);
   }
 
   private boolean isRetired(Pair pair, Line line, boolean above) {
@@ -99,53 +155,14 @@ final class EntryMerge {
 
   /** A build that lacks a field leaves it out while it is unset, which fixes its default. */
   private static Line asGuest(Line line) {
-    boolean hasDefault = line.unset() != null && !line.notes().contains(Note.DEFAULTS_DIFFER);
-    return hasDefault ? line.with(Note.LEFT_OUT) : line;
+    return line.asGuest().equals(Guest.NEVER_UNSET) ? line : line.with(Note.LEFT_OUT);
   }
 
-  /** Throws if two lines are one field to one build, and two fields to another. */
-  private void requireDistinct(Pair pair, Line own, String above) {
-    Line listed = entry.find(pair.known, own.step(), own.name());
-    for (Line known : entry.at(pair.known)) {
-      if (known.step() != own.step() || known.name().equals(own.name())) {
-        continue;
-      }
-      boolean clash;
-      if (own.step() == Step.COLUMN) {
-        clash = known.aliases().containsAll(own.aliases());
-      } else if (listed == null) {
-        clash =
-            known.isAliasOf(own) && build.entry.find(pair.own, known.step(), known.name()) != null;
-      } else {
-        clash =
-            own.isAliasOf(known)
-                && !listed.isAliasOf(known)
-                && !known.notes().contains(Note.RETIRED);
-      }
-      if (clash) {
-        throw refusal(
-            "One build would read %s as %s. Give a new field a name that no build has as an alias, and"
-                + " in an array the last place",
-            own.pathBelow(above), known.pathBelow(above));
-      }
-    }
-  }
-
-  private static Line shared(Line known, Line own, String above, boolean converts) {
-    Set<Note> notes = union(known.notes(), own.notes());
-    String unset = notes.remove(Note.RETIRED) ? own.unset() : known.unset();
-    if (!Objects.equals(unset, own.unset())) {
-      notes.add(Note.DEFAULTS_DIFFER);
-    }
-    if (!converts) {
-      requireSameKind(known, own, own.pathBelow(above));
-      if (isAmbiguous(notes) && !isAmbiguous(known.notes())) {
-        throw refusal(
-            "A build leaves out %s while it is unset, and builds would read a missing one differently:"
-                + " this one as %s, and the first as %s. Keep its default and its @JsonInclude as they"
-                + " were, or give it a new name. If values in which it is unset are meant to change, list it in its class's @Retired",
-            own.pathBelow(above), shownDefault(own), shownDefault(known));
-      }
+  private Line shared(Names names, Line known, Line own, String path, boolean converts) {
+    if (!converts && own.step() == Step.CONSTANT) {
+      names.requireSameConstant(known, own, path);
+    } else if (!converts && !isKindOfSamples(names.pair(), known, own)) {
+      requireSameKind(known, own, path);
     }
     return new Line(
         known.step(),
@@ -153,16 +170,14 @@ final class EntryMerge {
         known.holds(),
         union(known.kinds(), own.kinds()),
         union(known.aliases(), own.aliases()),
-        unset,
-        notes);
+        known.unset(),
+        known.notes());
   }
 
-  private static boolean isAmbiguous(Set<Note> notes) {
-    return notes.contains(Note.LEFT_OUT) && notes.contains(Note.DEFAULTS_DIFFER);
-  }
-
-  private static String shownDefault(Line line) {
-    return Objects.requireNonNullElse(line.unset(), "something that is not constant");
+  private boolean isKindOfSamples(Pair pair, Line known, Line own) {
+    Outline outline = build.outline(own.holds());
+    String sampled = outline == null ? null : outline.sampledKind();
+    return sampled != null && known.kinds().contains(sampled) && remarkOn(pair, known) == null;
   }
 
   private static void requireSameKind(Line known, Line own, String path) {
@@ -183,31 +198,54 @@ final class EntryMerge {
             : "Give the table a new name");
   }
 
-  private Line added(Pair pair, Line own, String above, boolean converts) {
+  private void add(Pair pair, Line own, String above, boolean converts, List<Line> lines) {
     String path = own.pathBelow(above);
     if (own.step() == Step.FIELD && entry.find(pair.known, Step.DROPPED, own.name()) != null) {
       throw refusal(
           "An earlier build lists %s in @Retired, and would drop it. Give it another name", path);
     }
-    for (Line known : entry.at(pair.known)) {
-      if (known.isAliasOf(own)) {
-        shared(known, own, above, converts);
-        return own.holding(place(new Pair(known.holds(), own.holds()), path, converts));
-      }
+    Line former =
+        entry.at(pair.known).stream()
+            .filter(known -> known.isAliasOf(own))
+            .findFirst()
+            .orElse(null);
+    if (former != null && !converts && own.step() != Step.CONSTANT) {
+      requireSameKind(former, own, path);
     }
-    Line line = own.holding(place(new Pair(SchemaEntry.NOTHING, own.holds()), path, converts));
-    if (own.step() != Step.FIELD || pair.known == SchemaEntry.NOTHING) {
-      return line;
+    Line line =
+        own.holding(
+            place(
+                former == null ? new Pair(SchemaEntry.NOTHING, own.holds()) : below(former, own),
+                path,
+                converts));
+    if (former == null && own.step() == Step.FIELD && pair.known != SchemaEntry.NOTHING) {
+      requireNoRename(pair, own, above);
+      line = asGuest(line.with(Note.ADDED));
     }
+    BuildFields.Field field = build.field(pair.own, own);
+    if (field == null) {
+      lines.add(line);
+      return;
+    }
+    Defaults both =
+        former == null
+            ? new Defaults(line, field.lines().remark())
+            : field
+                .lines()
+                .addedTo(former, remarkOn(pair, former), field.missing(), converts, path)
+                .passedTo(line);
+    Collections.addAll(lines, both.field(), both.remark());
+  }
+
+  private void requireNoRename(Pair pair, Line own, String above) {
     for (Line known : entry.at(pair.known)) {
       if (known.kinds().containsAll(own.kinds()) && isDropped(pair, known)) {
         throw refusal(
             "This build adds %s and lacks %s. If that is a new name, put @JsonAlias(\"%s\") on it."
                 + " If not, put @Retired(\"%3$s\") on its class",
-            path, known.pathBelow(above), known.name());
+            own.pathBelow(above), known.pathBelow(above), known.name());
       }
     }
-    return asGuest(line.with(Note.ADDED));
   }
 
   /** Whether the build lacks a field that is in use, and nothing says what became of it. */
@@ -237,7 +275,7 @@ final class EntryMerge {
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The library has no need of Error Prone's annotations.
-  private static CodecException refusal(String text, Object... parts) {
+  static CodecException refusal(String text, Object... parts) {
     return new CodecException(text.formatted(parts), null);
   }
 }

@@ -1,14 +1,17 @@
 package dev.leasehold.internal.schema;
 
+import dev.leasehold.internal.codec.json.Assumption;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.schema.EntryMerge.Pair;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -43,6 +46,25 @@ final class Guests {
     return guests.lacked;
   }
 
+  /** Has a build keep to the entry's defaults. Returns what it must assume of missing fields. */
+  static List<Assumption> keepDefaults(SchemaEntry entry, BuildFields build) {
+    Guests guests = new Guests(entry, build);
+    guests.visit(new Pair(SchemaEntry.TOP, SchemaEntry.TOP));
+    List<Assumption> all = new ArrayList<>();
+    for (Pair pair : guests.visited) {
+      for (Line known : entry.at(pair.known())) {
+        BuildFields.Field own = known.step() == Step.FIELD ? build.field(pair.own(), known) : null;
+        if (own != null
+            && !known.notes().contains(Note.RETIRED)
+            && !build.retired(pair.own()).contains(known.name())) {
+          Line remark = entry.find(pair.known(), Step.DEFAULT, known.name());
+          own.lines().keepTo(known, remark, own.missing()).ifPresent(all::add);
+        }
+      }
+    }
+    return all;
+  }
+
   private void visit(Pair pair) {
     if (!visited.add(pair)) {
       return;
@@ -64,8 +86,7 @@ final class Guests {
           && !build.retired(pair.own()).contains(known.name())
           && !EntryMerge.hasUnderAnyName(entry, build, pair, known)) {
         lacked.add(known);
-        String unset = known.notes().contains(Note.DEFAULTS_DIFFER) ? null : known.unset();
-        guests.put(known.name(), unset == null ? Guest.NEVER_UNSET : new Guest(unset));
+        guests.put(known.name(), known.asGuest());
       }
     }
     return guests;

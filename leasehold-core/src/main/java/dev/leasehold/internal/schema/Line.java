@@ -1,5 +1,6 @@
 package dev.leasehold.internal.schema;
 
+import dev.leasehold.internal.codec.json.Guest;
 import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,21 @@ public record Line(
     /** A name that a build drops, since its class lists it in {@code Retired}. */
     DROPPED,
     /** Says that a build takes any name here. */
-    ANY
+    ANY,
+    /** An enum's constant. Its name is what is stored, and its kinds are its names in the code. */
+    CONSTANT,
+    /**
+     * More about the default of the field of this name. It has what the first build's creator gave
+     * a missing one, as its kind the code that might have changed that, and as its aliases the
+     * other defaults that have been admitted. A field that only builds of 0.8.0 have had has none.
+     */
+    DEFAULT,
+    /** Says that no build has told its name from any of its aliases. Its kind is their step. */
+    RENAMED;
+
+    boolean isNewerThan08() {
+      return compareTo(ANY) > 0;
+    }
   }
 
   /** What is known of a field. Their names are stored. */
@@ -59,6 +74,30 @@ public record Line(
 
   boolean is(Step wanted, String wantedName) {
     return step == wanted && name.equals(wantedName);
+  }
+
+  /** Whether it stands for something in the values, and not for a remark on another line. */
+  public boolean isStored() {
+    return !kinds.isEmpty() && step != Step.DEFAULT && step != Step.RENAMED;
+  }
+
+  /** Returns it as a build that lacks it sees it. */
+  Guest asGuest() {
+    return unset == null || notes.contains(Note.DEFAULTS_DIFFER)
+        ? Guest.NEVER_UNSET
+        : new Guest(unset);
+  }
+
+  boolean isField() {
+    return step == Step.FIELD || step == Step.COLUMN;
+  }
+
+  Line withDefault(@Nullable String json, Set<Note> all) {
+    return new Line(step, name, holds, kinds, aliases, json, all);
+  }
+
+  Line withAliases(Set<String> others) {
+    return new Line(step, name, holds, kinds, others, unset, notes);
   }
 
   Line holding(int place) {
@@ -80,7 +119,8 @@ public record Line(
   String pathBelow(String above) {
     return switch (step) {
       case VALUE -> "$";
-      case FIELD, TYPE_ID, IGNORED, DROPPED -> above + "." + name;
+      case FIELD, TYPE_ID, IGNORED, DROPPED, DEFAULT, RENAMED -> above + "." + name;
+      case CONSTANT -> above + "=" + name;
       case COLUMN, ELEMENT -> above + "[" + name + "]";
       case MAP_VALUE -> above + "{}";
       case SUBTYPE -> above + "<" + name + ">";

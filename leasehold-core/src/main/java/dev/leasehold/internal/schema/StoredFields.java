@@ -75,8 +75,13 @@ public final class StoredFields {
     return unclear.stream().anyMatch(above -> path.startsWith(above + "<"));
   }
 
+  /** Whether each of its objects is known to have all of its fields. */
+  boolean isComplete() {
+    return lacks.isEmpty() && unclear.isEmpty();
+  }
+
   boolean isSet(Field field) {
-    return field.line == null || !json(field).equals(field.line.unset());
+    return field.line == null || !field.line.asGuest().isUnsetAs(json(field));
   }
 
   String json(Field field) {

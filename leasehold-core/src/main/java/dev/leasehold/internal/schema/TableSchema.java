@@ -55,6 +55,14 @@ public final class TableSchema {
     return verdict.isDone() && refusal() == null;
   }
 
+  /**
+   * Whether a value can be shown before the entry has admitted this build. One that does not fit
+   * could take a missing field, an ordinal or a place in an array in another sense than its writer.
+   */
+  public boolean readsWithoutEntry(byte[] bytes) {
+    return build.spellsAllOut(bytes) && codec.writesAgain(bytes);
+  }
+
   /** Returns why this build must not use the table, or null if nothing says so yet. */
   public @Nullable String refusal() {
     return verdict.getNow(Optional.empty()).orElse(null);
@@ -83,6 +91,7 @@ public final class TableSchema {
     guests = Guests.of(entry, build);
     known = withOwnFields(entry);
     lacked = Guests.lacked(known, build);
+    codec.assume(Guests.keepDefaults(known, build));
     held.learn(known);
     Set<Setting> unset = new HashSet<>();
     for (Map<String, Guest> ofClass : guests.values()) {

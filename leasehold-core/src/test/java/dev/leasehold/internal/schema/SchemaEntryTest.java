@@ -275,13 +275,39 @@ class SchemaEntryTest {
             + "[{'step':'FIELD','name':'gold','kinds':['number'],'aliases':['coins'],'unset':'0'},"
             + "{'step':'FIELD','name':'lives','kinds':['number'],'unset':'0',"
             + "'notes':['ADDED','LEFT_OUT']}]]}";
+    entry = SchemaEntry.of(json(sample));
+    assertThat(text(entry.toBytes())).isEqualTo(sample);
+    open(SparseLives.class);
+    SchemaEntry upgraded = entry;
     openAll(AliasedGold.class, SparseLives.class);
-    String held = sample.replace("'places'", "'held':['$.lives'],'places'");
+    String held = text(upgraded.toBytes()).replace("'places'", "'held':['$.lives'],'places'");
     assertThat(SchemaEntry.of(json(held))).isEqualTo(entry);
     assertThat(text(entry.toBytes())).isEqualTo(held);
     assertThat(text(entry.retiring("$.x").toBytes()))
         .contains("'retirements':1,'retired':['$.x'],'held'");
     entry = entry.with(entry.rollout().allowing("$.lives"));
+    assertThat(upgraded).isEqualTo(entry);
+  }
+
+  record Mage(Spell spell) {}
+
+  record Wizard(@JsonAlias("spell") Spell charm) {}
+
+  @Test
+  void theLinesOfRelease09OpenAndAreStillWritten() {
+    String remark = "'kinds':['constant'],'unset':'null'},";
+    String sample =
+        "{'format':1,'places':[[{'step':'VALUE','name':'','holds':1,'kinds':['object']}],"
+            + "[{'step':'FIELD','name':'spell','holds':2,'kinds':['text'],'unset':'null'},"
+            + ("{'step':'IGNORED','name':'DEFAULT:spell'," + remark)
+            + "{'step':'FIELD','name':'charm','holds':3,'kinds':['text'],'aliases':['spell'],'unset':'null'},"
+            + ("{'step':'IGNORED','name':'DEFAULT:charm'," + remark)
+            + "{'step':'IGNORED','name':'RENAMED:charm','kinds':['FIELD'],'aliases':['spell']}]"
+            + (",[{'step':'IGNORED','name':'CONSTANT:FIRE','kinds':['FIRE']},"
+                    + "{'step':'IGNORED','name':'CONSTANT:ICE','kinds':['ICE']}]")
+                .repeat(2)
+            + "]}";
+    openAll(Mage.class, Wizard.class);
     assertThat(SchemaEntry.of(json(sample))).isEqualTo(entry);
     assertThat(text(entry.toBytes())).isEqualTo(sample);
   }

@@ -11,7 +11,6 @@ import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
 import dev.leasehold.Stored;
 import dev.leasehold.internal.codec.json.JsonCodec;
-import dev.leasehold.internal.codec.json.Outline;
 import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
@@ -207,7 +206,7 @@ class ClassRulesTest {
   void aDefaultIsKnownOnlyIfItIsAConstant(String json, String body) throws Exception {
     assertThat(((JsonCodec<?>) codecOf(body)).outline().members())
         .filteredOn(field -> field.name().equals("v"))
-        .extracting(Outline.Member::defaultJson)
+        .extracting(member -> member.missing().constant())
         .containsExactly(json);
   }
 

@@ -540,7 +540,7 @@ class StoredStateTest {
   @Test
   void aFieldThatItsHolderRebuildsHasNoConstantDefault() {
     Outline pet = ((JsonCodec<?>) Codecs.json(Adopting.class)).outline().members().get(0).value();
-    assertThat(pet.members().get(1).defaultJson()).isNull();
+    assertThat(pet.members().get(1).missing().constant()).isNull();
   }
 
   static final class Decks {

@@ -128,7 +128,7 @@ public final class SchemaCommand extends MemberCommand {
     return new Fields(
         table,
         entry.list().stream()
-            .filter(listed -> !listed.line().kinds().isEmpty())
+            .filter(listed -> listed.line().isStored())
             .map(listed -> describe(listed, entry.rollout()))
             .toList());
   }

@@ -127,7 +127,7 @@ class KotlinTest {
     ((JsonCodec<?>) codecOf(call("clan")))
         .outline()
         .members()
-        .forEach(field -> defaults.put(field.name(), field.defaultJson()));
+        .forEach(field -> defaults.put(field.name(), field.missing().constant()));
     assertThat(defaults)
         .containsEntry("tax", "5")
         .containsEntry("gold", "0")

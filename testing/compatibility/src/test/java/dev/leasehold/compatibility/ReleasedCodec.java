@@ -64,6 +64,18 @@ record ReleasedCodec(ClassLoader library, Object codec) {
     return (Long) call(library, "api.Arguments", "fingerprint", arguments);
   }
 
+  /** Returns a table's entry once this build has opened the table. */
+  byte[] open(byte[] entry) throws ReflectiveOperationException {
+    Object schema =
+        library
+            .loadClass("dev.leasehold.internal.schema.TableSchema")
+            .getConstructor(String.class, codec.getClass())
+            .newInstance("t", codec);
+    Object before = call(library, "schema.SchemaEntry", "of", null, (Object) entry);
+    Object after = call(library, "schema.TableSchema", "addedTo", schema, before);
+    return (byte[]) call(library, "schema.SchemaEntry", "toBytes", after);
+  }
+
   private Object encode(Object value) {
     return call(library, "value.Value", "encode", null, codec, value);
   }

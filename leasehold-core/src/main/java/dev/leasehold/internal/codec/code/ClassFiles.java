@@ -1,5 +1,6 @@
 package dev.leasehold.internal.codec.code;
 
+import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,11 +9,13 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -20,6 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
@@ -100,6 +104,21 @@ public final class ClassFiles {
     return fields;
   }
 
+  /** Returns a digest of the instructions of some methods, and of all that they call. */
+  public long digestOf(Set<Executable> methods) {
+    Set<Body> bodies = new HashSet<>();
+    methods.forEach(
+        code -> bodies.addAll(new Reach(this, find(code.getDeclaringClass(), code)).met));
+    long sum = 0;
+    for (Body body : bodies) {
+      ClassWriter alone = new ClassWriter(0);
+      alone.visit(Opcodes.V11, 0, Type.getInternalName(body.owner), null, null, null);
+      Objects.requireNonNull(body.code).accept(alone);
+      sum += Digest.ofText(new String(alone.toByteArray(), StandardCharsets.ISO_8859_1));
+    }
+    return sum;
+  }
+
   /** False for a class that was made at run time, and in a native image. */
   public boolean canRead(Class<?> type) {
     return node(type) != null;
@@ -108,7 +127,7 @@ public final class ClassFiles {
   /**
    * A library's class that is itself stored, such as Kotlin's {@code Pair}, is read like any other.
    */
-  private @Nullable Body find(Class<?> type, Executable code) {
+  @Nullable Body find(Class<?> type, Executable code) {
     return code instanceof Method method
         ? find(type, code.getName(), Type.getMethodDescriptor(method), Structure::isOfJdk)
         : find(
@@ -154,7 +173,7 @@ public final class ClassFiles {
   /** Returns the class that some code names, or null if it is not on the class path. */
   static @Nullable Class<?> load(Class<?> user, String internalName) {
     try {
-      return Class.forName(internalName.replace('/', '.'), false, user.getClassLoader());
+      return RealSteps.load(user, internalName);
     } catch (ClassNotFoundException | LinkageError absent) {
       return null;
     }

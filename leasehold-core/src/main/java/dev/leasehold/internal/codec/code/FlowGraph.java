@@ -293,7 +293,7 @@ final class FlowGraph {
     }
   }
 
-  private static List<LabelNode> targetsOf(AbstractInsnNode instruction) {
+  static List<LabelNode> targetsOf(AbstractInsnNode instruction) {
     if (instruction instanceof TableSwitchInsnNode table) {
       return Stream.concat(table.labels.stream(), Stream.of(table.dflt)).toList();
     }

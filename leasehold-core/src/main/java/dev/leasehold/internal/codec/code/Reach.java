@@ -48,8 +48,10 @@ final class Reach {
   /** Whether it may change an object that it has not made. */
   boolean changes;
 
+  /** The methods that it may run, but for a known library's. */
+  final Set<ClassFiles.Body> met = new HashSet<>();
+
   private final ClassFiles files;
-  private final Set<ClassFiles.Body> met = new HashSet<>();
   private final Deque<ClassFiles.Body> left = new ArrayDeque<>();
 
   Reach(ClassFiles files, ClassFiles.@Nullable Body body) {

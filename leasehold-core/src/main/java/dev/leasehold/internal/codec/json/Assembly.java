@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.leasehold.internal.codec.Snapshots;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -214,6 +213,11 @@ final class Assembly {
     if (!shape.unnamed.isEmpty()) {
       giveUnnamed();
     }
+    for (int i = 0; i < given.length; i++) {
+      if (given[i] == null) {
+        in.assume(this, shape.properties[i]);
+      }
+    }
     in.at = outer;
     Object made = target != null ? target : create();
     if (shape.creator.build != null) {
@@ -230,9 +234,7 @@ final class Assembly {
     }
     for (int i = 0; i < given.length; i++) {
       if (given[i] == null) {
-        for (Field field : shape.properties[i].backing) {
-          in.missing(made, field);
-        }
+        in.lacked(made, shape.properties[i]);
       }
     }
     for (int i = 0; i < shape.lazyGetters.size(); i++) {

@@ -71,10 +71,12 @@ final class BeanShapes {
 
   private final List<Slot> slots = new ArrayList<>();
   private final List<Property> properties = new ArrayList<>();
-  private final Map<Property, Method> setters = new LinkedHashMap<>();
   private final List<MapperShapes.Later> later = new ArrayList<>();
   private final List<Method> lazyGetters = new ArrayList<>();
   private boolean isConverted;
+
+  /** Whether it unwraps an object that has no shape, so that its names are not all known. */
+  private boolean hidesNames;
 
   BeanShapes(
       MapperShapes shapes,
@@ -97,13 +99,49 @@ final class BeanShapes {
 
   /** Returns null for a converted leaf. */
   @Nullable ObjectShape describe() throws IOException {
-    if (reader == null || !(reader.getDelegatee() instanceof BeanDeserializerBase fields)) {
+    ObjectShape shape = layOut();
+    if (shape == null) {
       shapes.rules.applyToOpaque(raw);
+      return null;
+    } else if (isConverted) {
+      shapes.rules.applyToConverted(raw, shape.creator, properties);
+      return null;
+    }
+    shapes.rules.apply(shape);
+    shapes.later.addAll(later);
+    shapes.binding.copies &=
+        raw.isRecord()
+            && hasOnlyNamedProperties(shape)
+            && shape.ids == null
+            && properties.size() == shape.creator.absent.length
+            && properties.size() == raw.getRecordComponents().length
+            && properties.stream().allMatch(BeanShapes::isCopiedAsRead);
+    return shape;
+  }
+
+  /** Returns the fields of a converted leaf, or null if Jackson does not read it by its fields. */
+  @Nullable ObjectShape outline() throws IOException {
+    ObjectShape shape = layOut();
+    if (shape == null || hidesNames) {
+      return null;
+    }
+    shape.isOnlyOutline = true;
+    shapes.rules.apply(shape);
+    shapes.later.addAll(later);
+    shapes.binding.outlined.putIfAbsent(raw, shape);
+    return shape;
+  }
+
+  private boolean hasOnlyNamedProperties(ObjectShape shape) {
+    return shape.unnamed.isEmpty() && slots.stream().allMatch(Property.class::isInstance);
+  }
+
+  private @Nullable ObjectShape layOut() throws IOException {
+    if (reader == null || !(reader.getDelegatee() instanceof BeanDeserializerBase fields)) {
       return null;
     }
     Creator creator = creatorOf(fields, reader);
     if (creator == null) {
-      shapes.rules.applyToOpaque(raw);
       return null;
     }
     findInputs(fields, reader);
@@ -135,25 +173,11 @@ final class BeanShapes {
       shape.byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     }
     shape.define(slots, properties, naming::transform);
-    boolean allNamed =
-        shape.unnamed.isEmpty() && slots.stream().allMatch(Property.class::isInstance);
     List<String> names =
         shape.withUnwrapped().flatMap(each -> each.byName.keySet().stream()).toList();
-    if (isConverted
-        || (shape.isRow && (!allNamed || shape.ids != null))
-        || Set.copyOf(names).size() < names.size()) {
-      shapes.rules.applyToConverted(raw, creator, properties, setters);
-      return null;
-    }
-    shapes.rules.apply(shape, setters);
-    shapes.later.addAll(later);
-    shapes.binding.copies &=
-        raw.isRecord()
-            && allNamed
-            && shape.ids == null
-            && properties.size() == creator.absent.length
-            && properties.size() == raw.getRecordComponents().length
-            && properties.stream().allMatch(BeanShapes::isCopiedAsRead);
+    isConverted |=
+        (shape.isRow && (!hasOnlyNamedProperties(shape) || shape.ids != null))
+            || Set.copyOf(names).size() < names.size();
     return shape;
   }
 
@@ -286,7 +310,11 @@ final class BeanShapes {
       addUnwrapped(property, input.getType(), own, inner);
     } else if (FieldConversions.isConverted(shapes, output, input, own)) {
       isConverted |= !written.equals(output.getType());
-      property.shape = Conversions.of(shapes.binding, opened, input, own);
+      ConvertedShape leaf = Conversions.of(shapes.binding, opened, input, own);
+      leaf.inside =
+          () -> shapes.binding.lookInto(leaf, () -> shapes.leaves.ofField(leaf, output, own));
+      property.shape = leaf;
+      property.isConverted = true;
       shapes.binding.copies = false;
       shapes.binding.hasLeaves = true;
     } else {
@@ -365,7 +393,7 @@ final class BeanShapes {
             return target;
           };
       if (code instanceof Method setter) {
-        setters.put(property, setter);
+        property.setterMethod = setter;
       }
     }
     isConverted |= member == null || FieldConversions.needsItsHolder(input);
@@ -418,6 +446,7 @@ final class BeanShapes {
         || shape.ids != null
         || output.getAnnotation(JsonSerialize.class) != null) {
       isConverted = true;
+      hidesNames = true;
     } else {
       property.shape = shape;
     }
@@ -440,7 +469,7 @@ final class BeanShapes {
     property.placement = Property.Placement.FURTHER;
     property.setter = FurtherFields.setterOf(setter.getMember());
     if (setter.getMember() instanceof Method method) {
-      setters.put(property, method);
+      property.setterMethod = method;
     }
     Stored mark = getter.getAnnotation(Stored.class);
     link(property, getter.getMember(), mark == null ? null : mark.value());

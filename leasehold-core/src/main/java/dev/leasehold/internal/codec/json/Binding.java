@@ -45,11 +45,14 @@ abstract class Binding {
   /** One shape of each class that has one. */
   final Map<Class<?>, ObjectShape> objects = new ConcurrentHashMap<>();
 
+  /** One outline of each class that Jackson reads by its fields. */
+  final Map<Class<?>, ObjectShape> outlined = new ConcurrentHashMap<>();
+
   /** The classes that can be read but not written, each with the reason. */
   final Map<Class<?>, String> unwritable = new ConcurrentHashMap<>();
 
   /** The fields that the code of another class may fill, and from what. */
-  final Map<Field, FieldDefault.Proof> filledByHolders = new ConcurrentHashMap<>();
+  final Map<Field, FieldDefault.Filling> filledByHolders = new ConcurrentHashMap<>();
 
   /** Whether a class asks for some field to be left out. */
   volatile boolean omits;

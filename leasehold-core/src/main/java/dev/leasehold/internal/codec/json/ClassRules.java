@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -87,10 +86,10 @@ final class ClassRules {
   }
 
   /** Finds what the missing fields of a shape read as, and checks its class. */
-  void apply(ObjectShape shape, Map<Property, Method> setters) {
+  void apply(ObjectShape shape) {
     Class<?> type = shape.type;
     Creator creator = shape.creator;
-    Construction construction = check(type, creator, List.of(shape.properties), setters);
+    Construction construction = check(type, creator, List.of(shape.properties));
     boolean direct = creator.build == null && creator.code instanceof Constructor;
     Flow creating = direct ? files.flowOf(type, creator.code) : null;
     shape.onlyLooks =
@@ -100,7 +99,8 @@ final class ClassRules {
             && (creator.absent.length == 0 || creating.onlyLooks());
     List<Field> unstored = new ArrayList<>(Structure.of(type).declared());
     Stream.of(shape.properties).forEach(property -> unstored.removeAll(property.backing));
-    noteFilledParts(shape, setters.values());
+    Set<Executable> takers = takersOf(shape);
+    noteFilledParts(shape, takers);
     boolean onlyAssigns =
         creating != null
             && shape.lazyGetters.isEmpty()
@@ -108,7 +108,7 @@ final class ClassRules {
             && Stream.of(shape.storedFields).distinct().count() == shape.storedFields.length
             && (creator.absent.length == 0 || creating.onlyAssigns());
     for (Property property : shape.properties) {
-      Method setter = setters.get(property);
+      Method setter = property.setterMethod;
       Flow flow = setter != null && direct ? files.flowOf(type, setter) : creating;
       boolean assigned =
           flow != null && flow.assigns(property.field, Math.max(0, property.parameter));
@@ -138,37 +138,52 @@ final class ClassRules {
         property.isAssignedAsGiven =
             assigned && property.parameter >= 0 && creator.withDefaults == null;
       }
-      property.missing = new FieldDefault(shape, property, proof);
+      property.missing =
+          new FieldDefault(
+              shape,
+              property,
+              new FieldDefault.Filling(
+                  proof, proof == FieldDefault.Proof.CONSTANT ? Set.of() : takers));
+      property.sampled = new SampledDefault(shape, property, proof == FieldDefault.Proof.DERIVED);
     }
     shape.proveOnlyAssigns(onlyAssigns);
+  }
+
+  /** Returns the code that is given an object's stored fields. */
+  private static Set<Executable> takersOf(ObjectShape shape) {
+    Set<Executable> takers = new HashSet<>(settersOf(List.of(shape.properties)));
+    if (shape.creator.absent.length > 0) {
+      takers.add(shape.creator.code);
+    }
+    Stream.ofNullable(shape.creator.build).forEach(takers::add);
+    return takers;
+  }
+
+  private static List<Method> settersOf(List<Property> all) {
+    return all.stream().flatMap(property -> Stream.ofNullable(property.setterMethod)).toList();
   }
 
   /**
    * Notes the fields of other classes that a class's code may fill, in the objects that it holds.
    */
-  private void noteFilledParts(ObjectShape shape, Collection<Method> setters) {
-    List<Executable> takers = new ArrayList<>(setters);
-    if (shape.creator.absent.length > 0) {
-      takers.add(shape.creator.code);
-    }
-    Stream.ofNullable(shape.creator.build).forEach(takers::add);
+  private void noteFilledParts(ObjectShape shape, Set<Executable> takers) {
     for (Executable code : takers) {
       boolean outside = files.reachesOutside(code);
       for (Field field : files.touchedBy(code, outside)) {
         if (!field.getDeclaringClass().isAssignableFrom(shape.type)) {
           binding.filledByHolders.merge(
               field,
-              outside ? FieldDefault.Proof.UNSTEADY : FieldDefault.Proof.DERIVED,
-              FieldDefault.Proof::and);
+              new FieldDefault.Filling(
+                  outside ? FieldDefault.Proof.UNSTEADY : FieldDefault.Proof.DERIVED, Set.of(code)),
+              FieldDefault.Filling::and);
         }
       }
     }
   }
 
   /** Checks a class that Jackson reads, so that what its setters change cannot be put back. */
-  void applyToConverted(
-      Class<?> type, Creator creator, List<Property> all, Map<Property, Method> setters) {
-    Construction construction = check(type, creator, all, setters);
+  void applyToConverted(Class<?> type, Creator creator, List<Property> all) {
+    Construction construction = check(type, creator, all);
     for (Property property : all) {
       String outside =
           property.field == null ? null : construction.outsideInSetters(property.field);
@@ -192,13 +207,12 @@ final class ClassRules {
     return creator.withDefaults != null ? creator.withDefaults : creator.code;
   }
 
-  private Construction check(
-      Class<?> type, Creator creator, List<Property> all, Map<Property, Method> setters) {
+  private Construction check(Class<?> type, Creator creator, List<Property> all) {
     Construction construction = new Construction(files, type);
     boolean direct = creator.build == null && creator.code instanceof Constructor;
     if (creator.build != null) {
       List<Executable> code = new ArrayList<>(List.of(creator.code));
-      code.addAll(setters.values());
+      code.addAll(settersOf(all));
       code.add(creator.build);
       construction.addIndirect(code);
     } else {
@@ -207,13 +221,13 @@ final class ClassRules {
       } else {
         construction.addIndirect(List.of(creator.code));
       }
-      setters.values().forEach(setter -> construction.add(setter, setter.getParameterCount()));
+      settersOf(all).forEach(setter -> construction.add(setter, setter.getParameterCount()));
     }
     Set<Field> stored = new HashSet<>();
     for (Property property : all) {
       for (Field field : property.backing) {
         boolean taken =
-            !direct || isGiven(field, property, setters.get(property), creator, construction);
+            !direct || isGiven(field, property, property.setterMethod, creator, construction);
         if (taken || property.field != null || !files.canRead(type)) {
           stored.add(field);
         }

@@ -1,21 +1,30 @@
 package dev.leasehold.internal.codec.json;
 
 import dev.leasehold.internal.codec.Contents;
-import dev.leasehold.internal.codec.Structure;
+import dev.leasehold.internal.protocol.Member;
 import java.io.IOException;
-import java.lang.reflect.Member;
+import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The outline of a collection or a map, where its shape does not give it. */
+/** The outline of a collection, a map or a library's holder, where its shape does not give it. */
 final class ContainerOutline implements Outline {
   private final String kind;
-  private final List<Member> members;
+  private final Supplier<List<Member>> members;
+  private final Supplier<List<EnumConstant>> keys;
+  private @Nullable String sampledKind;
 
-  ContainerOutline(boolean isMap, boolean keepsOrder, List<Member> members) {
-    kind = isMap ? (keepsOrder ? "map" : "unordered-map") : (keepsOrder ? "list" : "set");
+  ContainerOutline(String kind, Supplier<List<Member>> members, Supplier<List<EnumConstant>> keys) {
+    this.kind = kind;
     this.members = members;
+    this.keys = keys;
+  }
+
+  static String kindOf(boolean isMap, boolean keepsOrder) {
+    return isMap ? (keepsOrder ? "map" : "unordered-map") : (keepsOrder ? "list" : "set");
   }
 
   /**
@@ -25,25 +34,23 @@ final class ContainerOutline implements Outline {
   static Outline of(ObjectShape holder, Property property) {
     Outline declared = property.shape.outline();
     boolean isMap = declared.kind().equals("map");
-    return ((isMap || declared.kind().equals("list")) && losesOrder(holder, property))
-        ? new ContainerOutline(isMap, false, declared.members())
-        : declared;
+    if (!(isMap || declared.kind().equals("list"))
+        || (holder.onlyAssigns && property.parameter >= 0)) {
+      return declared;
+    }
+    FieldRun run = new FieldRun(holder, property);
+    boolean keepsOrder = property.backing.stream().noneMatch(field -> losesOrder(run, field));
+    ContainerOutline outline =
+        new ContainerOutline(kindOf(isMap, keepsOrder), declared::members, declared::constants);
+    outline.sampledKind = run.needsNoOthers() ? null : kindOf(isMap, !keepsOrder);
+    return outline;
   }
 
-  private static boolean losesOrder(ObjectShape holder, Property property) {
+  private static boolean losesOrder(FieldRun run, Field field) {
     try {
-      Object made = holder.sampleWithout(null, null, 0);
-      Object empty = property.shape.sample(0);
-      if (property.setter != null && holder.creator.build == null && empty != null) {
-        property.setter.set(made, empty);
-      }
-      return property.backing.stream()
-          .map(field -> Structure.read(field, made))
-          .anyMatch(
-              held ->
-                  (held instanceof Collection || held instanceof Map)
-                      && !Contents.keepsOrder(held));
-    } catch (IOException | RuntimeException takesNoSamples) {
+      Object held = run.ifEmpty(field);
+      return (held instanceof Collection || held instanceof Map) && !Contents.keepsOrder(held);
+    } catch (IOException | ReflectiveOperationException | RuntimeException takesNoEmptyOne) {
       return false;
     }
   }
@@ -54,7 +61,17 @@ final class ContainerOutline implements Outline {
   }
 
   @Override
+  public @Nullable String sampledKind() {
+    return sampledKind;
+  }
+
+  @Override
   public List<Member> members() {
-    return members;
+    return members.get();
+  }
+
+  @Override
+  public List<EnumConstant> constants() {
+    return keys.get();
   }
 }

@@ -6,13 +6,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,18 +24,20 @@ final class ConvertedShape extends Shape {
   }
 
   private final String kind;
-  private final Class<?> type;
+  final Class<?> declared;
   private final Writer writer;
   private final Reader reader;
 
   /** Whether a scalar is the id of an object that is stored, and checked, in another place. */
   private final boolean refers;
 
-  /** What it holds, if it is a container whose elements Jackson hands back to their shapes. */
-  @Nullable Outline container;
+  /** Finds what it holds. That is only asked once a table is opened. */
+  Supplier<Outline> inside = () -> this;
+
+  private volatile @Nullable Outline outline;
 
   ConvertedShape(String kind, Class<?> type, Writer writer, Reader reader, boolean refers) {
-    this.type = type;
+    declared = type;
     this.kind = kind;
     this.writer = writer;
     this.reader = reader;
@@ -98,24 +94,13 @@ final class ConvertedShape extends Shape {
   }
 
   @Override
-  @Nullable Object sample(int depth) {
-    OffsetDateTime time = Instant.EPOCH.atOffset(ZoneOffset.UTC);
-    return Stream.<Object>of(
-            BigDecimal.ONE,
-            BigInteger.ONE,
-            Duration.ZERO,
-            time,
-            time.toLocalDate(),
-            time.toLocalDateTime(),
-            time.toZonedDateTime())
-        .filter(type::isInstance)
-        .findFirst()
-        .orElse(Creator.zeroOf(type));
-  }
-
-  @Override
   Outline outline() {
-    return container != null ? container : this;
+    Outline known = outline;
+    if (known == null) {
+      known = inside.get();
+      outline = known;
+    }
+    return known;
   }
 
   @Override

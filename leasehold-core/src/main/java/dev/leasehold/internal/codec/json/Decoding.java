@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
+import dev.leasehold.internal.codec.Comparison;
+import dev.leasehold.internal.codec.Contents;
 import dev.leasehold.internal.codec.MissingFields;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.Snapshots;
@@ -59,6 +61,7 @@ final class Decoding implements Snapshots.Knowledge {
   private @Nullable Snapshots snapshots;
   private @Nullable List<Echo> echoes;
   private @Nullable Set<Object> unfinished;
+  private @Nullable Set<Object> inDoubt;
   private @Nullable List<MissingFields.Place> missing;
 
   /** The first {@link #indexed} of the missing fields, by their objects. */
@@ -214,6 +217,43 @@ final class Decoding implements Snapshots.Knowledge {
       unfinished = Collections.newSetFromMap(new IdentityHashMap<>());
     }
     return unfinished;
+  }
+
+  /** Gives an object what the table's entry says that a missing field stands for, if anything. */
+  void assume(Assembly object, Property property) throws IOException {
+    Assumption assumption = assumptionOf(property);
+    if (assumption != null) {
+      assumption.giveTo(object);
+    }
+  }
+
+  /** Notes that a finished object has been given nothing for a field. */
+  void lacked(Object made, Property property) throws IOException {
+    Assumption assumption = assumptionOf(property);
+    if (assumption != null) {
+      assumption.check(this, made);
+      return;
+    }
+    for (Field field : property.backing) {
+      missing(made, field);
+    }
+  }
+
+  private @Nullable Assumption assumptionOf(Property property) {
+    return view == null ? null : view.assumptions.get(property);
+  }
+
+  /** Whether a value holds an object of whose missing fields nothing tells what they stand for. */
+  boolean isInDoubt(@Nullable Object value) {
+    return inDoubt != null
+        && Contents.find(value, Comparison.ALL_FIELDS, inDoubt::contains) != null;
+  }
+
+  void doubt(Object holder) {
+    if (inDoubt == null) {
+      inDoubt = Collections.newSetFromMap(new IdentityHashMap<>());
+    }
+    inDoubt.add(holder);
   }
 
   void missing(Object holder, Field field) {

@@ -34,11 +34,7 @@ final class FieldConversions {
     AnnotatedMember written = output.getMember();
     AnnotatedMember read = input.getMember();
     if (Stream.of(
-            annotations.findSerializer(written),
-            annotations.findContentSerializer(written),
             annotations.findKeySerializer(written),
-            annotations.findSerializationConverter(written),
-            annotations.findSerializationContentConverter(written),
             annotations.findPolymorphicTypeInfo(shapes.provider.getConfig(), written),
             annotations.findSubtypes(written),
             reading.findDeserializer(read),
@@ -51,11 +47,26 @@ final class FieldConversions {
       return true;
     }
     try {
-      return !isUsual(shapes, output.getSerializer(), output.getType(), site)
+      return hasOwnSerializer(shapes, output, site)
           || !isUsual(shapes, input.getValueDeserializer(), input.getType(), site);
     } catch (JsonMappingException onlyTheFieldCan) {
       return true;
     }
+  }
+
+  /** Whether its JSON, or that of its elements, is up to other code than its type's. */
+  static boolean hasOwnSerializer(
+      MapperShapes shapes, BeanPropertyWriter output, MapperShapes.Site site)
+      throws JsonMappingException {
+    AnnotationIntrospector annotations = shapes.provider.getAnnotationIntrospector();
+    AnnotatedMember written = output.getMember();
+    return Stream.of(
+                annotations.findSerializer(written),
+                annotations.findContentSerializer(written),
+                annotations.findSerializationConverter(written),
+                annotations.findSerializationContentConverter(written))
+            .anyMatch(Objects::nonNull)
+        || !isUsual(shapes, output.getSerializer(), output.getType(), site);
   }
 
   private static boolean isUsual(

@@ -1,23 +1,42 @@
 package dev.leasehold.internal.codec.json;
 
-import dev.leasehold.internal.codec.Comparison;
+import com.fasterxml.jackson.core.JsonParser;
 import dev.leasehold.internal.codec.Contents;
 import dev.leasehold.internal.codec.Snapshots;
-import dev.leasehold.internal.codec.Structure;
+import dev.leasehold.internal.codec.code.ClassFiles;
+import dev.leasehold.internal.codec.code.PartialRun;
 import java.io.IOException;
+import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What one field reads as if nothing is stored for it. */
-final class FieldDefault {
+/** What one field reads as if nothing is stored for it. Asking may run constructors. */
+public final class FieldDefault {
+  /** Stands for the JSON of a default that is not always the same, or that does not exist. */
+  public static final String VARIES = "";
+
+  /** The {@link #code} of a constant. */
+  public static final String NO_CODE = "constant";
+
+  /** How it compares with another build's. */
+  public enum Likeness {
+    SAME,
+    /** It has the same parts in another order, or its code cannot be followed. */
+    UNSURE,
+    OTHER
+  }
+
   /** What the class files show of it. */
   enum Proof {
     CONSTANT,
-    /** It may depend on the object's other fields, and on nothing else. */
+    /** It may depend on the value's other fields, and on nothing else. */
     DERIVED,
     /** It may take something from outside the value, such as the time or a setting. */
     UNSTEADY;
@@ -27,79 +46,132 @@ final class FieldDefault {
     }
   }
 
-  /**
-   * A default that has been observed.
-   *
-   * @param json has its unordered sets and maps sorted, so that it is the same in every JVM
-   * @param inAnyOrder has all its sets and maps sorted, and is null if none of them is unordered
-   */
-  record Constant(@Nullable Object value, @Nullable String json, @Nullable String inAnyOrder) {
-    /** Whether a traced field holds it. Decoding may have fixed the order that some JVM chose. */
-    boolean isHeldBy(Node field) {
-      if (inAnyOrder != null) {
-        return inAnyOrder.equals(textOf(field.sorting(any -> true)));
-      }
-      // Most fields are not at their defaults, and may be large.
-      return json != null
-          && (field.children.isEmpty() || json.length() > "null".length())
-          && field.isWrittenAs(json.getBytes(StandardCharsets.UTF_8));
+  /** Code that may fill a field, and from what. */
+  record Filling(Proof proof, Set<Executable> code) {
+    Filling and(Filling other) {
+      Set<Executable> all = new HashSet<>(code);
+      all.addAll(other.code);
+      return new Filling(proof.and(other.proof), all);
     }
   }
 
-  private static final Constant UNKNOWN = new Constant(null, null, null);
+  /** What its own creator gives it. That is null if it varies or has not been followed. */
+  private record Initial(@Nullable DefaultValue value, boolean isFollowed) {}
 
+  final Property property;
   private final ObjectShape holder;
-  private final Property property;
-  private final Proof proof;
+  private final Filling own;
 
   /** Found at its first use, since a codec is often made before its class has been initialised. */
-  private volatile @Nullable Constant constant;
+  private volatile @Nullable Initial initial;
 
-  private volatile @Nullable Constant beside;
+  private volatile @Nullable String code;
 
-  FieldDefault(ObjectShape holder, Property property, Proof proof) {
-    this.proof = proof;
+  FieldDefault(ObjectShape holder, Property property, Filling own) {
+    this.own = own;
     this.holder = holder;
     this.property = property;
   }
 
   private Proof proof() {
-    Proof least = proof;
+    Proof least = own.proof;
     for (Field field : property.backing) {
-      least = least.and(holder.binding.filledByHolders.getOrDefault(field, least));
+      least = least.and(holder.binding.filledByHolders.getOrDefault(field, own).proof);
     }
     return least;
   }
 
   /** Whether its own class's code may fill it from outside. */
   boolean isStampedByItsClass() {
-    return proof == Proof.UNSTEADY;
+    return own.proof == Proof.UNSTEADY;
   }
 
   boolean isSteady() {
     return proof() != Proof.UNSTEADY;
   }
 
-  /** Returns the constant as JSON, or null if none is known. */
-  @Nullable String json() {
-    return proof() == Proof.CONSTANT ? observed().json : null;
+  /** Returns its JSON if the class files prove that no code gives it anything else, or null. */
+  public @Nullable String constant() {
+    DefaultValue known = proof() == Proof.CONSTANT ? initialValue() : null;
+    return known == null ? null : known.json();
   }
 
-  /**
-   * Returns the constant, also if only two new objects of this process have agreed on it, or null.
-   *
-   * @param model lends its other fields to a constructor that takes no samples
-   */
-  @Nullable Constant observedBeside(Object model) {
-    if (proof == Proof.DERIVED) {
+  /** Returns the JSON of what it holds before any setter or holder has run, or {@link #VARIES}. */
+  public String initialJson() {
+    DefaultValue known = isStampedByItsClass() ? null : initialValue();
+    return known == null ? VARIES : known.json();
+  }
+
+  /** Returns a digest of the code that may put something else in the place of that. */
+  public String code() {
+    String known = code;
+    if (known == null) {
+      known = digestCode();
+      code = known;
+    }
+    return known;
+  }
+
+  private String digestCode() {
+    Filling all = own;
+    for (Field field : property.backing) {
+      all = all.and(holder.binding.filledByHolders.getOrDefault(field, own));
+    }
+    return all.proof == Proof.CONSTANT
+        ? NO_CODE
+        : Long.toHexString(new ClassFiles().digestOf(all.code));
+  }
+
+  /** Compares it with what another build's JSON reads as here, where a class may have grown. */
+  public Likeness comparedWith(String json) {
+    if (json.equals(initialJson())) {
+      return Likeness.SAME;
+    }
+    DefaultValue mine = initialValue();
+    DefaultValue theirs = read(json);
+    if (mine == null || theirs == null) {
+      return theirs != null && !initial().isFollowed ? Likeness.UNSURE : Likeness.OTHER;
+    } else if (mine.json().equals(theirs.json())) {
+      return Likeness.SAME;
+    }
+    // A list that is made from a set has another order in each JVM.
+    return unordered(Node.parse(mine.json())).equals(unordered(Node.parse(theirs.json())))
+        ? Likeness.UNSURE
+        : Likeness.OTHER;
+  }
+
+  private static String unordered(Node node) {
+    String text =
+        node.kind == Node.Kind.TEXT
+            ? Arrays.toString(node.text.chars().sorted().toArray())
+            : node.text;
+    return node.name
+        + ":"
+        + text
+        + node.children.stream().map(FieldDefault::unordered).sorted().toList();
+  }
+
+  /** Returns what some JSON reads as in this field, or null unless this build knows all of it. */
+  @Nullable DefaultValue read(String json) {
+    try (JsonParser parser = holder.binding.parse(json.getBytes(StandardCharsets.UTF_8))) {
+      Decoding in = new Decoding(holder.binding, parser, null, false);
+      Object value = in.readAll(property.shape);
+      return in.unknown == null ? DefaultValue.of(value, holder.binding, property.shape) : null;
+    } catch (IOException | RuntimeException unreadable) {
       return null;
     }
-    Constant known = observed().json != null ? observed() : beside;
-    if (known == null) {
-      known = findTwice(model);
-      beside = known;
+  }
+
+  /** False if Jackson writes its class, and so decides what is left out. */
+  public boolean canKeepStoring() {
+    return !holder.isOnlyOutline;
+  }
+
+  /** Has this process write the field from now on, whatever its {@code JsonInclude} says. */
+  public void keepStoring() {
+    if (property.omission != null) {
+      DerivedGetters.keepWriting(holder.type, property.name);
     }
-    return known.json == null ? null : known;
   }
 
   /**
@@ -107,35 +179,25 @@ final class FieldDefault {
    * build that lacks the field knows the default only by the text in the table's entry.
    */
   @Nullable Node asInEntry(@Nullable Object value) throws IOException {
-    Constant known = constant;
-    if (known == null || known.inAnyOrder == null || !mayStandFor(value)) {
+    Initial found = initial;
+    DefaultValue known = found == null ? null : found.value;
+    if (known == null || known.inAnyOrder() == null || !known.is(value)) {
       return null;
     }
-    Node sorted = trace(value).sorting(Contents::isUnordered);
-    return textOf(sorted).equals(known.json) ? sorted : null;
+    Node sorted =
+        holder.binding.trace(property.shape, value, Map.of()).sorting(Contents::isUnordered);
+    return sorted.toJson().equals(known.json()) ? sorted : null;
   }
 
   /** Whether a value can be left out of what is stored. */
   boolean standsFor(@Nullable Object value) {
-    // Earlier releases cannot read a field that they would leave out, unless it is empty.
-    return json() != null ? mayStandFor(value) : isSteady() && !isEmpty(value);
-  }
-
-  /** False if a missing field has been seen to read as something else than a value. */
-  boolean mayStandFor(@Nullable Object value) {
-    Constant known = proof == Proof.DERIVED ? UNKNOWN : observed();
-    if (known.json == null) {
-      return true;
+    Proof proof = proof();
+    // Release 0.7.2 cannot read a field that it would leave out, unless that is empty.
+    if (proof == Proof.UNSTEADY || (proof == Proof.DERIVED && isEmpty(value))) {
+      return false;
     }
-    if (value == null || known.value == null) {
-      return value == null && known.value == null;
-    }
-    if (Structure.of(value.getClass()).kind == Structure.Kind.SCALAR) {
-      return value.equals(known.value);
-    }
-    return Snapshots.sizeOf(value) == 0
-        ? Snapshots.sizeOf(known.value) == 0
-        : Comparison.differenceInAnyOrder(value, known.value, Comparison.ALL_FIELDS) == null;
+    DefaultValue known = initialValue();
+    return known != null && known.is(value);
   }
 
   static boolean isEmpty(@Nullable Object value) {
@@ -147,43 +209,39 @@ final class FieldDefault {
         || "".equals(value);
   }
 
-  private Constant observed() {
-    Constant known = constant;
+  /** Whether some JSON reads as null, 0, false, or a text or a container with nothing in it. */
+  public boolean readsAsEmpty(String json) {
+    DefaultValue read = read(json);
+    return read != null && isEmpty(read.value());
+  }
+
+  /** Returns what its creator gives it in this process, or null if that is not known. */
+  @Nullable DefaultValue initialValue() {
+    return initial().value;
+  }
+
+  private Initial initial() {
+    Initial known = initial;
     if (known == null) {
-      known = findTwice(null);
-      constant = known;
+      known = property.required ? new Initial(null, true) : find();
+      if (known.value != null && known.value.inAnyOrder() != null) {
+        holder.binding.hasUnorderedDefaults = true;
+      }
+      initial = known;
     }
     return known;
   }
 
-  private Constant findTwice(@Nullable Object model) {
-    Constant first = find(model);
-    return Objects.equals(first.json, find(model).json) ? first : UNKNOWN;
-  }
-
-  private Constant find(@Nullable Object model) {
+  private Initial find() {
     try {
-      Object value =
-          property.isAssignedAsGiven
-              ? holder.creator.absent[property.parameter]
-              : property.valueIn(holder.sampleWithout(property, model, 0));
-      Node tree = trace(value);
-      if (tree.all().noneMatch(node -> node.isSortable(Contents::isUnordered))) {
-        return new Constant(value, textOf(tree), null);
-      }
-      holder.binding.hasUnorderedDefaults = true;
-      return new Constant(
-          value, textOf(tree.sorting(Contents::isUnordered)), textOf(tree.sorting(any -> true)));
-    } catch (IOException | RuntimeException demandsItsFields) {
-      return UNKNOWN;
+      Object value = new FieldRun(holder, property).ifMissing();
+      return PartialRun.UNKNOWN.equals(value)
+          ? new Initial(null, own.proof != Proof.CONSTANT)
+          : new Initial(DefaultValue.from(() -> value, holder.binding, property.shape), true);
+    } catch (InvocationTargetException | IOException | RuntimeException demandsTheField) {
+      return new Initial(null, true);
+    } catch (ReflectiveOperationException notFollowed) {
+      return new Initial(null, false);
     }
-  }
-
-  private Node trace(@Nullable Object value) throws IOException {
-    return holder.binding.trace(property.shape, value, Map.of());
-  }
-
-  private static String textOf(Node node) {
-    return new String(node.toBytes(), StandardCharsets.UTF_8);
   }
 }

@@ -1,5 +1,7 @@
 package dev.leasehold.internal.codec.json;
 
+import java.nio.charset.StandardCharsets;
+
 /**
  * A field that only other builds have.
  *
@@ -8,4 +10,14 @@ package dev.leasehold.internal.codec.json;
 public record Guest(String json) {
   /** One whose default is no constant. All that is known is that it is no renamed field. */
   public static final Guest NEVER_UNSET = new Guest("");
+
+  /** Whether some JSON is that, however its mapper has spaced and escaped it. */
+  public boolean isUnsetAs(String stored) {
+    return stored.equals(json)
+        || (stored.length() > json.length() && isUnsetAs(Node.parse(stored)));
+  }
+
+  boolean isUnsetAs(Node stored) {
+    return stored.isWrittenAs(json.getBytes(StandardCharsets.UTF_8));
+  }
 }

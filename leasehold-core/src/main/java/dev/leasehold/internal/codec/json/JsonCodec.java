@@ -16,9 +16,12 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One type as JSON. */
@@ -79,6 +82,19 @@ public final class JsonCodec<V> implements Schema<V> {
    */
   public JsonCodec<V> withGuests(Function<Outline, Map<String, Guest>> guests) {
     return new JsonCodec<>(given, type, binding, new TableView(guests));
+  }
+
+  /** Whether this build would write a stored value with the very same bytes. */
+  public boolean writesAgain(byte[] bytes) {
+    return readIfExact(bytes) != null;
+  }
+
+  /** Tells a table's codec what the missing fields of some classes stand for. */
+  public void assume(List<Assumption> all) {
+    Objects.requireNonNull(view).assumptions =
+        all.stream()
+            .collect(
+                Collectors.toMap(each -> each.property, each -> each, (first, other) -> first));
   }
 
   @Override

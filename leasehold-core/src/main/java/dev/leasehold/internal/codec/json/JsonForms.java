@@ -33,9 +33,10 @@ public final class JsonForms {
       object.children.removeIf(
           field ->
               switch (form) {
-                case WITHOUT_ZEROS -> isZero(bound, field) && isUnset(codec, object, field);
-                case WITHOUT_DEFAULTS -> isUnset(codec, object, field);
-                case BY_NAME -> bound.shown.contains(field.name) || isUnset(codec, object, field);
+                case WITHOUT_ZEROS -> isZero(bound, field) && isUnset(codec, object, field, form);
+                case WITHOUT_DEFAULTS -> isUnset(codec, object, field, form);
+                case BY_NAME ->
+                    bound.shown.contains(field.name) || isUnset(codec, object, field, form);
               });
       if (form == LastingForm.BY_NAME) {
         object.children.replaceAll(field -> withoutOrder(codec, object, field));
@@ -81,14 +82,17 @@ public final class JsonForms {
         : field;
   }
 
-  private static boolean isUnset(JsonCodec<?> codec, Node object, Node field) {
+  private static boolean isUnset(JsonCodec<?> codec, Node object, Node field, LastingForm form) {
     ObjectShape shape = codec.binding.objects.get(object.type());
     for (ObjectShape part :
         shape == null ? List.<ObjectShape>of() : shape.withUnwrapped().toList()) {
-      FieldDefault.Constant unset =
-          part.byName.get(field.name) instanceof Property own
-              ? own.missing.observedBeside(Objects.requireNonNull(object.source))
-              : null;
+      if (!(part.byName.get(field.name) instanceof Property own)) {
+        continue;
+      }
+      DefaultValue unset =
+          form == LastingForm.BY_NAME
+              ? own.missing.initialValue()
+              : own.sampled.observedBeside(Objects.requireNonNull(object.source));
       if (unset != null) {
         return unset.isHeldBy(field);
       }

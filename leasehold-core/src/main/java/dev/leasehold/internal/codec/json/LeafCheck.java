@@ -201,7 +201,7 @@ final class LeafCheck {
         }
       } else if (isDerived(bound, field, stored, seen)) {
         DerivedGetters.keepWriting(seen.type(), name);
-      } else {
+      } else if (!isUnsetGuest(seen.type(), field)) {
         strangers.add(field);
       }
     }
@@ -211,6 +211,13 @@ final class LeafCheck {
     if (others.stream().anyMatch(field -> entries || bound.isFurther(field.name))) {
       grown = place;
     }
+  }
+
+  private boolean isUnsetGuest(Class<?> holder, Node field) {
+    ObjectShape outline = in.binding.outlined.get(holder);
+    Guest guest =
+        in.view == null || outline == null ? null : in.view.guests.apply(outline).get(field.name);
+    return guest != null && guest.isUnsetAs(field);
   }
 
   /** A map's key or the id in a wrapper may have been spelled otherwise. */

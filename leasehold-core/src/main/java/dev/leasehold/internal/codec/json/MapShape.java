@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.leasehold.internal.codec.Contents;
 import java.io.IOException;
 import java.lang.reflect.Member;
-import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,7 +54,7 @@ final class MapShape extends Shape {
     if (token != JsonToken.START_OBJECT) {
       return converted.get().read(in, token);
     }
-    Map<Object, @Nullable Object> map = empty();
+    Map<Object, @Nullable Object> map = unfinished();
     for (String name; (name = in.json.nextFieldName()) != null; ) {
       Object parsed = key.parse(name);
       Object own = parsed != null ? parsed : convertKey(in, name);
@@ -70,7 +69,7 @@ final class MapShape extends Shape {
 
   /** Jackson converts keys only as parts of a map, so it is given one with no other. */
   private Object convertKey(Decoding in, String name) throws IOException {
-    Node entry = Node.parse("{\"\":null}".getBytes(StandardCharsets.UTF_8), Map.of());
+    Node entry = Node.parse("{\"\":null}");
     entry.children.replaceAll(field -> field.named(name));
     if (in.read(converted.get(), entry) instanceof Map<?, ?> one && one.size() == 1) {
       return one.keySet().iterator().next();
@@ -80,14 +79,14 @@ final class MapShape extends Shape {
 
   @Override
   Object copy(Object value) throws IOException {
-    Map<Object, @Nullable Object> map = empty();
+    Map<Object, @Nullable Object> map = unfinished();
     for (Map.Entry<?, ?> entry : ((Map<?, ?>) value).entrySet()) {
       map.put(entry.getKey(), content.copyOrNull(entry.getValue()));
     }
     return finished(map);
   }
 
-  private Map<Object, @Nullable Object> empty() {
+  private Map<Object, @Nullable Object> unfinished() {
     return maker == null ? new LinkedHashMap<>() : maker.get();
   }
 
@@ -96,13 +95,18 @@ final class MapShape extends Shape {
   }
 
   @Override
-  Object sample(int depth) {
-    return finished(empty());
+  Object empty() {
+    return finished(unfinished());
   }
 
   @Override
   public String kind() {
-    return Contents.keepsOrder(empty()) ? "map" : "unordered-map";
+    return ContainerOutline.kindOf(true, Contents.keepsOrder(unfinished()));
+  }
+
+  @Override
+  public List<EnumConstant> constants() {
+    return key.constants();
   }
 
   @Override

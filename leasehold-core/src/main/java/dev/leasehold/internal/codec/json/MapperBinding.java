@@ -22,6 +22,7 @@ import java.io.OutputStream;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +44,7 @@ final class MapperBinding extends Binding {
   private final Shape root;
   private final Collection<?> types;
   private final Map<JavaType, Optional<ObjectShape>> inLeaves = new ConcurrentHashMap<>();
+  private final Set<ConvertedShape> searched = new HashSet<>();
   private final Map<Type, Shape> converted = new ConcurrentHashMap<>();
 
   /** Uses the library's own mapper unless one is given. */
@@ -83,19 +85,48 @@ final class MapperBinding extends Binding {
   @Nullable ObjectShape objectShape(JavaType type) throws IOException {
     Optional<ObjectShape> known = inLeaves.get(type);
     if (known == null) {
-      Object caller = Callbacks.enter(null);
-      try {
-        synchronized (shapes) {
-          known = Optional.ofNullable(shapes.objectShape(type, MapperShapes.Site.NONE));
-          shapes.finish();
-          shapes.rules.finish();
-        }
-      } finally {
-        Callbacks.enter(caller);
-      }
+      known = describe(() -> Optional.ofNullable(shapes.objectShape(type, MapperShapes.Site.NONE)));
       inLeaves.put(type, known);
     }
     return known.orElse(null);
+  }
+
+  /** Returns what a search finds in a leaf, or the leaf if Jackson cannot bind its type. */
+  Outline lookInto(ConvertedShape leaf, Description<Outline> search) {
+    synchronized (shapes) {
+      // A wrapper may hold nothing but itself.
+      if (!searched.add(leaf)) {
+        return leaf;
+      }
+      try {
+        Outline found = describe(search);
+        return found instanceof Shape shape && !shape.equals(leaf) ? shape.outline() : found;
+      } catch (IOException | RuntimeException notBound) {
+        // A field of such a type does no harm while it is null. Using it gives Jackson's reason.
+        return leaf;
+      } finally {
+        searched.remove(leaf);
+      }
+    }
+  }
+
+  interface Description<T> {
+    T make() throws IOException;
+  }
+
+  /** Describes more types once the codec has been made. */
+  private <T> T describe(Description<T> description) throws IOException {
+    Object caller = Callbacks.enter(null);
+    try {
+      synchronized (shapes) {
+        T made = description.make();
+        shapes.finish();
+        shapes.rules.finish();
+        return made;
+      }
+    } finally {
+      Callbacks.enter(caller);
+    }
   }
 
   /** Returns a type as a converted leaf. */

@@ -64,6 +64,7 @@ final class MapperShapes {
 
   final MapperBinding binding;
   final ClassRules rules;
+  final LeafOutlines leaves;
   final SerializerProvider provider;
   final DeserializationContext context;
   final Deque<Later> later = new ArrayDeque<>();
@@ -78,6 +79,7 @@ final class MapperShapes {
     rules = new ClassRules(binding);
     provider = mapper.getSerializerProviderInstance();
     context = binding.context(null);
+    leaves = new LeafOutlines(this, binding);
   }
 
   void finish() throws IOException {
@@ -103,7 +105,12 @@ final class MapperShapes {
       rules.applyToOpaque(type.getRawClass());
     }
     ConvertedShape leaf = Conversions.of(binding, type, site);
-    leaf.container = outlineOf(type, site, leaf);
+    Outline container = outlineOf(type, site, leaf);
+    leaf.inside =
+        () ->
+            container != null
+                ? container
+                : binding.lookInto(leaf, () -> leaves.ofType(leaf, type, site));
     return leaf;
   }
 
@@ -122,10 +129,7 @@ final class MapperShapes {
     }
     return empty == null
         ? null
-        : new ContainerOutline(
-            isMap,
-            Contents.keepsOrder(empty),
-            List.of(shapeOf(type.getContentType(), site).asMember("")));
+        : leaves.container(type, Contents.keepsOrder(empty), shapeOf(type.getContentType(), site));
   }
 
   private @Nullable Object emptyOf(Shape container, boolean isMap) throws IOException {
@@ -186,7 +190,7 @@ final class MapperShapes {
     if (type.isEnum()) {
       return nameConstants(scalar, type, leaf, UnaryOperator.identity()) ? scalar : null;
     }
-    Object sample = scalar.sample(0);
+    Object sample = scalar.sample();
     return Arrays.equals(
             binding.write(scalar, sample, null, Map.of()),
             binding.write(leaf, sample, null, Map.of()))
@@ -286,12 +290,18 @@ final class MapperShapes {
       return null;
     }
     ScalarShape key = new ScalarShape(raw, () -> leaf);
-    JavaType probe = mapper.getTypeFactory().constructMapType(Map.class, raw, String.class);
-    Shape entries = Conversions.of(binding, probe, Site.NONE);
     if (raw.isEnum()) {
-      return nameConstants(key, raw, entries, constant -> Map.of(constant, "a")) ? key : null;
+      return nameConstants(key, raw, mapKeyedBy(raw), constant -> Map.of(constant, "a"))
+          ? key
+          : null;
     }
     return key.canBeKey() ? key : null;
+  }
+
+  /** Jackson converts keys only as parts of a map. */
+  Shape mapKeyedBy(Class<?> key) {
+    return Conversions.of(
+        binding, mapper.getTypeFactory().constructMapType(Map.class, key, String.class), Site.NONE);
   }
 
   private @Nullable Shape oneOf(JavaType type, TypeSerializer typeIds, Site site)
@@ -320,14 +330,14 @@ final class MapperShapes {
     }
     rules.meet(type.getRawClass());
     OneOfShape all =
-        new OneOfShape(typeIds, typing.getIdVisible(), Conversions.of(binding, type, Site.NONE));
+        new OneOfShape(
+            binding, typeIds, typing.getIdVisible(), Conversions.of(binding, type, Site.NONE));
     hierarchies.put(type, all);
     Map<String, JavaType> subtypes = new TreeMap<>();
     for (NamedType each :
         mapper.getSubtypeResolver().collectAndResolveSubtypesByClass(config, base)) {
       Class<?> subtype = each.getType();
-      if (type.isTypeOrSuperTypeOf(subtype)
-          && (subtype.isEnum() || !Modifier.isAbstract(subtype.getModifiers()))) {
+      if (isConcreteSubtype(subtype, type)) {
         String id = names.idFromValueAndType(null, subtype);
         JavaType read = id == null ? null : reader.getTypeIdResolver().typeFromId(context, id);
         if (read != null && read.hasRawClass(subtype)) {
@@ -339,15 +349,30 @@ final class MapperShapes {
     }
     binding.copies &= type.getRawClass().isSealed();
     for (Map.Entry<String, JavaType> subtype : subtypes.entrySet()) {
-      ObjectShape object = objectShape(subtype.getValue(), Site.NONE);
+      Shape shape = subtypeShape(subtype.getValue());
       binding.copies &=
-          object != null && !object.isRow && object.byName.get(all.typeProperty() + "") == null;
-      all.add(
-          subtype.getKey(),
-          object != null ? object : Conversions.of(binding, subtype.getValue(), Site.NONE));
+          shape instanceof ObjectShape object
+              && !object.isRow
+              && object.byName.get(all.typeProperty() + "") == null;
+      all.add(subtype.getKey(), subtype.getValue().getRawClass(), shape);
     }
     binding.copies &= typeIds.getTypeInclusion() != JsonTypeInfo.As.EXISTING_PROPERTY;
     return all;
+  }
+
+  static boolean isConcreteSubtype(Class<?> subtype, JavaType base) {
+    return base.isTypeOrSuperTypeOf(subtype)
+        && (subtype.isEnum() || !Modifier.isAbstract(subtype.getModifiers()));
+  }
+
+  Shape subtypeShape(JavaType type) throws IOException {
+    ObjectShape object = objectShape(type, Site.NONE);
+    if (object != null) {
+      return object;
+    }
+    ConvertedShape leaf = Conversions.of(binding, type, Site.NONE);
+    leaf.inside = () -> binding.lookInto(leaf, () -> leaves.untyped(leaf, type, Site.NONE));
+    return leaf;
   }
 
   /** Returns the shape of a class apart from any type id, or null if it is a converted leaf. */

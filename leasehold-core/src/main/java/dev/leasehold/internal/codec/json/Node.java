@@ -10,6 +10,8 @@ import dev.leasehold.Limits;
 import dev.leasehold.internal.codec.Digest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -79,6 +81,15 @@ final class Node {
     try (JsonParser in = FACTORY.createParser(json)) {
       in.nextToken();
       return parse(in, "", sources);
+    }
+  }
+
+  /** Parses JSON that this library has written. */
+  static Node parse(String json) {
+    try {
+      return parse(json.getBytes(StandardCharsets.UTF_8), Map.of());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -246,6 +257,10 @@ final class Node {
       throw new CodecException("The value cannot be written as JSON: " + e.getMessage(), e);
     }
     return bytes.toByteArray();
+  }
+
+  String toJson() {
+    return new String(toBytes(), StandardCharsets.UTF_8);
   }
 
   /** Whether some JSON is exactly what it would be written as. */

@@ -6,14 +6,12 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.type.WritableTypeId;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import dev.leasehold.Retired;
-import dev.leasehold.internal.codec.Immutability;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Member;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A record or a class. Its fields are set as it is described. */
 final class ObjectShape extends Shape {
-  private static final int MAX_SAMPLE_DEPTH = 4;
 
   final Binding binding;
   final Class<?> type;
@@ -53,6 +50,9 @@ final class ObjectShape extends Shape {
 
   /** Whether the setters of the objects inside it may be given it, and so change it. */
   boolean isReachedByItsParts;
+
+  /** Whether Jackson writes and reads the class, and may store more names than these. */
+  boolean isOnlyOutline;
 
   @Nullable ObjectIds ids;
 
@@ -239,32 +239,6 @@ final class ObjectShape extends Shape {
     return one == other;
   }
 
-  @Override
-  @Nullable Object sample(int depth) throws IOException {
-    return depth < MAX_SAMPLE_DEPTH ? sampleWithout(null, null, depth + 1) : null;
-  }
-
-  /**
-   * Makes an object for which one property is missing. Its creator gets a model's others, or
-   * samples.
-   */
-  Object sampleWithout(@Nullable Property missing, @Nullable Object model, int depth)
-      throws IOException {
-    @Nullable Object[] arguments = creator.absent.clone();
-    BitSet given = new BitSet();
-    for (Property other : properties) {
-      if (other.parameter >= 0 && !other.equals(missing)) {
-        arguments[other.parameter] =
-            (model != null && (other.shape instanceof ScalarShape || Immutability.holdsFor(model)))
-                ? other.valueIn(model)
-                : other.shape.sample(depth);
-        given.set(other.parameter, arguments[other.parameter] != null);
-      }
-    }
-    Object made = creator.create(arguments, given);
-    return creator.build == null ? made : Objects.requireNonNull(Creator.call(creator.build, made));
-  }
-
   /** Returns it and the objects that are unwrapped in it, at any depth. */
   Stream<ObjectShape> withUnwrapped() {
     return Stream.concat(
@@ -302,14 +276,15 @@ final class ObjectShape extends Shape {
 
   private Stream<Member> memberOf(Slot slot) {
     if (slot instanceof Property own && own.placement == Property.Placement.NAMED) {
+      Outline value = ContainerOutline.of(this, own);
       return Stream.of(
           new Member(
               own.name,
               Set.copyOf(own.aliases),
-              ContainerOutline.of(this, own),
-              own.required ? null : own.missing.json(),
-              own.mayBeLeftOut(),
-              false));
+              own.isConverted ? own.shape.kind() : value.kind(),
+              value,
+              own.missing,
+              own.omission != null && (isOnlyOutline || own.missing.isSteady())));
     }
     return slot instanceof OutputSlot output
             && (output.sort == OutputSlot.Sort.SHOWN || output.sort == OutputSlot.Sort.READ_ONLY)
@@ -333,6 +308,11 @@ final class ObjectShape extends Shape {
       names.removeAll(member.aliases());
     }
     return names;
+  }
+
+  @Override
+  public boolean isPartial() {
+    return isOnlyOutline || open();
   }
 
   @Override

@@ -8,8 +8,11 @@ import java.io.IOException;
 import java.lang.reflect.Member;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One of some listed classes, which a type id names. */
@@ -18,7 +21,12 @@ final class OneOfShape extends Shape {
   private final Map<String, ObjectShape> byId = new HashMap<>();
 
   private final Map<Class<?>, ObjectShape> byClass = new HashMap<>();
-  private final List<Member> members = new ArrayList<>();
+
+  /** All of the subtypes, by their ids. */
+  final Map<String, Shape> subtypes = new TreeMap<>();
+
+  private final Map<String, Set<String>> aliases = new HashMap<>();
+  private final Binding binding;
   private final TypeSerializer ids;
 
   /** Whether an object is given its id as one of its fields. */
@@ -27,14 +35,17 @@ final class OneOfShape extends Shape {
   /** Also reads an id that is missing, has another spelling, or does not come first. */
   private final Shape converted;
 
-  OneOfShape(TypeSerializer ids, boolean visible, Shape converted) {
+  OneOfShape(Binding binding, TypeSerializer ids, boolean visible, Shape converted) {
+    this.binding = binding;
     this.ids = ids;
     this.visible = visible;
     this.converted = converted;
   }
 
-  void add(String id, Shape subtype) {
-    members.add(subtype.asMember(id));
+  void add(String id, Class<?> type, Shape subtype) {
+    subtypes.put(id, subtype);
+    Set<String> others = new HashSet<>(binding.synonyms.getOrDefault(type, Set.of()));
+    aliases.put(id, others.remove(id) ? others : Set.of());
     if (subtype instanceof ObjectShape object && !object.isRow) {
       byId.put(id, object);
       byClass.put(object.type, object);
@@ -95,22 +106,30 @@ final class OneOfShape extends Shape {
   }
 
   @Override
-  @Nullable Object sample(int depth) throws IOException {
-    return members.isEmpty() ? null : ((Shape) members.get(0).value()).sample(depth);
-  }
-
-  @Override
   public String kind() {
     return "one-of";
   }
 
   @Override
   public List<Member> members() {
+    List<Member> members = new ArrayList<>();
+    subtypes.forEach(
+        (id, shape) ->
+            members.add(
+                new Member(
+                    id,
+                    aliases.getOrDefault(id, Set.of()),
+                    shape.outline().kind(),
+                    shape.outline(),
+                    null,
+                    false)));
     return members;
   }
 
   @Override
   public @Nullable String typeProperty() {
-    return ids.getPropertyName();
+    return ids.getTypeInclusion() == JsonTypeInfo.As.EXTERNAL_PROPERTY
+        ? null
+        : ids.getPropertyName();
   }
 }

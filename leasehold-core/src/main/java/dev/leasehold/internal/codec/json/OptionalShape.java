@@ -38,7 +38,7 @@ final class OptionalShape extends Shape {
   }
 
   @Override
-  Object sample(int depth) {
+  Object empty() {
     return Optional.empty();
   }
 

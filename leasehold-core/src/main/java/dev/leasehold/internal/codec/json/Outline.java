@@ -9,21 +9,24 @@ import org.jspecify.annotations.Nullable;
  * compared by identity.
  */
 public interface Outline {
+  /** The kind of a field that each write replaces with a getter's result. */
+  String COMPUTED = "computed";
+
   /**
    * A field of an object, the element of a list, set or map, or one subtype.
    *
    * @param name "" for an element, and the type id for a subtype
-   * @param defaultJson what a missing field reads as, or null unless that is a proven constant
+   * @param kind its value's, unless the field is computed or has a conversion of its own
+   * @param missing what it reads as if it is missing, or null if it is not a field that is read
    * @param leftOut a write may leave the field out
-   * @param computed each write replaces it with a getter's result
    */
   record Member(
       String name,
       Set<String> aliases,
+      String kind,
       Outline value,
-      @Nullable String defaultJson,
-      boolean leftOut,
-      boolean computed) {}
+      @Nullable FieldDefault missing,
+      boolean leftOut) {}
 
   /**
    * Returns a word that never changes between releases: number, float, text, boolean, bytes, list,
@@ -32,6 +35,16 @@ public interface Outline {
    * Instant.
    */
   String kind();
+
+  /** Returns another kind that release 0.8.0 may have found for the same code, by its samples. */
+  default @Nullable String sampledKind() {
+    return null;
+  }
+
+  /** Returns those of an enum, or of a map's keys. */
+  default List<EnumConstant> constants() {
+    return List.of();
+  }
 
   /** Returns the class of an object or a row. */
   default @Nullable Class<?> type() {
@@ -57,6 +70,11 @@ public interface Outline {
   }
 
   /** Whether it may hold names that {@link #members} does not list. */
+  default boolean isPartial() {
+    return open();
+  }
+
+  /** Whether it may take any name. */
   default boolean open() {
     return false;
   }

@@ -96,6 +96,7 @@ final class OutputSlot extends Slot {
   }
 
   Outline.Member asMember() {
-    return new Outline.Member(name, Set.of(), shape, null, false, sort == Sort.SHOWN);
+    return new Outline.Member(
+        name, Set.of(), sort == Sort.SHOWN ? Outline.COMPUTED : shape.kind(), shape, null, false);
   }
 }

@@ -61,6 +61,12 @@ final class Property extends Slot {
   @Nullable Setter setter;
   boolean required;
 
+  /** The class's or its builder's method that its setter calls. */
+  @Nullable Method setterMethod;
+
+  /** Whether its own annotations, or a module, give it another form than its type has. */
+  boolean isConverted;
+
   /** The field that its setter assigns, if that is Jackson's and no method of the class. */
   @Nullable Field assignedField;
 
@@ -75,6 +81,9 @@ final class Property extends Slot {
   /** Set by {@link ClassRules}. */
   @SuppressWarnings("NullAway.Init")
   FieldDefault missing;
+
+  @SuppressWarnings("NullAway.Init")
+  SampledDefault sampled;
 
   private final Class<?> holder;
 
@@ -135,12 +144,8 @@ final class Property extends Slot {
       throws IOException {
     return asked.covers(out::provider, value)
         && (out.isRequest
-            ? missing.mayStandFor(value)
+            ? sampled.mayStandFor(value)
             : missing.standsFor(value) && !foundStored.contains(name));
-  }
-
-  boolean mayBeLeftOut() {
-    return omission != null && missing.isSteady();
   }
 
   @Override

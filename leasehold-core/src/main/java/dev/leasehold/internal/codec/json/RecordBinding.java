@@ -6,14 +6,12 @@ import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,11 +39,7 @@ final class RecordBinding extends Binding {
 
   static {
     // Loads the parser and the generator while a table is opened, and not in an engine's turn.
-    try {
-      Node.parse("{\"a\":[1,\"b\"]}".getBytes(StandardCharsets.UTF_8), Map.of()).toBytes();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    Node.parse("{\"a\":[1,\"b\"]}").toBytes();
   }
 
   private RecordBinding(Class<?> type) {
@@ -65,7 +59,7 @@ final class RecordBinding extends Binding {
     }
     ClassRules rules = new ClassRules(binding);
     for (Class<?> each : binding.records) {
-      rules.apply(Objects.requireNonNull(binding.objects.get(each)), Map.of());
+      rules.apply(Objects.requireNonNull(binding.objects.get(each)));
     }
     return binding;
   }

@@ -216,7 +216,11 @@ final class ScalarShape extends Shape {
   }
 
   @Override
-  @Nullable Object sample(int depth) {
+  public List<EnumConstant> constants() {
+    return EnumConstant.allOf(type, texts::get);
+  }
+
+  @Nullable Object sample() {
     return switch (sort) {
       case STRING -> "a";
       case BYTES -> new byte[] {-1};

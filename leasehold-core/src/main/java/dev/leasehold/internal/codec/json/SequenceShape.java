@@ -127,13 +127,13 @@ final class SequenceShape extends Shape {
   }
 
   @Override
-  Object sample(int depth) {
+  Object empty() {
     return maker.apply(new ArrayList<>());
   }
 
   @Override
   public String kind() {
-    return keepsOrder ? "list" : "set";
+    return ContainerOutline.kindOf(false, keepsOrder);
   }
 
   @Override

@@ -111,7 +111,9 @@ final class Settling {
     }
     try {
       Object value = in.snapshots().restore(snapshots[property.index]);
-      if (property.field != null) {
+      if (in.isInDoubt(value)) {
+        return false;
+      } else if (property.field != null) {
         property.field.set(made, KeptCollections.sortedLike(property.valueIn(made), value));
       } else if (property.setter != null && shape.creator.build == null) {
         property.setter.set(made, value);

@@ -33,8 +33,8 @@ abstract sealed class Shape implements Outline
     return value;
   }
 
-  /** Returns some value for a constructor that demands one, or null if there is none at hand. */
-  @Nullable Object sample(int depth) throws IOException {
+  /** Returns an empty one if it is a container, and otherwise null. */
+  @Nullable Object empty() {
     return null;
   }
 
@@ -64,6 +64,6 @@ abstract sealed class Shape implements Outline
   }
 
   final Member asMember(String name) {
-    return new Member(name, Set.of(), outline(), null, false, false);
+    return new Member(name, Set.of(), outline().kind(), outline(), null, false);
   }
 }

@@ -7,6 +7,9 @@ import java.util.function.Function;
 final class TableView {
   final Function<Outline, Map<String, Guest>> guests;
 
+  /** It is replaced whenever the table's entry changes. */
+  volatile Map<Property, Assumption> assumptions = Map.of();
+
   TableView(Function<Outline, Map<String, Guest>> guests) {
     this.guests = guests;
   }

@@ -1,0 +1,173 @@
+package dev.leasehold.internal.codec.json;
+
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.databind.jsontype.TypeIdResolver;
+import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
+import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
+import com.fasterxml.jackson.databind.ser.BeanSerializerFactory;
+import com.fasterxml.jackson.databind.ser.ContainerSerializer;
+import com.fasterxml.jackson.databind.ser.std.BeanSerializerBase;
+import com.fasterxml.jackson.databind.ser.std.JsonValueSerializer;
+import com.fasterxml.jackson.databind.ser.std.ReferenceTypeSerializer;
+import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
+import com.fasterxml.jackson.databind.util.NameTransformer;
+import dev.leasehold.internal.codec.json.MapperShapes.Site;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds what is inside the leaves that Jackson itself converts, so that a table's entry covers
+ * their fields and constants too. What an application's serializer writes stays closed. For one
+ * thread at a time.
+ */
+final class LeafOutlines {
+  private final MapperShapes shapes;
+  private final MapperBinding binding;
+  private final SerializationConfig config;
+
+  /** A type may hold itself, and must then have the same outline again. */
+  private final Map<List<Object>, Outline> found = new HashMap<>();
+
+  LeafOutlines(MapperShapes shapes, MapperBinding binding) {
+    this.shapes = shapes;
+    this.binding = binding;
+    config = binding.mapper.getSerializationConfig();
+  }
+
+  /** Returns the outline of a leaf that is converted as its declared type has it. */
+  Outline ofType(ConvertedShape leaf, JavaType type, Site site) throws IOException {
+    TypeSerializer ids = shapes.provider.findTypeSerializer(type);
+    return ids == null ? untyped(leaf, type, site) : subtypes(leaf, type, ids, null);
+  }
+
+  /** Returns the outline of a field that its own annotations or a module convert. */
+  Outline ofField(ConvertedShape leaf, BeanPropertyWriter output, Site site) throws IOException {
+    JavaType type = output.getType();
+    if (type.isEnumType()) {
+      return constants(leaf);
+    } else if (FieldConversions.hasOwnSerializer(shapes, output, site)) {
+      return leaf;
+    }
+    AnnotatedMember field = output.getMember();
+    if (output.getTypeSerializer() != null) {
+      return subtypes(leaf, type, output.getTypeSerializer(), field);
+    }
+    TypeSerializer ids =
+        type.getContentType() == null
+            ? null
+            : BeanSerializerFactory.instance.findPropertyContentTypeSerializer(type, config, field);
+    if (ids == null) {
+      return shapes.shapeOf(type, site);
+    }
+    Shape content = subtypes(leaf, type.getContentType(), ids, field);
+    return type.isReferenceType() ? content : container(type, true, content);
+  }
+
+  /** Returns the outline of a type apart from its id. */
+  Outline untyped(ConvertedShape leaf, JavaType type, Site site) throws IOException {
+    List<Object> key =
+        Callbacks.isVariant(site.written())
+            ? List.of(type, Objects.requireNonNull(site.written()).getMember())
+            : List.of(type);
+    Outline known = found.get(key);
+    if (known == null) {
+      known = type.isEnumType() ? constants(leaf) : look(leaf, type, site);
+      found.put(key, known);
+    }
+    return known;
+  }
+
+  private Outline look(ConvertedShape leaf, JavaType type, Site site) throws IOException {
+    JsonSerializer<?> writer = shapes.serializerOf(type, site);
+    if (writer instanceof ReferenceTypeSerializer) {
+      return shapes.shapeOf(type.getContentType(), site);
+    } else if (writer instanceof JsonValueSerializer) {
+      AnnotatedMember value = config.introspect(type).findJsonValueAccessor();
+      return value == null || value.hasAnnotation(JsonSerialize.class)
+          ? leaf
+          : shapes.shapeOf(value.getType(), Site.NONE);
+    } else if (writer instanceof BeanSerializerBase bean) {
+      ObjectShape object =
+          new BeanShapes(
+                  shapes, type, site, NameTransformer.NOP, bean, shapes.deserializerOf(type, site))
+              .outline();
+      return object == null ? leaf : object;
+    } else if (writer instanceof ContainerSerializer && type.isArrayType()) {
+      return container(type, true, shapes.shapeOf(type.getContentType(), site));
+    }
+    return writer.getClass().getName().startsWith("com.fasterxml.")
+            && !(writer instanceof StdDelegatingSerializer)
+        ? parameters(leaf, type, site)
+        : leaf;
+  }
+
+  /** Where a multimap or an entry has its parts is not known, only of which types they are. */
+  private Outline parameters(ConvertedShape leaf, JavaType type, Site site) throws IOException {
+    List<Shape> parts = new ArrayList<>();
+    for (JavaType parameter : type.getBindings().getTypeParameters()) {
+      parts.add(shapes.shapeOf(parameter, site));
+    }
+    return parts.isEmpty()
+        ? leaf
+        : new ContainerOutline(
+            leaf.kind(),
+            () ->
+                IntStream.range(0, parts.size())
+                    .mapToObj(i -> parts.get(i).asMember("parameter " + (i + 1)))
+                    .toList(),
+            List::of);
+  }
+
+  Outline container(JavaType type, boolean keepsOrder, Shape content) {
+    return new ContainerOutline(
+        ContainerOutline.kindOf(type.isMapLikeType(), keepsOrder),
+        () -> List.of(content.asMember("")),
+        () -> type.isMapLikeType() ? keys(type.getKeyType().getRawClass()) : List.of());
+  }
+
+  private List<EnumConstant> keys(Class<?> type) {
+    Shape map = shapes.mapKeyedBy(type);
+    return EnumConstant.allOf(
+        type, key -> binding.trace(map, Map.of(key, "a"), Map.of()).children.get(0).name);
+  }
+
+  private Outline constants(ConvertedShape leaf) {
+    EnumConstant.Printer printer =
+        constant -> {
+          Node json = binding.trace(leaf, constant, Map.of());
+          return json.isScalar() ? json.text : json.toJson();
+        };
+    return new ContainerOutline(
+        leaf.kind(), List::of, () -> EnumConstant.allOf(leaf.declared, printer));
+  }
+
+  private Shape subtypes(
+      ConvertedShape leaf, JavaType base, TypeSerializer ids, @Nullable AnnotatedMember field)
+      throws IOException {
+    OneOfShape all = new OneOfShape(binding, ids, false, leaf);
+    TypeIdResolver names = ids.getTypeIdResolver();
+    for (NamedType each :
+        binding.mapper.getSubtypeResolver().collectAndResolveSubtypesByClass(config, field, base)) {
+      Class<?> raw = each.getType();
+      if (MapperShapes.isConcreteSubtype(raw, base)) {
+        String id = names == null ? raw.getSimpleName() : names.idFromValueAndType(null, raw);
+        all.add(
+            id,
+            raw,
+            shapes.subtypeShape(config.getTypeFactory().constructSpecializedType(base, raw, true)));
+      }
+    }
+    return all;
+  }
+}

@@ -1,0 +1,131 @@
+package dev.leasehold.internal.schema;
+
+import dev.leasehold.internal.schema.EntryMerge.Pair;
+import dev.leasehold.internal.schema.Line.Note;
+import dev.leasehold.internal.schema.Line.Step;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees that a stored name means the same field, subtype or constant to every build, in one place.
+ */
+record Names(SchemaEntry entry, SchemaEntry build, Pair pair) {
+  private @Nullable Line listed(Line line) {
+    return entry.find(pair.known(), line.step(), line.name());
+  }
+
+  private boolean isInBuild(Line line) {
+    return build.find(pair.own(), line.step(), line.name()) != null;
+  }
+
+  private Stream<Line> others(List<Line> lines, Line own) {
+    return lines.stream()
+        .filter(each -> each.step() == own.step() && !each.name().equals(own.name()));
+  }
+
+  /** Throws if two lines are one thing to one build, and two things to another. */
+  void requireDistinct(Line own, String above) {
+    Line listed = listed(own);
+    Line other =
+        others(entry.at(pair.known()), own)
+            .filter(known -> clashes(own, listed, known))
+            .findFirst()
+            .orElse(null);
+    if (other != null) {
+      throw EntryMerge.refusal(
+          "One build would read %s as %s. %s",
+          own.pathBelow(above),
+          other.pathBelow(above),
+          own.isField()
+              ? "Give a new field a name that no build has as an alias, and in an array the last place"
+              : "Give a new constant or subtype a name that no build has had as an alias. If stored ones are"
+                  + " meant to change, list the field in its class's @Retired");
+    }
+  }
+
+  private boolean clashes(Line own, @Nullable Line listed, Line known) {
+    if (own.step() == Step.COLUMN) {
+      return known.aliases().containsAll(own.aliases());
+    }
+    boolean takesItsAlias =
+        own.aliases().stream()
+            .anyMatch(
+                alias ->
+                    known.aliases().contains(alias)
+                        && (listed == null || !listed.aliases().contains(alias)));
+    if (listed != null && !listed.isAliasOf(known) && own.isAliasOf(known)) {
+      return !known.notes().contains(Note.RETIRED);
+    }
+    boolean wereOne =
+        listed == null
+            ? known.isAliasOf(own)
+            : listed.isAliasOf(known) && formerNames(own).contains(known.name());
+    return (wereOne || takesItsAlias) && isInBuild(known);
+  }
+
+  private Set<String> formerNames(Line own) {
+    Line remark = entry.find(pair.known(), Step.RENAMED, own.name());
+    return remark == null ? Set.of() : remark.aliases();
+  }
+
+  /** Returns the remark that a line has taken the place of others, if it has. */
+  Optional<Line> renaming(Line own) {
+    Line listed = listed(own);
+    Set<String> former =
+        others(entry.at(pair.known()), own)
+            .filter(known -> known.isAliasOf(own) && !isInBuild(known))
+            .filter(known -> listed == null || !known.notes().contains(Note.RETIRED))
+            .map(Line::name)
+            .collect(Collectors.toSet());
+    return former.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Line(
+                Step.RENAMED,
+                own.name(),
+                SchemaEntry.NOTHING,
+                Set.of(own.step().name()),
+                former,
+                null,
+                Set.of()));
+  }
+
+  /** Whether a remark no longer holds, since the build has both of its names. */
+  boolean parts(Line remark) {
+    Set<String> names =
+        build.at(pair.own()).stream()
+            .filter(Line::isStored)
+            .map(Line::name)
+            .collect(Collectors.toSet());
+    return names.contains(remark.name()) && !Collections.disjoint(names, remark.aliases());
+  }
+
+  /**
+   * Throws if what is stored for one constant has been stored for another. A number may be an
+   * ordinal, which passes to another constant with no sign in the code, so its new name must be
+   * declared.
+   */
+  void requireSameConstant(Line known, Line own, String path) {
+    if (known.kinds().containsAll(own.kinds())) {
+      return;
+    }
+    boolean moved =
+        others(entry.at(pair.known()), own)
+                .anyMatch(other -> other.kinds().containsAll(own.kinds()))
+            || others(build.at(pair.own()), own)
+                .anyMatch(other -> known.kinds().containsAll(other.kinds()));
+    if (moved
+        || (own.name().matches("\\d+") && Collections.disjoint(own.aliases(), known.kinds()))) {
+      throw EntryMerge.refusal(
+          "%s is %s in this build, and %s in an earlier one. Keep each constant's place and code, and add"
+              + " new ones at the end. If it only has a new name, put the former in @JsonAlias",
+          path, String.join("", own.kinds()), String.join(" or ", new TreeSet<>(known.kinds())));
+    }
+  }
+}

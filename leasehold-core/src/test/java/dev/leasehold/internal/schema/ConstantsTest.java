@@ -1,0 +1,238 @@
+package dev.leasehold.internal.schema;
+
+import static com.fasterxml.jackson.annotation.JsonFormat.Shape.NUMBER;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
+import dev.leasehold.Retired;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What is stored for a constant or a subtype means the same to every build. */
+class ConstantsTest {
+  @JsonFormat(shape = NUMBER)
+  enum Two {
+    PLAIN,
+    EPIC
+  }
+
+  @JsonFormat(shape = NUMBER)
+  enum Inserted {
+    PLAIN,
+    RARE,
+    EPIC
+  }
+
+  @JsonFormat(shape = NUMBER)
+  enum Appended {
+    PLAIN,
+    EPIC,
+    RARE
+  }
+
+  @JsonFormat(shape = NUMBER)
+  enum Replaced {
+    PLAIN,
+    GRAND
+  }
+
+  @JsonFormat(shape = NUMBER)
+  enum Declared {
+    PLAIN,
+    @JsonAlias("EPIC")
+    GRAND
+  }
+
+  @Test
+  void anOrdinalKeepsItsConstant() {
+    Builds.of(Two.class).refuses(Inserted.class, "$=1 is RARE in this build, and EPIC");
+    Builds.of(Inserted.class).refuses(Two.class, "$=1");
+    Builds.of(Two.class).refuses(Replaced.class, "@JsonAlias");
+    Builds.of(Two.class, Appended.class, Two.class, Declared.class, Replaced.class, Two.class);
+  }
+
+  enum Original {
+    EPIC
+  }
+
+  enum Aliased {
+    @JsonAlias("EPIC")
+    RARE
+  }
+
+  enum Split {
+    RARE,
+    EPIC
+  }
+
+  enum Reordered {
+    EPIC,
+    RARE
+  }
+
+  enum AliasMoved {
+    RARE,
+    @JsonAlias("EPIC")
+    GRAND
+  }
+
+  @Test
+  void anAliasNeverBecomesAnotherConstant() {
+    Builds.of(Aliased.class).refuses(Split.class, "$=EPIC", "$=RARE");
+    Builds.of(Split.class).refuses(Aliased.class, "$=EPIC", "$=RARE");
+    Builds.of(Original.class, Aliased.class, Original.class).refuses(Split.class, "$=EPIC");
+    Builds.of(Aliased.class).refuses(AliasMoved.class, "$=GRAND");
+    Builds.of(Original.class, Split.class, Reordered.class);
+  }
+
+  enum Coded {
+    @JsonProperty("a")
+    RARE,
+    @JsonProperty("b")
+    EPIC
+  }
+
+  enum Recoded {
+    @JsonProperty("b")
+    RARE,
+    @JsonProperty("a")
+    EPIC
+  }
+
+  enum Relabelled {
+    @JsonProperty("a")
+    RARE,
+    @JsonProperty("b")
+    GRAND
+  }
+
+  @Test
+  void aCodeMayGetANewNameButNotAnotherConstant() {
+    Builds.of(Coded.class, Relabelled.class).refuses(Recoded.class, "$=a");
+  }
+
+  record Gear(Split helm, Split boots) {}
+
+  @Retired("helm")
+  record HalfMerged(Aliased helm, Aliased boots) {}
+
+  @Retired({"helm", "boots"})
+  record Merging(Aliased helm, Aliased boots) {}
+
+  record Merged(Aliased helm, Aliased boots) {}
+
+  @Test
+  void twoConstantsBecomeOneWhereThatIsDeclared() {
+    Builds.of(Gear.class).refuses(HalfMerged.class, "$.boots");
+    Builds.of(Gear.class, Merging.class, Merged.class, Gear.class, Merged.class);
+  }
+
+  record Listed<T>(List<Optional<T>> held) {}
+
+  record Keyed<T>(Map<T, Long> held) {}
+
+  record Arrayed<T>(AtomicReference<T[]> held) {}
+
+  record Paired<T>(Map.Entry<String, T> held) {}
+
+  record InEnumSet<T extends Enum<T>>(EnumSet<T> held) {}
+
+  record InEnumMap<T extends Enum<T>>(EnumMap<T, Long> held) {}
+
+  record Wrapped<T>(@JsonValue T held) {}
+
+  record Skipping<T>(@JsonSetter(nulls = Nulls.SKIP) T held) {}
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        Listed.class,
+        Keyed.class,
+        Arrayed.class,
+        Paired.class,
+        InEnumSet.class,
+        InEnumMap.class,
+        Wrapped.class,
+        Skipping.class
+      })
+  void aMappersOrdinalsAreFoundWhereverTheyAre(Class<?> holder) {
+    ObjectMapper mapper =
+        new ObjectMapper()
+            .registerModule(new Jdk8Module())
+            .enable(
+                SerializationFeature.WRITE_ENUMS_USING_INDEX,
+                SerializationFeature.WRITE_ENUM_KEYS_USING_INDEX);
+    Builds builds = Builds.of();
+    Consumer<Class<?>> open =
+        grade ->
+            builds.open(
+                JsonCodec.of(
+                    mapper, mapper.getTypeFactory().constructParametricType(holder, grade)));
+    open.accept(Original.class);
+    open.accept(Reordered.class);
+    assertThatThrownBy(() -> open.accept(Split.class)).hasMessageContaining("=0 is RARE");
+  }
+
+  record Numbered(@JsonFormat(shape = NUMBER) Original grade, Original other) {}
+
+  record Renumbered(@JsonFormat(shape = NUMBER) Split grade, Split other) {}
+
+  @Test
+  void soAreThoseOfOneField() {
+    Builds.of(Numbered.class).refuses(Renumbered.class, "$.grade=0");
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  @JsonSubTypes(
+      @JsonSubTypes.Type(
+          value = Sword.class,
+          names = {"Sword", "Blade"}))
+  interface OldItem {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  @JsonSubTypes({
+    @JsonSubTypes.Type(value = Sword.class, name = "Sword"),
+    @JsonSubTypes.Type(value = Blade.class, name = "Blade")
+  })
+  interface NewItem {}
+
+  record Sword(int edge) implements OldItem, NewItem {}
+
+  record Blade(int edge) implements NewItem {}
+
+  @Test
+  void aSubtypesSecondNameNeverBecomesAnotherSubtype() {
+    Builds.of(OldItem.class).refuses(NewItem.class, "$<Blade>", "$<Sword>");
+  }
+
+  record Coins(long coins) {}
+
+  record Gold(@JsonAlias("coins") long gold) {}
+
+  record GoldAndCoins(long gold, long coins) {}
+
+  @Test
+  void norDoesAFieldsFormerName() {
+    Builds.of(Coins.class, Gold.class, Coins.class)
+        .refuses(GoldAndCoins.class, "$.gold", "$.coins");
+  }
+}

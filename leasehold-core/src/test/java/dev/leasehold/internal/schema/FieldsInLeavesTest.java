@@ -1,0 +1,121 @@
+package dev.leasehold.internal.schema;
+
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+import static dev.leasehold.internal.schema.Builds.json;
+import static dev.leasehold.internal.schema.Builds.text;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import com.fasterxml.jackson.databind.type.TypeFactory;
+import dev.leasehold.Codec;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.value.Value;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The entry also has the fields of what Jackson writes by itself. */
+class FieldsInLeavesTest {
+  @JsonTypeName("Item")
+  record Item(String name) {}
+
+  @JsonTypeName("Item")
+  record Worn(String name, long wear) {}
+
+  @JsonTypeName("Item")
+  static final class Battered {
+    public String name;
+    public long wear = 9;
+  }
+
+  record Bag<T>(@JsonValue List<T> items) {
+    @JsonCreator
+    Bag {}
+  }
+
+  record Hand<T>(AtomicReference<T> held) {}
+
+  record Chain<T>(@JsonSerialize(as = List.class) List<T> held) {}
+
+  record Typed<T>(
+      @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+          List<T> held) {}
+
+  static Stream<Arguments> holders() {
+    return Stream.of(
+        Arguments.of(Bag.class, "[%s]", "$[].wear"),
+        Arguments.of(Hand.class, "{'held':%s}", "$.held.wear"),
+        Arguments.of(Chain.class, "{'held':[%s]}", "$.held[].wear"),
+        Arguments.of(Typed.class, "{'held':[{'Item':%s}]}", "$.held[]<Item>.wear"));
+  }
+
+  private static Codec<Object> codecOf(Class<?> holder, Class<?> item) {
+    return JsonCodec.of(null, TypeFactory.defaultInstance().constructParametricType(holder, item));
+  }
+
+  @ParameterizedTest
+  @MethodSource("holders")
+  void aFieldIsAddedGuardedAndRetiredThere(Class<?> holder, String form, String path) {
+    Builds builds = Builds.of();
+    builds.open(codecOf(holder, Item.class));
+    builds.open(codecOf(holder, Worn.class));
+    Codec<Object> old = builds.open(codecOf(holder, Item.class));
+    String without = form.formatted("{'name':'axe'}");
+
+    Object read = Value.of(json(form.formatted("{'name':'axe','wear':0}"))).decodeWhole(old);
+    assertThat(text(Value.encode(old, read).bytes())).isEqualTo(without);
+    byte[] set = json(form.formatted("{'name':'axe','wear':7}"));
+    assertThatThrownBy(() -> Value.of(set).decodeWhole(old)).hasMessageContaining("wear");
+    assertThat(text(new StoredFields(builds.entry, set).without(path))).isEqualTo(without);
+    assertThatThrownBy(() -> builds.open(codecOf(holder, Battered.class)))
+        .hasMessageContaining(path);
+  }
+
+  /** Only Jackson's reading of the whole class can skip a null. */
+  static class Skipping {
+    @JsonSetter(nulls = Nulls.SKIP)
+    public String name = "axe";
+  }
+
+  static final class ThreeLives extends Skipping {
+    public long lives = 3;
+  }
+
+  @JsonInclude(NON_DEFAULT)
+  static final class FiveLives extends Skipping {
+    public long lives = 5;
+  }
+
+  @Test
+  void soIsOneOfAClassThatJacksonReads() {
+    Builds.of(FiveLives.class).refuses(ThreeLives.class, "$.lives");
+    Builds builds = Builds.of(Skipping.class, ThreeLives.class);
+    assertThat(builds.rewrite(Skipping.class, "{'name':'bow','lives':3}"))
+        .isEqualTo("{'name':'bow'}");
+    assertThatThrownBy(() -> builds.read(Skipping.class, "{'name':'bow','lives':0}"))
+        .hasMessageContaining("lives");
+  }
+
+  record Hero(AtomicReference<Worn> held) {}
+
+  @Test
+  void whatRelease08CouldNotSeeIsNotTakenForAdded() {
+    Builds builds =
+        Builds.after08(
+                "{'step':'FIELD','name':'held','holds':2,'kinds':['converted']}],[{'step':'ANY','name':''}")
+            .then(Hero.class);
+    assertThat(builds.entry.field("$.held.wear").notes()).isEmpty();
+  }
+}
