@@ -17,6 +17,7 @@ import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.LiveGroups;
 import dev.leasehold.server.disk.Folders;
+import dev.leasehold.server.process.TicketFile;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
 import java.io.IOException;
@@ -47,6 +48,9 @@ public final class Cluster implements AutoCloseable {
 
   /** The copy that a command edits. A fault may yet restart a server that it has removed. */
   private static final String OPERATORS_FILE = "operator.properties";
+
+  /** An empty file that is there from before init until the coordinators first have a leader. */
+  private static final String NEVER_UP = "never-up";
 
   private static final String LOOPBACK = "127.0.0.1";
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(120);
@@ -91,7 +95,12 @@ public final class Cluster implements AutoCloseable {
     Path data = processes.data();
     path = data.resolve(FILE);
     if (!Files.exists(path)) {
+      Files.writeString(data.resolve(NEVER_UP), "");
       init(options, build, ports, path);
+    } else if (Files.exists(data.resolve(NEVER_UP))) {
+      // The last ticket may have been spent before an election. Servers that have begun ignore
+      // this.
+      new TicketFile(path, ClusterFile.read(path)).issue();
     }
     file = ClusterFile.read(path);
 
@@ -132,6 +141,8 @@ public final class Cluster implements AutoCloseable {
     access = Access.of(file, LOOPBACK, file.gateways().isEmpty() ? database : null);
     replicas = file.client();
     groups = file.groups().subList(0, 1);
+    leader(groups.get(0));
+    Files.deleteIfExists(data.resolve(NEVER_UP));
     awaitHealth();
     groups = LiveGroups.ask(file).all();
     awaitHealth();
