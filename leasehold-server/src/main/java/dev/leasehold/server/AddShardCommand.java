@@ -5,8 +5,11 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.server.config.ListedServers;
 import dev.leasehold.server.config.PreferredLeaders;
+import dev.leasehold.server.coordinator.Registration;
 import dev.leasehold.server.replication.ReplicaClient;
+import dev.leasehold.server.replication.ReplicaStatus;
 import dev.leasehold.server.reshape.Plan;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -140,10 +143,48 @@ final class AddShardCommand implements Callable<Integer> {
       for (Group shard : groups) {
         out.printf("Waiting for shard %d at %s.%n", shard.index(), shard.replicas());
         out.flush();
-        client.awaitLeader(shard.replicas(), LIMIT);
+        awaitLeader(shard, client, registry, out);
       }
       awaitPreferredLeaders(cluster, client, shards.keySet());
     }
+  }
+
+  private static void awaitLeader(
+      Group shard, ReplicaClient client, RegistryCalls registry, PrintWriter out)
+      throws IOException {
+    long endNanos = Clock.SYSTEM.nanos() + LIMIT.toNanos();
+    while (client.leader(shard.replicas()).isEmpty() && Clock.SYSTEM.nanos() < endNanos) {
+      if (isMostlyEmpty(shard, client.statuses(shard.replicas()))
+          && beginAgain(shard, client, registry)) {
+        out.printf(
+            "%s had begun on other folders, but had no key. It begins again.%n", shard.name());
+        out.flush();
+        break;
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+    client.awaitLeader(shard.replicas(), Clock.SYSTEM.nanos() < endNanos ? LIMIT : SETTLING);
+  }
+
+  /**
+   * Empty replicas of a shard that has begun take no second order from the coordinator, so they get
+   * a new history. The registry is read first, since a shard that begins meanwhile changes it.
+   */
+  private static boolean beginAgain(Group shard, ReplicaClient client, RegistryCalls registry)
+      throws IOException {
+    Registration seen = registry.announce(shard);
+    List<ReplicaStatus> answers = ListedServers.require(client, shard);
+    long term = client.nextHistory(seen.term(), answers);
+    if (!isMostlyEmpty(shard, answers) || !registry.beginAgain(shard, seen, term)) {
+      return false;
+    }
+    client.beginHistory(term, shard.replicas(), shard.replicas());
+    return true;
+  }
+
+  private static boolean isMostlyEmpty(Group shard, List<ReplicaStatus> answers) {
+    return answers.size() == shard.replicas().size()
+        && answers.stream().filter(ReplicaStatus::isUnused).count() > answers.size() / 2;
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.leasehold.server.config.Group;
 import dev.leasehold.server.coordinator.Registration;
 import dev.leasehold.server.coordinator.RegistryMessages.AnnounceReplicas;
 import dev.leasehold.server.coordinator.RegistryMessages.AskRegistry;
+import dev.leasehold.server.coordinator.RegistryMessages.BeginAgain;
 import dev.leasehold.server.coordinator.RegistryMessages.Registered;
 import dev.leasehold.server.coordinator.RegistryMessages.RegistryCall;
 import dev.leasehold.server.coordinator.RegistryMessages.TrustHistory;
@@ -62,7 +63,17 @@ public final class RegistryCalls implements AutoCloseable {
    * @return false if the registry no longer has what was seen
    */
   boolean trust(Group shard, Optional<Registration> seen, long term) throws IOException {
-    return call(new TrustHistory(shard.id(), seen.orElse(null), term, shard.replicas()))
+    return enters(
+        new TrustHistory(shard.id(), seen.orElse(null), term, shard.replicas()), shard, term);
+  }
+
+  /** As {@link #trust}, but also false unless the shard has begun, and has never had a key. */
+  boolean beginAgain(Group shard, Registration seen, long term) throws IOException {
+    return enters(new BeginAgain(shard.id(), seen, term, shard.replicas()), shard, term);
+  }
+
+  private boolean enters(RegistryCall call, Group shard, long term) throws IOException {
+    return call(call)
         .filter(now -> now.term() == term && now.replicas().equals(shard.replicas()))
         .isPresent();
   }

@@ -6,14 +6,24 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.rpc.GroupId;
+import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.config.Group;
 import dev.leasehold.server.disk.Folders;
+import dev.leasehold.server.inspect.ServerSurvey;
 import dev.leasehold.server.process.Server;
 import dev.leasehold.server.process.Ticket;
 import dev.leasehold.server.process.TicketFile;
+import dev.leasehold.server.replication.LogPosition;
+import dev.leasehold.server.replication.ServerFacts;
+import dev.leasehold.server.replication.ServerFacts.CommitMark;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +119,92 @@ class BeginningTest extends ServersOnFolders {
       restartOnOtherFolders(List.of(coordinator));
       assertThat(get()).isEqualTo("value");
     }
+  }
+
+  @Test
+  void trustDiskSeesAMemberToWhichARebuiltCoordinatorHasGivenNoLease() throws Exception {
+    startCluster(1, 0);
+    String[] options = {"--accept-loss", "--as-listed", "--server=" + shard.get(0)};
+    try (Leasehold member = Leasehold.builder().coordinators(coordinator.toString()).start()) {
+      member.table("t", Codecs.string()).put("key", "value");
+      wipe(shard);
+      stop(List.of(coordinator));
+      rebuildCoordinator();
+      start(List.of(coordinator));
+
+      assertThat(run("trust-disk", options)).as("%s", output).isOne();
+      assertThat(output.toString()).contains("1 still run");
+    }
+
+    assertThat(run("trust-disk", options)).as("%s", output).isZero();
+    assertThat(get()).isNull();
+  }
+
+  @Test
+  void aRebuiltCoordinatorRestartsThoughItsPredecessorsClockWasFarAhead() throws Exception {
+    startCluster(1, 0);
+    put("value");
+    stop(List.of(coordinator));
+    haveShardRememberCoordinatorAt(new LogPosition(1L << 62, 7));
+    stop(shard);
+    rebuildCoordinator();
+    start(List.of(coordinator));
+    servers.get(coordinator).ready().join();
+    start(shard);
+    assertThat(get()).isEqualTo("value");
+
+    stop(List.of(coordinator));
+    start(List.of(coordinator));
+
+    assertThat(servers.get(coordinator).ready()).succeedsWithin(Duration.ofSeconds(30));
+    assertThat(get()).isEqualTo("value");
+  }
+
+  private void haveShardRememberCoordinatorAt(LogPosition position) throws Exception {
+    List<CommitMark> marks =
+        List.of(
+            new CommitMark(GroupId.LEASES, position),
+            new CommitMark(GroupId.partition(0), position));
+    var file = new ServerFacts.FileNumbers(1, 1, 1);
+    var facts = new ServerFacts(1, true, file, true, List.of(coordinator), marks, null);
+    Path saved = data(shard.get(0)).resolve(MEMORY);
+    try (ServerSurvey survey = new ServerSurvey(cluster)) {
+      while (!Files.readString(saved).contains("directory-0 " + position.term())) {
+        survey.tell(shard.get(0), new Request(0, GroupId.shard(0), facts));
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  @ParameterizedTest(name = "after a rebuild: {0}")
+  @ValueSource(booleans = {false, true})
+  void aShardThatBeganButWasNeverAddedIsAddedOnEmptyFolders(boolean rebuilt) throws Exception {
+    startCluster(1, 0);
+    put("value");
+    List<Address> added = TestPorts.servers(1);
+    cluster = cluster.withShard(1, added);
+    cluster.overwrite(root.resolve("cluster"));
+    start(added);
+    try (RegistryCalls registry = new RegistryCalls(cluster)) {
+      Group group = cluster.groupsOf(added.get(0)).get(0);
+      registry.announce(group);
+      registry.awaitBegun(group, Duration.ofMinutes(1));
+    }
+    while (!Files.readString(data(shard.get(0)).resolve(MEMORY)).contains("shard-1")) {
+      Thread.sleep(20);
+    }
+    wipe(added);
+    if (rebuilt) {
+      stop(List.of(coordinator));
+      rebuildCoordinator();
+      start(List.of(coordinator));
+      assertThat(get()).isEqualTo("value");
+    }
+
+    var adding = CompletableFuture.supplyAsync(() -> run("add-shard", added.get(0).toString()));
+
+    assertThat(adding).as("%s", output).succeedsWithin(Duration.ofSeconds(60)).isEqualTo(0);
+    assertThat(get()).isEqualTo("value");
   }
 
   @Test

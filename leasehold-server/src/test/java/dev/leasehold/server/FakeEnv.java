@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 /** The world of one actor that starts no tasks. Time passes only when a test says. */
 public class FakeEnv implements Env, Clock {
   public final List<Message> sent = new ArrayList<>();
+  private final RandomGenerator random = new SplittableRandom(1);
   private final Address self;
   private long nanos;
 
@@ -47,7 +48,7 @@ public class FakeEnv implements Env, Clock {
 
   @Override
   public RandomGenerator random() {
-    return new SplittableRandom(1);
+    return random;
   }
 
   @Override

@@ -28,14 +28,13 @@ final class Assurance {
   private long untilNanos = Long.MIN_VALUE;
   private long dueNanos = Long.MIN_VALUE;
 
-  /** A follower's last question to its leader. */
-  private long call = -1;
-
-  private long askedNanos;
+  /** A follower's questions to its leader. */
+  private final OpenQuestions<Address> questions;
 
   Assurance(Env env, ReplicatedLog<?> log) {
     this.env = env;
     this.log = log;
+    this.questions = new OpenQuestions<>(env);
   }
 
   boolean holds() {
@@ -55,11 +54,12 @@ final class Assurance {
 
   /** Takes the leader's answer, and returns whether the message was that. */
   boolean receive(Message message) {
-    if (message instanceof Reply reply && reply.call() == call) {
-      confirmed(askedNanos);
-      return true;
+    OpenQuestions.Asked<Address> asked =
+        message instanceof Reply reply ? questions.find(reply.call()) : null;
+    if (asked != null) {
+      confirmed(asked.nanos());
     }
-    return false;
+    return asked != null;
   }
 
   /** Asks the quorum or the leader, if that is due, and returns when to call it again. */
@@ -71,8 +71,7 @@ final class Assurance {
       if (leading && holds()) {
         log.confirm(() -> confirmed(now));
       } else if (leader != null && !leader.equals(env.self())) {
-        call = env.random().nextLong(Long.MAX_VALUE);
-        askedNanos = now;
+        long call = questions.ask(leader);
         env.send(leader, new Request(call, GroupId.LEASES, new AskFence()));
       }
     }

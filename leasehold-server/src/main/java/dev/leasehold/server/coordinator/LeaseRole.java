@@ -30,6 +30,7 @@ import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.RosterMessages.AskRoster;
 import dev.leasehold.server.coordinator.RosterMessages.ListMembers;
+import dev.leasehold.server.coordinator.RosterMessages.ListRunning;
 import dev.leasehold.server.coordinator.RosterMessages.Revoke;
 import dev.leasehold.server.coordinator.RosterMessages.Roster;
 import dev.leasehold.server.fence.FenceMessages;
@@ -83,6 +84,7 @@ public final class LeaseRole implements Role<Runnable> {
   private @Nullable LeaseLeader leader;
   private @Nullable ShapeLeader shapeLeader;
   private @Nullable ServerNews serverNews;
+  private Applicants applicants;
   private final MarkRelay relay;
   private long pushedRosterVersion;
   private long renewals;
@@ -106,6 +108,7 @@ public final class LeaseRole implements Role<Runnable> {
     this.shape = new Shape(layout, reshaped);
     this.audit = audit;
     this.groupClock = new GroupClock(env.clock());
+    this.applicants = new Applicants(env.clock());
     this.relay = new MarkRelay(env, this::layout);
     this.mandate =
         new Mandate(
@@ -229,7 +232,10 @@ public final class LeaseRole implements Role<Runnable> {
     if (parts.stream().anyMatch(part -> part.serve(caller, body))) {
       return;
     }
-    if (body instanceof ListMembers) {
+    applicants.heard(caller.address(), body, table);
+    if (body instanceof ListRunning) {
+      caller.reply(env, applicants.and(table));
+    } else if (body instanceof ListMembers) {
       caller.reply(env, leader.members(renewals));
     } else if (body instanceof AskFleet ask) {
       caller.reply(env, ask.answer(table.holders().stream().map(each -> each.member).toList()));
@@ -327,6 +333,7 @@ public final class LeaseRole implements Role<Runnable> {
     shapeLeader =
         new ShapeLeader(
             env, log, shape, book, to -> parts.stream().allMatch(part -> part.mayGetKeys(to)));
+    applicants = new Applicants(env.clock());
     serverNews = new ServerNews(env, log, book, this::layout);
     for (LeasePart part : parts) {
       part.startedLeading(shapeLeader.rpc);

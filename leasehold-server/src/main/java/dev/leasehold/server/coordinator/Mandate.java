@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,10 +74,11 @@ public final class Mandate implements LeasePart {
   final int listed;
 
   final boolean hasShards;
-  IntPredicate mayFence = shard -> true;
+  private IntPredicate isRegistered = shard -> true;
   private final Supplier<LeaseTable> leases;
   private final Consumer<RangeMap> heardMap;
   private BooleanSupplier confirmedExternally = () -> false;
+  private LongSupplier latestHistory = () -> 0;
   private Consumer<String> onSuperseded = reason -> {};
   private final OlderShards olderShards;
   private State state = State.NONE;
@@ -99,7 +101,12 @@ public final class Mandate implements LeasePart {
 
   /** Has a shard fenced, and so put to use, only once it passes this test. */
   public void fencingOnly(IntPredicate registered) {
-    mayFence = registered;
+    isRegistered = registered;
+  }
+
+  /** Takes the highest history of the lease group that any server is known to have a mark of. */
+  void knowingLatestHistory(LongSupplier latest) {
+    latestHistory = latest;
   }
 
   /** Says when a store other than the bundled one can be relied on to call {@link #confirmed}. */
@@ -154,7 +161,16 @@ public final class Mandate implements LeasePart {
 
   /** Whether it is held, and no later coordinator can have given the members' keys to others. */
   boolean mayRenew() {
-    return isHeld() && (!canBeConfirmed() || assurance.holds());
+    return isHeld() && !mayHaveUnfencedSuccessor() && (!canBeConfirmed() || assurance.holds());
+  }
+
+  boolean mayFence(int shard) {
+    return isRegistered.test(shard) && !mayHaveUnfencedSuccessor();
+  }
+
+  /** A rebuild by release 0.7.2 left no fence, so only the servers' marks tell of it. */
+  boolean mayHaveUnfencedSuccessor() {
+    return isUpgrading() && latestHistory.getAsLong() > context.log().history();
   }
 
   private boolean canBeConfirmed() {
@@ -169,7 +185,7 @@ public final class Mandate implements LeasePart {
 
   @Override
   public boolean admits(Address member) {
-    return isHeld();
+    return isHeld() && !mayHaveUnfencedSuccessor();
   }
 
   @Override

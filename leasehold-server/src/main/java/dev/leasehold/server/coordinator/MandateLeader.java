@@ -54,6 +54,8 @@ final class MandateLeader {
     }
     if (shards.anyMatch(this::supersedes)) {
       enter(Stage.SUPERSEDED);
+    } else if (mandate.mayHaveUnfencedSuccessor()) {
+      explain(now, "the coordinators run on the folders of their last rebuild, or are rebuilt");
     } else if (stage == Stage.NONE) {
       begin(now);
     } else if (stage == Stage.FENCING || stage == Stage.UPGRADING) {

@@ -21,16 +21,13 @@ import dev.leasehold.server.replication.ReplicaStatus;
 final class OlderShards {
   private final Mandate mandate;
   private final Env env;
-
-  /** The number of the last question to shard 0. The other shards' follow it. */
-  private long call = -1;
-
-  private long askedNanos;
+  private final OpenQuestions<Integer> questions;
   private long dueNanos = Long.MIN_VALUE;
 
   OlderShards(Mandate mandate) {
     this.mandate = mandate;
     this.env = mandate.context.env();
+    this.questions = new OpenQuestions<>(env);
   }
 
   /** Asks the shards that have keys, if that is due, and returns when to call it again. */
@@ -38,13 +35,12 @@ final class OlderShards {
     long now = env.clock().nanos();
     if (now >= dueNanos) {
       dueNanos = now + ShardFences.ASK_GAP_NANOS;
-      askedNanos = now;
-      call = env.random().nextLong(Long.MAX_VALUE / 2);
       RangeMap map = mandate.context.layout().shardMap();
       for (int shard : map.owners()) {
+        long call = questions.ask(shard);
         for (Address replica : shards.addressesOf(shard)) {
           Message question = isOlder(replica) ? ReplicaOrder.STATUS : new AskFence();
-          env.send(replica, new Request(call + shard, GroupId.shard(shard), question));
+          env.send(replica, new Request(call, GroupId.shard(shard), question));
         }
       }
     }
@@ -53,20 +49,21 @@ final class OlderShards {
 
   /** Takes a replica's answer, and returns whether the message was that. */
   boolean receive(Address from, Message message, ShardFences shards) {
-    if (!(message instanceof Reply reply)
-        || call < 0
-        || reply.call() < call
-        || reply.call() >= call + shards.map().groups().size()) {
+    if (!(message instanceof Reply reply)) {
+      return false;
+    }
+    OpenQuestions.Asked<Integer> asked = questions.find(reply.call());
+    if (asked == null) {
       return false;
     }
     boolean confirms =
         reply.body() instanceof FenceIs answer
-            ? shards.confirms((int) (reply.call() - call), answer)
+            ? shards.confirms(asked.whom(), answer)
             : reply.body() instanceof ReplicaStatus status
                 && status.state() == ReplicaStatus.State.LEADER
                 && isOlder(from);
     if (confirms) {
-      mandate.confirmed(askedNanos);
+      mandate.confirmed(asked.nanos());
     }
     return true;
   }

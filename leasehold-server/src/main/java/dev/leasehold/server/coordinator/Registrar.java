@@ -12,13 +12,16 @@ import dev.leasehold.internal.rpc.ServerMessages.Sighting;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.RegistryMessages.AnnounceReplicas;
+import dev.leasehold.server.coordinator.RegistryMessages.BeginAgain;
 import dev.leasehold.server.coordinator.RegistryMessages.Registered;
 import dev.leasehold.server.coordinator.RegistryMessages.RegistryCall;
 import dev.leasehold.server.coordinator.RegistryMessages.TrustHistory;
 import dev.leasehold.server.replication.GroupMemory;
+import dev.leasehold.server.replication.LogPosition;
 import dev.leasehold.server.replication.ReplicaStatus;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
+import dev.leasehold.server.replication.ServerFacts.CommitMark;
 import dev.leasehold.server.reshape.Plan;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -59,6 +62,7 @@ public final class Registrar implements LeasePart {
     this.memory = memory;
     this.registry = new Registry(this::changed);
     context.mandate().fencingOnly(shard -> isRegistered(GroupId.shard(shard)));
+    context.mandate().knowingLatestHistory(() -> markOf(GroupId.LEASES).history());
   }
 
   /** Whether a group's history has been logged. */
@@ -142,14 +146,14 @@ public final class Registrar implements LeasePart {
       if (known != null) {
         return known.announcing(announce.replicas());
       }
-      boolean everInMap =
-          IntStream.range(0, context.plan(Tier.SHARDS).map().groups().size())
-              .mapToObj(GroupId::shard)
-              .anyMatch(call.group()::equals);
       // A rebuilt coordinator has the shards' own map only once it has fenced them.
-      return everInMap || !context.mandate().isHeld()
+      return wasEverInMap(call.group()) || !context.mandate().isHeld()
           ? null
           : Registration.unborn(call.group(), announce.replicas());
+    }
+    if (call instanceof BeginAgain again && hasBegunAndHadNoKey(again.group())) {
+      return after(
+          new TrustHistory(again.group(), again.seen(), again.term(), again.replicas()), known);
     }
     if (call instanceof TrustHistory trust
         && Objects.equals(trust.seen(), known)
@@ -158,6 +162,32 @@ public final class Registrar implements LeasePart {
           call.group(), Registration.Origin.TRUSTED, trust.term(), trust.replicas(), List.of());
     }
     return known;
+  }
+
+  private boolean wasEverInMap(GroupId shard) {
+    return IntStream.range(0, context.plan(Tier.SHARDS).map().groups().size())
+        .mapToObj(GroupId::shard)
+        .anyMatch(shard::equals);
+  }
+
+  /**
+   * A shard that began under an earlier coordinator is known only by its mark. Folders from before
+   * a rebuild have an old map, so the store must have confirmed these.
+   */
+  private boolean hasBegunAndHadNoKey(GroupId shard) {
+    return (isRegistered(shard) || markOf(shard).isAheadOf(LogPosition.NONE))
+        && !wasEverInMap(shard)
+        && context.plan(Tier.SHARDS).changes().keySet().stream()
+            .map(GroupId::shard)
+            .noneMatch(shard::equals)
+        && context.mandate().mayRenew();
+  }
+
+  private LogPosition markOf(GroupId group) {
+    return memory.facts().marks().stream()
+        .filter(mark -> mark.group().equals(group))
+        .map(CommitMark::position)
+        .reduce(LogPosition.NONE, LogPosition::max);
   }
 
   @Override

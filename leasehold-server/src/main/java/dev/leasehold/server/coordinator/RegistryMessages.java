@@ -46,6 +46,19 @@ public final class RegistryMessages {
       GroupId group, @Nullable Registration seen, long term, List<Address> replicas)
       implements RegistryCall {}
 
+  /**
+   * As {@link TrustHistory}, but on no operator's word. So it is done only for a shard that has
+   * begun, and that the coordinator knows never to have had a key.
+   */
+  @Tag(141)
+  public record BeginAgain(GroupId group, Registration seen, long term, List<Address> replicas)
+      implements RegistryCall {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_9) ? this : new AskRegistry(group).at(level);
+    }
+  }
+
   /** Some groups' registrations. It is also the form in which they are logged and saved. */
   @Tag(137)
   public record Registered(List<Registration> groups) implements Message {}

@@ -1,7 +1,9 @@
 package dev.leasehold.server.coordinator;
 
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -26,6 +28,27 @@ public final class RosterMessages {
    */
   @Tag(54)
   public record Members(List<MemberAge> members, long renewals, long expiries) implements Message {}
+
+  /** Asks the leader for {@link Running}. One of 0.8.0 answers with {@link Members}. */
+  @Tag(139)
+  public record ListRunning() implements Message {
+    @Override
+    public Message at(Level level) {
+      return level.has(Level.V0_9) ? this : new ListMembers();
+    }
+  }
+
+  /**
+   * The members that hold a lease, and those that are asking for a new one.
+   *
+   * @param complete whether this leader has led for long enough to have heard them all
+   */
+  @Tag(140)
+  public record Running(List<Address> members, boolean complete) implements Message {
+    public boolean isSurelyNobody() {
+      return complete && members.isEmpty();
+    }
+  }
 
   /** A member, and how much of its lease has passed since its last renewal. */
   public record MemberAge(Member member, long leaseAgeMillis) {}

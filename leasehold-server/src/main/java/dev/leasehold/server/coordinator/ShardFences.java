@@ -152,7 +152,7 @@ final class ShardFences {
       return last != null
           && last.fence().generation() < mandate.state().fence().generation()
           && mandate.state().stage() != Stage.SUPERSEDED
-          && mandate.mayFence.test(number);
+          && mandate.mayFence(number);
     }
 
     private void answered(Message reply, long askedNanos) {

@@ -22,8 +22,10 @@ import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.LiveGroups;
 import dev.leasehold.server.coordinator.RosterMessages.ListMembers;
+import dev.leasehold.server.coordinator.RosterMessages.ListRunning;
 import dev.leasehold.server.coordinator.RosterMessages.MemberAge;
 import dev.leasehold.server.coordinator.RosterMessages.Members;
+import dev.leasehold.server.coordinator.RosterMessages.Running;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
@@ -67,6 +69,14 @@ final class Inquiry {
 
   Members leases() throws IOException {
     return calls.leader(groups(Group.Kind.LEASES).get(0), new ListMembers()).await(Members.class);
+  }
+
+  Running running() throws IOException {
+    Message answer =
+        calls.leader(groups(Group.Kind.LEASES).get(0), new ListRunning()).await(Message.class);
+    return answer instanceof Members older
+        ? new Running(older.members().stream().map(each -> each.member().address()).toList(), true)
+        : (Running) answer;
   }
 
   /** Returns the gateways that serve now. */

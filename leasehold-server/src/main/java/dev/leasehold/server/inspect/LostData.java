@@ -1,10 +1,11 @@
 package dev.leasehold.server.inspect;
 
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.server.coordinator.RosterMessages.Running;
 import dev.leasehold.server.replication.ReplicaStatus;
 import java.io.IOException;
 import java.util.List;
@@ -54,17 +55,17 @@ public final class LostData {
 
   /**
    * Refuses to go on while a member runs, since it would go on showing the lost values that it
-   * owns. The lease of one that was killed a moment ago is waited out.
+   * owns, or see its keys go back. The lease of one that was killed a moment ago is waited out.
    */
   public static void requireNoMembers(ClusterFile cluster, Group group) throws IOException {
-    List<Member> members;
+    Running running;
     try (Calls calls = new Calls(cluster)) {
       Inquiry inquiry = new Inquiry(cluster, calls);
       long endNanos = Clock.SYSTEM.nanos() + 2 * Timing.LEASE_NANOS;
-      members = inquiry.members();
-      while (!members.isEmpty() && Clock.SYSTEM.nanos() < endNanos) {
+      running = inquiry.running();
+      while (!running.isSurelyNobody() && Clock.SYSTEM.nanos() < endNanos) {
         LockSupport.parkNanos(100 * Timing.MILLISECOND_NANOS);
-        members = inquiry.members();
+        running = inquiry.running();
       }
     } catch (IOException e) {
       throw new IOException(
@@ -73,10 +74,19 @@ public final class LostData {
               + e.getMessage(),
           e);
     }
+    List<Address> members = running.members();
     if (!members.isEmpty()) {
+      // A member with no lease here is known only by its connection's name, which has no port.
+      Address first = members.get(0);
       throw new IOException(
-          "%s was left as it is. Stop every member first, or they would go on showing lost values. %d still run, one at %s"
-              .formatted(group.name(), members.size(), members.get(0).address()));
+          "%s was left as it is. Stop every member first, or they would go on showing lost values. %d still run%s"
+              .formatted(
+                  group.name(), members.size(), first.port() == 0 ? "" : ", one at " + first));
+    }
+    if (!running.complete()) {
+      throw new IOException(
+          "%s was left as it is. The coordinator's leader is too new to know who runs. Run this command again"
+              .formatted(group.name()));
     }
   }
 

@@ -8,11 +8,16 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * How far each group is known to have committed. Servers trade these marks and keep the highest, so
  * a group whose disks have been rolled back is found out by servers whose disks have not.
+ *
+ * <p>A shard's later history replaces an earlier one. The histories of a coordinator's group have
+ * no such order: one that is rebuilt while no shard runs has only its clock to number its own by.
+ * So each has a mark of its own, and the store's fence decides which coordinator serves.
  */
 final class CommitMarks {
   /**
@@ -21,10 +26,17 @@ final class CommitMarks {
   private static final long SAVE_NANOS = 30_000 * Timing.MILLISECOND_NANOS;
 
   private final MemoryDisk disk;
-  private final Map<GroupId, LogPosition> marks =
-      new ConcurrentSkipListMap<>(Comparator.comparingInt(GroupId::code));
+  private final NavigableMap<Log, CommitMark> marks =
+      new ConcurrentSkipListMap<>(
+          Comparator.comparingInt(Log::group).thenComparingLong(Log::history));
   private List<CommitMark> saved;
   private volatile long saveNanos = Long.MIN_VALUE;
+
+  private record Log(int group, long history) {
+    static Log of(GroupId group, LogPosition position) {
+      return new Log(group.code(), group.isShard() ? 0 : position.history());
+    }
+  }
 
   CommitMarks(MemoryDisk disk) throws IOException {
     this.disk = disk;
@@ -32,15 +44,25 @@ final class CommitMarks {
     saved = all();
   }
 
+  /** Returns the highest mark, of whichever history. */
   LogPosition of(GroupId group) {
-    return marks.getOrDefault(group, LogPosition.NONE);
+    Map.Entry<Log, CommitMark> last = marks.floorEntry(new Log(group.code(), Long.MAX_VALUE));
+    return last != null && last.getValue().group().equals(group)
+        ? last.getValue().position()
+        : LogPosition.NONE;
+  }
+
+  /** Returns the mark that a log which holds this position must reach. */
+  LogPosition binding(GroupId group, LogPosition position) {
+    CommitMark mark = marks.get(Log.of(group, position));
+    return mark == null ? LogPosition.NONE : mark.position();
   }
 
   /** Returns whether the position is of a later term than was known. */
   synchronized boolean raise(GroupId group, LogPosition position) {
-    LogPosition known = of(group);
+    LogPosition known = binding(group, position);
     if (position.isAheadOf(known)) {
-      marks.put(group, position);
+      marks.put(Log.of(group, position), new CommitMark(group, position));
     }
     if (position.term() > known.term()) {
       saveSoon();
@@ -49,7 +71,7 @@ final class CommitMarks {
   }
 
   List<CommitMark> all() {
-    return marks.entrySet().stream().map(e -> new CommitMark(e.getKey(), e.getValue())).toList();
+    return List.copyOf(marks.values());
   }
 
   void saveSoon() {

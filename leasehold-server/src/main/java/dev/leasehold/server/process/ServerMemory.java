@@ -165,7 +165,7 @@ public final class ServerMemory implements GroupMemory, Actor {
     List<String> groups = new ArrayList<>();
     logEnds.forEach(
         (group, end) -> {
-          LogPosition mark = marks.of(GroupId.named(group));
+          LogPosition mark = marks.binding(GroupId.named(group), end);
           if (mark.isOfSameHistoryAs(end)
               && (mark.term() > end.term() || mark.index() > end.index())) {
             groups.add(group);
@@ -187,6 +187,13 @@ public final class ServerMemory implements GroupMemory, Actor {
   @Override
   public @Nullable LogPosition committedBy(String group) {
     return isAskingForMarks() ? null : marks.of(GroupId.named(group));
+  }
+
+  @Override
+  public @Nullable LogPosition committedBy(String group, long term) {
+    return isAskingForMarks()
+        ? null
+        : marks.binding(GroupId.named(group), new LogPosition(term, 0));
   }
 
   @Override
@@ -244,8 +251,8 @@ public final class ServerMemory implements GroupMemory, Actor {
 
   @Override
   public void heardWitness(GroupId group, LogPosition position) {
-    LogPosition known = marks.of(group);
-    // A coordinator that was rebuilt owes nothing to the one before, whose terms may be higher.
+    LogPosition known = marks.binding(group, position);
+    // Only a server can name a new history of the coordinator.
     if (position.isAheadOf(known) && (group.isShard() || position.isOfSameHistoryAs(known))) {
       sawCommit(group.toString(), position);
     }

@@ -129,7 +129,7 @@ final class CatchUp {
     }
     memory.sawLogsEnd(settings.group(), rule.endOfEveryLog());
     // Read first, since the marks that it waits for decide the other two.
-    LogPosition committed = memory.committedBy(settings.group());
+    LogPosition committed = committed();
     rule.remembered(
         memory.isOrderedToBegin(settings.group()), sharesOldFolder() ? null : committed);
     if (isEmpty() && rule.mayBeginLog()) {
@@ -166,6 +166,14 @@ final class CatchUp {
       explain();
     }
     return pollNanos;
+  }
+
+  /** A group that has no log yet begins above every history that is known. */
+  private @Nullable LogPosition committed() {
+    long term = rule.hasLog() ? disk.term() : Math.max(disk.term(), rule.floorTerm());
+    return term == 0
+        ? memory.committedBy(settings.group())
+        : memory.committedBy(settings.group(), term);
   }
 
   /**

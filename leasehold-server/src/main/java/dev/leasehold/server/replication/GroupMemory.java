@@ -20,6 +20,11 @@ public interface GroupMemory {
   /** Returns the furthest that a group is known to have committed, or null while that is asked. */
   @Nullable LogPosition committedBy(String group);
 
+  /** The same, but for a coordinator's group only within the history of that term. */
+  default @Nullable LogPosition committedBy(String group, long term) {
+    return committedBy(group);
+  }
+
   /** Takes a leader's word that its group has committed this far. */
   void sawCommit(String group, LogPosition position);
 

@@ -8,8 +8,17 @@ public record LogPosition(long term, long index) {
     return term != other.term ? term > other.term : index > other.index;
   }
 
+  public LogPosition max(LogPosition other) {
+    return other.isAheadOf(this) ? other : this;
+  }
+
+  /** See {@link Terms}. */
+  public long history() {
+    return Terms.history(term);
+  }
+
   public boolean isOfSameHistoryAs(LogPosition other) {
-    return Terms.history(term) == Terms.history(other.term);
+    return history() == other.history();
   }
 
   @Override

@@ -15,9 +15,13 @@ import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.coordinator.RosterMessages.ListRunning;
+import dev.leasehold.server.coordinator.RosterMessages.Running;
 import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.server.fence.FenceMessages.FenceIs;
 import dev.leasehold.server.fence.Generation;
+import dev.leasehold.server.replication.ReplicaOrder;
+import dev.leasehold.server.replication.ReplicaStatus;
 import dev.leasehold.server.reshape.Move;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -196,6 +200,71 @@ class MandateTest {
     }
     assertThat(shards.get(0).fence.generation()).isEqualTo(3);
     assertThat(join().identity().member()).isEqualTo(member + 1);
+  }
+
+  @Test
+  void anOlderShardConfirmsAnUpgradedGroupThoughItsAnswersAreSlow() {
+    Renew renew = upgradeWithMember();
+    script.clientLevel = Level.V0_7_1;
+    Address old = shards.get(0).address;
+    Message leads =
+        new ReplicaStatus("shard-0", old, ReplicaStatus.State.LEADER, 1, 1, List.of(old));
+    List<Message> onTheirWay = new ArrayList<>();
+    script.network =
+        (to, message) -> {
+          if (to.equals(old)
+              && message instanceof Request request
+              && request.body().equals(ReplicaOrder.STATUS)) {
+            onTheirWay.add(new Reply(request.call(), leads));
+          }
+        };
+
+    for (int halfSeconds = 0; halfSeconds < 8; halfSeconds++) {
+      assertThat(isRenewed(renew)).isFalse();
+    }
+    script.deliver(old, onTheirWay.get(0));
+    script.quorum();
+    assertThat(isRenewed(renew)).as("an answer counts from when it was asked for").isFalse();
+
+    onTheirWay.clear();
+    script.run(1000, true);
+    script.deliver(old, onTheirWay.get(0));
+    script.quorum();
+    assertThat(isRenewed(renew)).isTrue();
+  }
+
+  @Test
+  void foldersFromBeforeARebuildThatLeftNoFenceNeitherServeNorFence() {
+    Renew renew = upgradeWithMember();
+    ((LeaseRole) script.role).mandate().knowingLatestHistory(() -> script.history() + 1);
+
+    script.run(5000, true);
+
+    assertThat(isRenewed(renew)).isFalse();
+    assertThat(join()).isNull();
+    assertThat(shards.get(0).fence).isEqualTo(Fence.NONE);
+  }
+
+  @Test
+  void aNewLeaderListensForALeaseBeforeItSaysThatNoMemberRuns() {
+    shards.get(0).down = true;
+    start(listed, 2);
+    assertThat(script.call(new ListRunning())).containsExactly(new Running(List.of(), false));
+
+    script.run(3000, true);
+    assertThat(join()).as("a process that has never joined").isNull();
+    assertThat(script.call(new ListRunning())).containsExactly(new Running(List.of(), true));
+
+    script.call(new Join("one", 7, Script.CLIENT));
+    assertThat(script.call(new ListRunning()))
+        .containsExactly(new Running(List.of(Script.CLIENT), true));
+  }
+
+  private Renew upgradeWithMember() {
+    create(listed, 1);
+    LeaseEntry admitted = new LeaseEntry(0, List.of(new LeaseEntry.Admit(1, 9, Script.CLIENT)));
+    script.role.apply(1, admitted.toBytes(), null);
+    return new Renew(new Identity("one", 1, 9));
   }
 
   @Test

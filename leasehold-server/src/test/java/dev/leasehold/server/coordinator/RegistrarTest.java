@@ -16,6 +16,7 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.FakeEnv;
 import dev.leasehold.server.coordinator.RegistryMessages.AnnounceReplicas;
 import dev.leasehold.server.coordinator.RegistryMessages.AskRegistry;
+import dev.leasehold.server.coordinator.RegistryMessages.BeginAgain;
 import dev.leasehold.server.coordinator.RegistryMessages.Registered;
 import dev.leasehold.server.coordinator.RegistryMessages.TrustHistory;
 import dev.leasehold.server.replication.GroupMemory;
@@ -147,6 +148,30 @@ class RegistrarTest {
     assertThat(questionTo(SHARD).seen()).isEqualTo(history);
     registrar.welcome(MEMBER);
     assertThat(env.sent).contains(new HaveSeen(false, List.of(new Sighting(SHARD, history))));
+  }
+
+  @Test
+  void onlyAShardThatHasBegunAndWasNeverInTheMapBeginsAgain() {
+    role.apply(1, new LeaseEntry(0, List.of(new LeaseEntry.Admit(1, 1, MEMBER))).toBytes(), null);
+    lead();
+    GroupId added = GroupId.shard(1);
+    register(SHARD, TERM, FIRST);
+    call(new AnnounceReplicas(added, SECOND));
+    role.mandate().confirmed(env.clock().nanos());
+    assertThat(beginsAgain(SHARD)).isFalse();
+    assertThat(beginsAgain(added)).as("it is unborn").isFalse();
+
+    register(added, TERM, SECOND);
+    env.stall(3000);
+    assertThat(beginsAgain(added)).as("the map may be from before a rebuild").isFalse();
+
+    role.mandate().confirmed(env.clock().nanos());
+    assertThat(beginsAgain(added)).isTrue();
+  }
+
+  private boolean beginsAgain(GroupId shard) {
+    Registration seen = call(new AskRegistry(shard));
+    return !call(new BeginAgain(shard, seen, LATER_HISTORY, seen.replicas())).equals(seen);
   }
 
   @Test

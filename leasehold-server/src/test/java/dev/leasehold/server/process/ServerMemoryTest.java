@@ -46,6 +46,24 @@ class ServerMemoryTest {
   }
 
   @Test
+  void eachHistoryOfTheCoordinatorKeepsItsOwnMarkButAShardOnlyItsLatest() throws IOException {
+    LogPosition high = new LogPosition(1L << 62, 3);
+    LogPosition low = new LogPosition(1L << 40, 9);
+    CommitMarks written = new CommitMarks(new MemoryFiles(data));
+    for (GroupId group : List.of(GroupId.LEASES, GroupId.shard(0))) {
+      written.raise(group, high);
+      written.raise(group, low);
+    }
+    written.save(0);
+
+    CommitMarks read = new CommitMarks(new MemoryFiles(data));
+    assertThat(read.binding(GroupId.LEASES, new LogPosition(low.term(), 1))).isEqualTo(low);
+    assertThat(read.binding(GroupId.shard(0), low)).isEqualTo(high);
+    assertThat(read.of(GroupId.LEASES)).isEqualTo(high);
+    assertThat(read.of(GroupId.shard(1))).isEqualTo(LogPosition.NONE);
+  }
+
+  @Test
   void aShardThatIsKnownToHaveCommittedTakesNoOrder() {
     memory.heardWitness(GroupId.shard(0), new LogPosition(1, 1));
     assertThat(obeys(memory.facts().start())).isFalse();
