@@ -49,7 +49,12 @@ Each run stopped at its second failure.
 | The wait for earlier leases | ordinary | 2 of 59 | Two owners |
 | A barred claim learns no epoch | ordinary | 2 of 95 | Two owners |
 | After a gap, renewals wait for the store | recovery | 1 of 150 | A stale read from a heap |
-| A member follows no lower generation | ordinary | **None of 750** | The retired coordinator renews nothing and exits, so the member comes back. `RetiredHostsTest` has the cases |
+| A member follows no lower generation | ordinary | 1 of 86 | A member went back to a retired coordinator |
 
 Two of these at first passed 250 seeds, and both times the run was too kind. The survivor of a mostly empty group had always had every write, so it is now cut off just before.
 And a member without a lease released its keys or had its commits refused, so a revived lease had nothing to show.
+
+The last rule at first passed 750 seeds, and there a check was missing. On the bundled store the fence keeps such a member from every value, and the retired coordinator exits, so it only loses its keys and comes back.
+The simulation now requires that a process's member ids rise. Without the rule seed 79 fails, where that run stopped, and with it 1,000 seeds pass. But one of the runs with `--fault THROW`, seed 359, then failed with the rule in place.
+A coordinator says who it is in a message of its own, and the member had taken a lease that came without it. An id carries its generation, so a member now gives back any that is below its last.
+Seeds thus show that the rule is kept, and not that a value there depends on it.

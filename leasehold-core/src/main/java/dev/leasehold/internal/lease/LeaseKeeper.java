@@ -62,6 +62,7 @@ public final class LeaseKeeper implements Actor {
   private ReplicaGroup coordinators;
   private String clusterId = "";
   private boolean hasShards;
+  private long lastMember;
   private @Nullable Held held;
   private @Nullable Call waiting;
   private Call givingBack = () -> {};
@@ -267,7 +268,12 @@ public final class LeaseKeeper implements Actor {
           "Refusing to join: the coordinator's cluster file names another store than the one that holds this cluster's keys");
       giveBack(joined, nonce);
       return;
+    } else if (joined.member() < lastMember) {
+      // Ids rise with the generation, so this coordinator is retired, though it has not said so.
+      giveBack(joined, nonce);
+      return;
     }
+    lastMember = joined.member();
     Lease lease =
         new Lease(new Member(joined.member(), memberAddress), () -> env.execute(this::renewEarly));
     lease.renewed(sentNanos, sentWallMillis);

@@ -70,6 +70,7 @@ class RetiredHostsTest implements Membership {
     final int generation;
     final long history;
     List<Address> servers;
+    boolean losesItsName;
     int renewals;
     int directoryCalls;
 
@@ -100,7 +101,10 @@ class RetiredHostsTest implements Membership {
     }
 
     private List<Message> serve(Request request) {
-      Message self = new CoordinatorIs(generation, history, servers, true);
+      Message self =
+          losesItsName
+              ? new RetentionIs(history)
+              : new CoordinatorIs(generation, history, servers, true);
       if (request.body() instanceof Join) {
         return List.of(self, new Reply(request.call(), new Joined(history, layout())));
       } else if (request.body() instanceof SwapMark) {
@@ -226,8 +230,10 @@ class RetiredHostsTest implements Membership {
     assertThat(leases).containsExactly(100L, 300L);
   }
 
-  @Test
-  void theFoldersFromBeforeARebuildAreNeverFollowedAgain() {
+  @ParameterizedTest(name = "what they say of themselves is lost: {0}")
+  @ValueSource(booleans = {false, true})
+  void theFoldersFromBeforeARebuildAreNeverFollowedAgain(boolean lost) {
+    real.losesItsName = lost;
     running.remove(real);
     Coordinator rebuilt = new Coordinator(2, 200, real.servers);
     run(5000);

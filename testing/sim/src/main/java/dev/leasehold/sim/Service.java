@@ -351,6 +351,11 @@ final class Service implements Observer {
   @Override
   public void renewed(Lease lease) {
     if (member != lease.member().id()) {
+      // The store's fence would hide this step back from every check of values.
+      world.require(
+          lease.member().id() > member,
+          "rising ids",
+          () -> machine + " was member " + member + ", and has joined a retired coordinator");
       member = lease.member().id();
       world.trace(() -> "JOINED " + machine + " as " + member);
       cluster.servers.ownership.joined(
