@@ -35,6 +35,7 @@ final class RaftCalls {
 
   final LeaderLease lease;
   final VotePromise promise;
+  final Precedence precedence;
 
   private final Env env;
   private final RestartRule rule;
@@ -69,6 +70,7 @@ final class RaftCalls {
   /** The lease counts the other {@code voters}, and an election the {@link ReplicaLists}. */
   RaftCalls(
       Env env,
+      Address self,
       RestartRule rule,
       RoleWatch role,
       Supplier<List<Address>> voters,
@@ -77,6 +79,7 @@ final class RaftCalls {
     this.rule = rule;
     this.role = role;
     this.lists = lists;
+    this.precedence = new Precedence(self);
     this.lastId = env.random().nextLong();
     this.lease = new LeaderLease(env.clock(), voters);
     this.promise = new VotePromise(env.clock().nanos());
@@ -109,6 +112,9 @@ final class RaftCalls {
       boolean urged = vote.getTerm() == urgedInTerm + 1;
       if (!vote.getPreVote() && !promise.allowsVote(vote.getTerm(), urged, now)) {
         return;
+      }
+      if (vote.getPreVote()) {
+        precedence.asks(last, now);
       }
       body = urged ? vote.toBuilder().setGroupId(URGED).build() : vote;
       election = electionOf(vote, peer, now);
@@ -174,9 +180,12 @@ final class RaftCalls {
     if (call.election != null
         && result.body() instanceof RequestVoteResponse vote
         && vote.getGranted()) {
-      call.election
-          .granted(call.peer, result.inFull(), deliver, env.clock().nanos())
-          .forEach(Runnable::run);
+      long now = env.clock().nanos();
+      List<Runnable> grants = call.election.granted(call.peer, result.inFull(), deliver, now);
+      boolean preVote = ((RequestVoteRequest) call.sent.body()).getPreVote();
+      if (!grants.isEmpty() && (!preVote || precedence.mayStand(now))) {
+        grants.forEach(Runnable::run);
+      }
     } else {
       deliver.run();
     }

@@ -1,6 +1,7 @@
 package dev.leasehold.server.replication;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.Connection;
@@ -61,6 +62,7 @@ final class RaftLink implements Actor {
   private final RestartRule rule;
   private final CatchUp catchUp;
   private final RoleWatch role;
+  private final Contacts contacts;
   private final Installs installs = new Installs();
 
   private @Nullable Rounds pipeline;
@@ -93,7 +95,8 @@ final class RaftLink implements Actor {
     this.rule =
         new RestartRule(settings.self(), settings.replicas(), folder, env.random().nextLong(), now);
     this.role = new RoleWatch(settings.name(), roleThread, applier.entriesApplied::get);
-    this.calls = new RaftCalls(env, rule, role, this::voters, () -> ReplicaLists.of(raft));
+    this.contacts = new Contacts(env, settings.self());
+    this.calls = new RaftCalls(env, settings.self(), rule, role, this::voters, () -> ReplicaLists.of(raft));
     this.catchUp = new CatchUp(env, settings, raft, folder, rule, memory, applier);
   }
 
@@ -107,10 +110,19 @@ final class RaftLink implements Actor {
    * than JRaft would, and a stall that their disks share does not cost an election as well.
    */
   boolean mayStepDown() {
+    if (ReplicaLists.of(raft).stream().allMatch(contacts::hasMajorityOf)) {
+      return false;
+    }
     long sinceNanos = env.clock().nanos() - SYNC_PATIENCE_NANOS;
     return pipeline == null
         || !pipeline.wasBusySince(sinceNanos)
         || !calls.lease.wasRenewedSince(sinceNanos);
+  }
+
+  /** A leader is not silent while its entry is arriving, though its heartbeats wait behind that. */
+  boolean mayMissLeader() {
+    PeerId leader = raft.getLeaderId();
+    return leader == null || !contacts.isTransferringWith(Peers.address(leader.getEndpoint()));
   }
 
   void propose(List<Task> entries) {
@@ -131,6 +143,9 @@ final class RaftLink implements Actor {
   @Override
   public void receive(Address from, Message message) {
     if (message instanceof RaftMessages.Result result) {
+      if (result.body() instanceof AppendEntriesResponse response && response.getSuccess()) {
+        contacts.accepted(from);
+      }
       calls.answered(result);
     } else if (message instanceof RaftMessages.RaftCall call) {
       handle(call.body(), new Answerer(from, call.id(), countsInFull(call.body())));
@@ -258,10 +273,21 @@ final class RaftLink implements Actor {
       // Nor may it go by a list from before a replacement. It still compares the logs, and a
       // candidate whose log is no older, and which is on its own list, has the newer list.
       String listed = raft.getCurrentConf().listPeers().get(0).toString();
-      return raft.handlePreVoteRequest(request.toBuilder().setServerId(listed).build());
+      return unlessStanding(
+          request, raft.handlePreVoteRequest(request.toBuilder().setServerId(listed).build()));
     }
     calls.lease.forfeit(request.getTerm() - 1);
     return raft.handleRequestVoteRequest(request);
+  }
+
+  private com.google.protobuf.Message unlessStanding(
+      RequestVoteRequest preVote, com.google.protobuf.Message answer) {
+    Address rival = Peers.addresses(List.of(preVote.getServerId())).get(0);
+    return answer instanceof RequestVoteResponse grant
+            && grant.getGranted()
+            && !calls.precedence.mayGrant(rival, RaftCalls.lastOf(preVote), env.clock().nanos())
+        ? grant.toBuilder().setGranted(false).build()
+        : answer;
   }
 
   private boolean isPromised(RequestVoteRequest request) {
