@@ -243,7 +243,7 @@ public final class Router {
             confirmed,
             peer != null
                 && !handOver.isAway(call.key)
-                && host.wantsKey(ask, call.slowNumber != 0, nowNanos),
+                && host.wantsKey(ask, isOverdue(call, peer, nowNanos), nowNanos),
             host.mover.reportedLoad(nowNanos),
             budgetMillis,
             ask,
@@ -253,6 +253,11 @@ public final class Router {
     if (call instanceof WriteCall write) {
       order.sent(write);
     }
+  }
+
+  /** A call with a short timeout is never sent again, so the next one is overdue in its place. */
+  private static boolean isOverdue(PendingCall call, Peer peer, long nowNanos) {
+    return call.slowNumber != 0 || peer.timedOutSince(nowNanos - Tuning.STUCK_STORE_NANOS);
   }
 
   /** Returns the time after which no owner starts any copy of a call. */
@@ -388,6 +393,10 @@ public final class Router {
 
   void expire(PendingCall call, String reason) {
     call.ranOutOfTime = true;
+    Peer callee = call.peer();
+    if (callee != null) {
+      callee.timedOut(context.now());
+    }
     giveUp(call, reason);
   }
 

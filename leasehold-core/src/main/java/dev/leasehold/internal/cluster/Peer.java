@@ -32,6 +32,10 @@ public final class Peer extends Timer {
   long silentMember;
 
   long missedNanos;
+
+  /** When a call last ran out of time while it waited for this peer. */
+  private long timedOutNanos = Long.MIN_VALUE;
+
   boolean hungUp;
   long sequence;
 
@@ -49,6 +53,14 @@ public final class Peer extends Timer {
 
   public boolean isAwaited() {
     return awaited > 0;
+  }
+
+  public void timedOut(long nowNanos) {
+    timedOutNanos = nowNanos;
+  }
+
+  public boolean timedOutSince(long nanos) {
+    return timedOutNanos > nanos;
   }
 
   public boolean heardSince(long nanos) {

@@ -43,7 +43,6 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
   /** When part of a message last arrived, or the socket last got room again. */
   long progressNanos = Long.MIN_VALUE;
 
-
   private final LinkTable linkTable;
   private final SocketChannel channel;
   private final Buffers buffers;

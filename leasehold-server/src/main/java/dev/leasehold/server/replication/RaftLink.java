@@ -96,7 +96,8 @@ final class RaftLink implements Actor {
         new RestartRule(settings.self(), settings.replicas(), folder, env.random().nextLong(), now);
     this.role = new RoleWatch(settings.name(), roleThread, applier.entriesApplied::get);
     this.contacts = new Contacts(env, settings.self());
-    this.calls = new RaftCalls(env, settings.self(), rule, role, this::voters, () -> ReplicaLists.of(raft));
+    this.calls =
+        new RaftCalls(env, settings.self(), rule, role, this::voters, () -> ReplicaLists.of(raft));
     this.catchUp = new CatchUp(env, settings, raft, folder, rule, memory, applier);
   }
 

@@ -27,10 +27,15 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
 
   private static final ThreadLocal<Owner> STARTING = new ThreadLocal<>();
 
-  private record Owner(LoopTimers timers, BooleanSupplier mayStepDown, BooleanSupplier mayMissLeader) {}
+  private record Owner(
+      LoopTimers timers, BooleanSupplier mayStepDown, BooleanSupplier mayMissLeader) {}
 
   /** Starts a node, which does not say who it is when it asks for its timers. */
-  static boolean start(LoopTimers timers, BooleanSupplier mayStepDown, BooleanSupplier mayMissLeader, BooleanSupplier init) {
+  static boolean start(
+      LoopTimers timers,
+      BooleanSupplier mayStepDown,
+      BooleanSupplier mayMissLeader,
+      BooleanSupplier init) {
     STARTING.set(new Owner(timers, mayStepDown, mayMissLeader));
     try {
       return init.getAsBoolean();

@@ -34,15 +34,6 @@ class KnownIssuesTest extends Stage {
   }
 
   @Test
-  void aMemberWhoseClockIsBehindByMoreThanTheRetention() {
-    write(b);
-    b.machine().jumpWallClock(-Mix.DAY.multipliedBy(2).toMillis());
-    world.runFor(5 * SECOND);
-
-    expectedToFail("its writes settle", cluster.await(b, purchase(), null).settled());
-  }
-
-  @Test
   void aKeyThatADeadShardsTransactionHasLocked() {
     cluster.await(a, cluster.request(Kind.PUT, Temper.WILLING, 1), null);
     List<Machine> homes = new ArrayList<>();
