@@ -1,12 +1,12 @@
 package dev.leasehold.internal.codec;
 
+import dev.leasehold.internal.codec.json.JsonCodec;
 import java.lang.reflect.Field;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.WildcardType;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -42,34 +42,38 @@ public record DeclaredTypes(Set<String> names, long digest) {
   }
 
   /**
-   * Returns the fields of the application's classes among some types, and of all that they hold.
+   * Returns the fields of the application's classes among a codec's types, and of all that they
+   * hold.
    */
-  static Map<String, List<String>> fieldsOfClasses(Collection<?> types) {
+  static Map<String, List<String>> fieldsOfClasses(Schema<?> codec) {
     Map<String, List<String>> found = new HashMap<>();
-    types.forEach(type -> add(type, found));
+    codec.types().forEach(type -> add(type, codec, found));
     return found;
   }
 
-  private static void add(Object type, Map<String, List<String>> found) {
+  private static void add(Object type, Schema<?> codec, Map<String, List<String>> found) {
     if (type instanceof ParameterizedType generic) {
-      add(generic.getRawType(), found);
+      add(generic.getRawType(), codec, found);
       for (Type argument : generic.getActualTypeArguments()) {
-        add(argument, found);
+        add(argument, codec, found);
       }
     } else if (type instanceof WildcardType wildcard) {
-      add(wildcard.getUpperBounds()[0], found);
+      add(wildcard.getUpperBounds()[0], codec, found);
     } else if (type instanceof GenericArrayType array) {
-      add(array.getGenericComponentType(), found);
+      add(array.getGenericComponentType(), codec, found);
     } else if (type instanceof Class<?> array && array.isArray()) {
-      add(array.getComponentType(), found);
+      add(array.getComponentType(), codec, found);
     } else if (type instanceof Class<?> plain
         && plain.getClassLoader() != null
         && Structure.of(plain).kind == Structure.Kind.OBJECT
         && !found.containsKey(plain.getName())) {
-      Field[] fields = Structure.of(plain).compared;
+      Field[] fields =
+          codec instanceof JsonCodec<?> json && json.types().contains(plain)
+              ? json.keptFields.apply(plain)
+              : Structure.of(plain).compared;
       found.put(plain.getName(), Arrays.stream(fields).map(Field::getName).toList());
       for (Field field : fields) {
-        add(field.getGenericType(), found);
+        add(field.getGenericType(), codec, found);
       }
     }
   }

@@ -119,10 +119,8 @@ public final class OutdatedTypes {
 
   /** Hears that reads of a table miss nothing by these, whether they are past or to come. */
   public static synchronized void unset(String table, Set<Setting> unset) {
-    if (!unset.isEmpty()) {
-      UNSET.put(table, unset);
-      CAUSES.values().forEach(causes -> remove(causes, table, unset::contains));
-    }
+    UNSET.put(table, unset);
+    CAUSES.values().forEach(causes -> remove(causes, table, unset::contains));
   }
 
   /** Hears that an operator has removed the fields with some names from a table's values. */

@@ -28,7 +28,7 @@ public interface Schema<V> extends Codec<V> {
 
   /** Returns the names of the fields that this build has for each type, by that type's name. */
   default Map<String, List<String>> fieldsByType() {
-    return DeclaredTypes.fieldsOfClasses(types());
+    return DeclaredTypes.fieldsOfClasses(this);
   }
 
   /**

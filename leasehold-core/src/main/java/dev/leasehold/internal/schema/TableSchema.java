@@ -9,7 +9,6 @@ import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.store.Key;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What one member knows of a JSON table's entry. Only its engine changes it. */
@@ -93,13 +93,23 @@ public final class TableSchema {
     lacked = Guests.lacked(known, build);
     codec.assume(Guests.keepDefaults(known, build));
     held.learn(known);
-    Set<Setting> unset = new HashSet<>();
-    for (Map<String, Guest> ofClass : guests.values()) {
-      ofClass.forEach((name, guest) -> unset.add(new Setting(name, guest.json())));
+    if (!lacked.isEmpty()) {
+      OutdatedTypes.unset(key.name(), unsetInEveryClass());
     }
-    unset.removeIf(setting -> setting.content().equals(Guest.NEVER_UNSET.json()));
-    OutdatedTypes.unset(key.name(), unset);
     learnRetired(entry.rollout().retired());
+  }
+
+  /** A read notes only a field's name, which two classes may have with different defaults. */
+  private Set<Setting> unsetInEveryClass() {
+    Map<String, Guest> byName = new HashMap<>();
+    for (Line line : lacked) {
+      byName.merge(
+          line.name(), line.asGuest(), (one, other) -> one.equals(other) ? one : Guest.NEVER_UNSET);
+    }
+    return byName.entrySet().stream()
+        .filter(each -> !each.getValue().equals(Guest.NEVER_UNSET))
+        .map(each -> new Setting(each.getKey(), each.getValue().json()))
+        .collect(Collectors.toSet());
   }
 
   /** This build may write as soon as it has added them, and before its watch has shown them. */

@@ -2,6 +2,9 @@ package dev.leasehold.internal.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
@@ -20,7 +23,7 @@ class TermsTest {
   private static final Signature BUY =
       new Signature("buy", 1, Signature.Kind.COMMAND, new Terms(7, List.of("x")));
 
-  record Item(int kind) {}
+  record Item(int kind, @JsonIgnore int rune) {}
 
   record Twin(int kind) {}
 
@@ -29,6 +32,12 @@ class TermsTest {
   record Pouch(@JsonValue List<Item> items) {}
 
   record Player(Pouch pouch, Twin twin, Runed runed) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  @JsonSubTypes(@JsonSubTypes.Type(Gift.class))
+  interface Mail {}
+
+  record Gift(Item item) implements Mail {}
 
   record Order(int count) {}
 
@@ -41,6 +50,7 @@ class TermsTest {
     assertThat(Terms.NONE.admit(Codecs.json(Item.class), players))
         .as("a caller of an earlier release")
         .isFalse();
+    assertThat(Terms.of(Codecs.json(Mail.class), players).argument()).isNotZero();
     assertThat(Terms.of(Codecs.json(Order.class), players)).isEqualTo(Terms.NONE);
   }
 

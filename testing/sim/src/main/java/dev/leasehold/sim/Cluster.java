@@ -5,6 +5,7 @@ import dev.leasehold.internal.copy.CopyMessage;
 import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.peer.AlarmMessages;
+import dev.leasehold.internal.peer.CensusMessage;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.wire.Message;
@@ -41,6 +42,7 @@ final class Cluster implements AutoCloseable {
               .or(Messages.declaredIn(ReplicaOrder.class))
               .or(Messages.declaredIn(ReplicaStatus.class))
               .or(PeerMessage.READER)
+              .or(CensusMessage.READER)
               .or(CopyMessage.READER)
               .or(AlarmMessages.READER));
 
