@@ -1,5 +1,7 @@
 # A new field stops only its own key
 
+This is the design of 0.8.0. Its hand-over remains. Its guesses about copies lost data, and [have been replaced](held-fields.md).
+
 ## The problem
 
 [The rule of 0.7](unknown-fields.md) was sound, and was an outage. A process that had read one value with an unknown field wrote nothing of that class until it restarted.

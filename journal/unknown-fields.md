@@ -3,7 +3,7 @@
 0.4.0 to 0.6.0 [carried such fields](json-codec.md#fields-that-an-old-build-does-not-know) through an old build's writes: with the very object, with the key, or with a declared identity.
 Each release mended the cases that the last check had found, and a check of 0.6.0 found seven more.
 
-0.8.0 has [narrowed part 2](added-fields.md) to the objects that were read.
+0.8.0 has [narrowed part 2](added-fields.md) to the objects that were read. That lost data, so 0.9.0 [brought it back](held-fields.md), but for registered procedures.
 
 ## The rule
 
