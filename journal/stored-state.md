@@ -76,7 +76,17 @@ so only the mapper's row is beyond doubt. Encoding alone is level within that no
 The first version sent every object through the general path. In one run a plain record's change at the owner was then 27 to 35% slower than 0.7.2's. Objects whose fields are all plain now have a loop of their own.
 
 Values that are mostly converted leaves, or whose setters copy their lists, were first 1.4 to 3 times slower than in 0.7.2 (a read of 16 dates and decimals: 7.1 → 17.6 µs). Now such a value is encoded once as a whole, and its leaves are judged
-only if that differs (7.0 to 9.9 µs in three runs). Code that provably only looks at its arguments gets no snapshot (a bean: 6.3 → 2.1 to 4.9, against 2.8). A list of `@JsonValue` wrappers is still slower: 1.3 → 1.8 µs to read, and 2.9 → 3.4 to write.
+only if that differs (7.0 to 9.9 µs in three runs). Code that provably only looks at its arguments gets no snapshot (a bean: 6.3 → 2.1 to 4.9, against 2.8). A list of `@JsonValue` wrappers was still slower in 0.8.0: 1.3 → 1.8 µs to read, and 2.9 → 3.4 to write.
+
+Each read encoded such a list again, to see that the creators had changed nothing. A wrapper whose one field is a scalar now has a shape of its own, which compares that field with what was stored.
+These are µs of CPU for 16 wrappers, in three alternating runs on a busy machine. Each is the best of eight rounds. Wrappers of anything else are still leaves, and were not measured.
+
+| | 0.7.2 | 0.8.0 | With `WrapperShape` |
+|---|---|---|---|
+| Records of a `long`, read | 1.54, 1.37, 1.49 | 1.72, 1.62, 1.63 | 1.33, 0.98, 0.96 |
+| The same, checked write | 2.92, 2.62, 2.79 | 2.84, 2.98, 2.70 | 1.71, 1.55, 1.56 |
+| Classes of a `String`, read | 1.35, 1.32, 1.25 | 1.71, 1.82, 1.65 | 0.84, 0.91, 0.83 |
+| The same, checked write | 2.99, 2.98, 2.69 | 3.27, 3.19, 3.28 | 3.11, 2.69, 2.37 |
 
 ## What a model-run test found in the first version
 

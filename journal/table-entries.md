@@ -45,7 +45,7 @@ The flag that remains only lets a later build add another field of that kind, or
 | The same, the other way: a zero that 0.7.2 left out reads as a changed default | **Not closed.** The bytes are those of a value from before the field existed, for which the default is right, and 0.7.2 recorded nothing else. Refusing them would refuse every added field with a default. It needs the default to change before any build with the `@JsonInclude` has opened the table on 0.8.0 |
 | A registered procedure copies an object from a static cache | Its writes are checked for objects that were read in part, like any other |
 | An old build copies an object with an unset field into a table whose entry lacks it | It is stored without the field, like every older value there, and reads as the default. Accepted |
-| A default is found by making blank objects | If that is wrong, a stored constant that an old build leaves out reads as something else |
+| A default is found by making blank objects | If that is wrong, a stored constant that an old build leaves out reads as something else. It was wrong, and [has been replaced](defaults.md) |
 | The entry's shard is down | A running member needs nothing from it. A new one opens the table after its timeout, and its writes to that table wait, on every shard. That is new, and is the price of the check |
 | An old member meets a field before its watch rings | A write that is refused reads the entry once and runs again. An object that was read too early is judged again when it is written. A `get` and a `put` of the result that both fall within that gap are still refused; none was in 36,902 such pairs in three runs |
 | 400 members open a new table at once | Half with each build, all in one JVM that shared 4 cores with the servers. The median was 1.0, 1.5 and 1.4 s, and the longest 2.7, 2.9 and 2.3 s. No first call failed |

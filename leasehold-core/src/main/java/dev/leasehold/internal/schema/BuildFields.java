@@ -151,7 +151,8 @@ final class BuildFields {
       case "row" -> Step.COLUMN;
       case "list", "set" -> Step.ELEMENT;
       case "map", "unordered-map" -> Step.MAP_VALUE;
-      case "one-of", "converted" -> Step.SUBTYPE;
+      case "one-of" -> Step.SUBTYPE;
+      case "converted" -> Step.PART;
       default -> Step.FIELD;
     };
   }

@@ -35,19 +35,17 @@ final class EntryMerge {
   private final BuildFields build;
   private final List<List<Line>> places = new ArrayList<>();
   private final Map<List<Object>, Integer> merged = new HashMap<>();
-
-  /** Whether only builds of 0.8.0 have opened the table. They have recorded less. */
   private final boolean isOfRelease08;
+
+  /** Where one build has an enum, and this one takes any text. */
+  private final Set<Pair> mixesTexts = new HashSet<>();
 
   private boolean changed;
 
   private EntryMerge(SchemaEntry entry, BuildFields build) {
     this.entry = entry;
     this.build = build;
-    isOfRelease08 =
-        entry.places().stream()
-            .flatMap(List::stream)
-            .noneMatch(line -> line.step().isNewerThan08());
+    isOfRelease08 = entry.isOfRelease08();
   }
 
   /**
@@ -98,7 +96,16 @@ final class EntryMerge {
         names.renaming(own).ifPresent(lines::add);
       }
     }
+    Line any = Line.bare(Step.ANY, "");
+    if (mixesTexts.contains(pair) && !lines.contains(any)) {
+      changed = true;
+      lines.add(any);
+    }
     return place;
+  }
+
+  private static boolean hasConstants(List<Line> lines) {
+    return lines.stream().anyMatch(line -> line.step() == Step.CONSTANT);
   }
 
   /** Passes one of the entry's lines on, with what the build says of it. */
@@ -117,6 +124,11 @@ final class EntryMerge {
       remark = both.remark();
     }
     changed |= !line.equals(known);
+    if (own != null
+        && hasConstants(entry.at(known.holds()))
+        && !hasConstants(build.entry.at(own.holds()))) {
+      mixesTexts.add(below(known, own));
+    }
     lines.add(line.holding(place(below(known, own), path, converts)));
     Stream.ofNullable(remark).forEach(lines::add);
   }
@@ -218,11 +230,15 @@ final class EntryMerge {
                 former == null ? new Pair(SchemaEntry.NOTHING, own.holds()) : below(former, own),
                 path,
                 converts));
+    BuildFields.Field field = build.field(pair.own, own);
     if (former == null && own.step() == Step.FIELD && pair.known != SchemaEntry.NOTHING) {
       requireNoRename(pair, own, above);
+      if (field != null && field.missing().isOnlyCopied()) {
+        // No stored value has had this field filled, so every build can be held to its default.
+        line = line.withDefault(field.missing().initialJson(), line.notes());
+      }
       line = asGuest(line.with(Note.ADDED));
     }
-    BuildFields.Field field = build.field(pair.own, own);
     if (field == null) {
       lines.add(line);
       return;

@@ -53,7 +53,9 @@ public record Line(
      */
     DEFAULT,
     /** Says that no build has told its name from any of its aliases. Its kind is their step. */
-    RENAMED;
+    RENAMED,
+    /** A type that is somewhere inside a converted leaf. */
+    PART;
 
     boolean isNewerThan08() {
       return compareTo(ANY) > 0;
@@ -76,9 +78,9 @@ public record Line(
     return step == wanted && name.equals(wantedName);
   }
 
-  /** Whether it stands for something in the values, and not for a remark on another line. */
+  /** Whether it has a known place in the values, as a remark on another line has not. */
   public boolean isStored() {
-    return !kinds.isEmpty() && step != Step.DEFAULT && step != Step.RENAMED;
+    return !kinds.isEmpty() && (step == Step.CONSTANT || !step.isNewerThan08());
   }
 
   /** Returns it as a build that lacks it sees it. */
@@ -123,7 +125,7 @@ public record Line(
       case CONSTANT -> above + "=" + name;
       case COLUMN, ELEMENT -> above + "[" + name + "]";
       case MAP_VALUE -> above + "{}";
-      case SUBTYPE -> above + "<" + name + ">";
+      case SUBTYPE, PART -> above + "<" + name + ">";
       case ANY -> above + ".*";
     };
   }

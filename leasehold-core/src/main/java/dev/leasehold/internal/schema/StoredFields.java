@@ -39,8 +39,20 @@ public final class StoredFields {
   private final SchemaEntry entry;
   private final byte[] bytes;
 
+  private final @Nullable Visitor visitor;
+
+  /** Is shown each part of the value that has a line. */
+  interface Visitor {
+    void see(Line line, String path, Span part);
+  }
+
   /** Bytes that are not JSON have no fields. */
   public StoredFields(SchemaEntry entry, byte[] bytes) {
+    this(entry, bytes, null);
+  }
+
+  StoredFields(SchemaEntry entry, byte[] bytes, @Nullable Visitor visitor) {
+    this.visitor = visitor;
     this.entry = entry;
     this.bytes = bytes;
     Line root = entry.find(SchemaEntry.TOP, Step.VALUE, "");
@@ -129,11 +141,17 @@ public final class StoredFields {
 
   /** {@code typeIds} are the fields of this object that have chosen its class. */
   private void enter(@Nullable Line line, String above, Span value, List<String> typeIds) {
+    if (line != null && visitor != null) {
+      visitor.see(line, line.pathBelow(above), value);
+    }
     if (line == null || line.holds() == SchemaEntry.NOTHING) {
       return;
     }
     int place = line.holds();
     String path = line.pathBelow(above);
+    if (!value.parts().isEmpty() && first(place, Step.PART) != null) {
+      unclear.add(path);
+    }
     Line typeId = first(place, Step.TYPE_ID);
     Line each =
         first(place, value.token() == JsonToken.START_ARRAY ? Step.ELEMENT : Step.MAP_VALUE);

@@ -1,9 +1,11 @@
 package dev.leasehold.internal.schema;
 
 import static com.fasterxml.jackson.annotation.JsonFormat.Shape.NUMBER;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -13,6 +15,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.json.JsonCodec;
@@ -104,6 +107,24 @@ class ConstantsTest {
     Builds.of(Original.class, Split.class, Reordered.class);
   }
 
+  enum Lenient {
+    RARE;
+
+    @JsonCreator
+    static Lenient of(String unused) {
+      return RARE;
+    }
+  }
+
+  record Both(Aliased helm, Lenient boots) {}
+
+  @Test
+  void oneEnumsAliasDoesNotHideTheNewConstantOfAnother() {
+    assertThat(Builds.of().rewrite(Both.class, "{'helm':'EPIC'}")).contains("'helm':'RARE'");
+    assertThatThrownBy(() -> Builds.of().read(Both.class, "{'boots':'EPIC'}"))
+        .hasMessageContaining("boots");
+  }
+
   enum Coded {
     @JsonProperty("a")
     RARE,
@@ -162,6 +183,31 @@ class ConstantsTest {
 
   record Skipping<T>(@JsonSetter(nulls = Nulls.SKIP) T held) {}
 
+  static final class Delegating<T> {
+    public T held;
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    Delegating(Map<String, T> fields) {
+      held = fields.get("held");
+    }
+  }
+
+  @JsonDeserialize(as = Implemented.class)
+  interface Abstract<T> {
+    T getHeld();
+  }
+
+  static final class Implemented<T> implements Abstract<T> {
+    public T held;
+
+    @Override
+    public T getHeld() {
+      return held;
+    }
+  }
+
+  record RootWrapped<T>(T held) {}
+
   @ParameterizedTest
   @ValueSource(
       classes = {
@@ -172,12 +218,16 @@ class ConstantsTest {
         InEnumSet.class,
         InEnumMap.class,
         Wrapped.class,
-        Skipping.class
+        Skipping.class,
+        Delegating.class,
+        Abstract.class,
+        RootWrapped.class
       })
   void aMappersOrdinalsAreFoundWhereverTheyAre(Class<?> holder) {
     ObjectMapper mapper =
         new ObjectMapper()
             .registerModule(new Jdk8Module())
+            .configure(SerializationFeature.WRAP_ROOT_VALUE, holder == RootWrapped.class)
             .enable(
                 SerializationFeature.WRITE_ENUMS_USING_INDEX,
                 SerializationFeature.WRITE_ENUM_KEYS_USING_INDEX);

@@ -156,6 +156,49 @@ class DefaultsTest {
     assertThat(Builds.of().read(Caps.class, "{'options':{}}").options.volume).isEqualTo(3);
   }
 
+  record Bag(List<Plain> items) {}
+
+  record Slotted(String name, int slot) {}
+
+  record CopyingBag(List<Slotted> items) {
+    CopyingBag {
+      items = items == null ? List.of(new Slotted("sword", 1)) : items;
+      items = items.stream().map(item -> new Slotted(item.name(), item.slot())).toList();
+    }
+  }
+
+  record FillingBag(List<Slotted> items) {
+    FillingBag {
+      items =
+          items.stream()
+              .map(item -> item.slot() == 0 ? new Slotted(item.name(), 3) : item)
+              .toList();
+    }
+  }
+
+  record CountingBag(List<Slotted> items) {
+    CountingBag {
+      items = items.stream().map(item -> new Slotted(item.name(), item.name().length())).toList();
+    }
+  }
+
+  @Test
+  void anAddedFieldCanBeUnsetUnlessAHolderFillsIt() {
+    String without = "{'items':[{'name':'axe'}]}";
+    String unset = "{'items':[{'name':'axe','slot':0}]}";
+    assertThat(Builds.of(Bag.class, CopyingBag.class).rewrite(Bag.class, unset)).isEqualTo(without);
+    assertThatThrownBy(() -> Builds.of(Bag.class, CopyingBag.class).read(FillingBag.class, without))
+        .hasMessageContaining("@Retired");
+
+    Slotted filled = new Slotted("axe", 3);
+    assertThat(Builds.of(Bag.class).read(FillingBag.class, without).items())
+        .containsExactly(filled);
+    assertThat(Builds.of(Bag.class).read(CountingBag.class, without).items())
+        .containsExactly(filled);
+    assertThatThrownBy(() -> Builds.of(Bag.class, FillingBag.class).read(Bag.class, unset))
+        .hasMessageContaining("slot");
+  }
+
   /** These two stand for one class in two JVMs, each of which has listed a set. */
   record OneOrder(String name, List<String> tags) {
     OneOrder {

@@ -108,6 +108,39 @@ class FieldsInLeavesTest {
         .hasMessageContaining("lives");
   }
 
+  @JsonInclude(NON_DEFAULT)
+  static final class Reviving extends Skipping {
+    public long lives = 5;
+
+    public void setName(String given) {
+      name = given;
+      lives = given.length();
+    }
+  }
+
+  @Test
+  void itsSettersCannotChangeWhatWasLeftOut() {
+    assertThatThrownBy(() -> Builds.of(FiveLives.class).read(Reviving.class, "{'name':'bow'}"))
+        .hasMessageContaining("lives");
+  }
+
+  static long setting;
+
+  @JsonInclude(NON_DEFAULT)
+  static class Configured extends Skipping {
+    public long lives = setting;
+  }
+
+  static final class Reconfigured extends Configured {}
+
+  @Test
+  void norCanASetting() {
+    setting = 3;
+    Builds builds = Builds.of(Configured.class);
+    setting = 5;
+    builds.refuses(Reconfigured.class, "$.lives");
+  }
+
   record Hero(AtomicReference<Worn> held) {}
 
   @Test

@@ -5,10 +5,9 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
 import dev.leasehold.internal.schema.SchemaEntry;
-import dev.leasehold.internal.schema.StoredFields;
-import java.util.List;
+import dev.leasehold.internal.schema.ValueCheck;
 
-/** Keeps a field that no build has out of a table, since no build could then write that key. */
+/** Keeps a value out of a table if no build could then read or write its key. */
 final class FieldCheck {
   private final String table;
   private final SchemaEntry entry;
@@ -23,14 +22,9 @@ final class FieldCheck {
     return SchemaEntry.of(entries.get(table));
   }
 
-  /** Throws {@link IllegalArgumentException}, which names each such field of a value. */
+  /** Throws {@link IllegalArgumentException}, which says what is wrong with a value. */
   void require(byte[] value) {
-    List<String> strangers = new StoredFields(entry, value).strangers();
-    if (!strangers.isEmpty()) {
-      throw new IllegalArgumentException(
-          "the value has %s, which no build of the table '%s' has. `leasehold schema` lists its fields"
-              .formatted(String.join(" and ", strangers), table));
-    }
+    new ValueCheck(entry).require(table, value);
     if (table.equals(SchemaEntry.TABLE)) {
       try {
         var unused = SchemaEntry.of(value);

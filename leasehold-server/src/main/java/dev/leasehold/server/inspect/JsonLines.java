@@ -19,8 +19,12 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +49,17 @@ final class JsonLines {
           .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
           .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
           .build();
+
+  /** RFC 3339, and the space and the shorter offsets with which databases print a time. */
+  private static final DateTimeFormatter TIME =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE)
+          .appendPattern("['T'][ ]")
+          .append(DateTimeFormatter.ISO_LOCAL_TIME)
+          .appendPattern("[XXX][X]")
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
 
   private static final String FIELDS = "value, text, int64 or base64";
 
@@ -162,7 +177,7 @@ final class JsonLines {
 
   private static Instant instant(String text) {
     try {
-      Instant time = Instant.parse(text);
+      Instant time = TIME.parse(text, Instant::from);
       require(
           time.isBefore(Instant.now().plus(Limits.MAX_TIME_TO_LIVE)),
           "it expires in over 100 years");

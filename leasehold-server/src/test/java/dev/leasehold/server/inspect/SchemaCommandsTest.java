@@ -11,6 +11,7 @@ import dev.leasehold.Table;
 import dev.leasehold.server.config.Protection;
 import dev.leasehold.server.inspect.TestCluster.Outcome;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,6 +69,26 @@ class SchemaCommandsTest {
     assertThat(imported.err()).contains("Line 1", "$.glod");
     assertThat(players.get("ada")).isNull();
     assertThat(players.get("bo")).isEqualTo(new Player(2));
+  }
+
+  @Test
+  void putRefusesAFileThatIsNotJson() throws IOException {
+    Table<Player> players = game.table("typed", Codecs.json(Player.class));
+    players.put("ada", new Player(1));
+    Path file = Files.writeString(folder.resolve("ada.json"), "{\n\"gold\":2,\n}");
+    assertThat(cluster.run("put", "typed/ada", "--file", file.toString()).err())
+        .contains("not JSON");
+    assertThat(players.get("ada")).isEqualTo(new Player(1));
+  }
+
+  @Test
+  void aLineMayExpireAtATimeAsADatabasePrintsIt() {
+    for (String time :
+        List.of("T12:00:00Z", " 13:00:00+01", "T17:30:00+0530", " 17:30:00.0+05:30")) {
+      String line = "{\"key\":\"ada\",\"int64\":1,\"expires\":\"2030-01-31" + time + "\"}";
+      assertThat(JsonLines.read(line.getBytes(StandardCharsets.UTF_8)).expires())
+          .isEqualTo("2030-01-31T12:00:00Z");
+    }
   }
 
   @Test

@@ -106,17 +106,30 @@ public final class ClassFiles {
 
   /** Returns a digest of the instructions of some methods, and of all that they call. */
   public long digestOf(Set<Executable> methods) {
-    Set<Body> bodies = new HashSet<>();
-    methods.forEach(
-        code -> bodies.addAll(new Reach(this, find(code.getDeclaringClass(), code)).met));
     long sum = 0;
-    for (Body body : bodies) {
+    for (Body body : reachedBy(methods)) {
       ClassWriter alone = new ClassWriter(0);
       alone.visit(Opcodes.V11, 0, Type.getInternalName(body.owner), null, null, null);
       Objects.requireNonNull(body.code).accept(alone);
       sum += Digest.ofText(new String(alone.toByteArray(), StandardCharsets.ISO_8859_1));
     }
     return sum;
+  }
+
+  /** Whether some methods, and all that they call, only {@linkplain Copying copy} a field. */
+  public boolean onlyCopy(Set<Executable> methods, Field field) {
+    try {
+      return new Copying(field, reachedBy(methods)).isAll();
+    } catch (AnalyzerException notUnderstood) {
+      return false;
+    }
+  }
+
+  private Set<Body> reachedBy(Set<Executable> methods) {
+    Set<Body> bodies = new HashSet<>();
+    methods.forEach(
+        code -> bodies.addAll(new Reach(this, find(code.getDeclaringClass(), code)).met));
+    return bodies;
   }
 
   /** False for a class that was made at run time, and in a native image. */

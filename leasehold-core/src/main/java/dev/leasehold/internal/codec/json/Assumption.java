@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Assumption {
   final Property property;
-  private final Node json;
+  final Node json;
   private final @Nullable Object value;
   private final boolean countsAsStored;
 

@@ -91,10 +91,6 @@ abstract class Binding {
     return object != null ? object.storedFields : bound(type).kept;
   }
 
-  final boolean areSynonyms(String one, String other) {
-    return synonyms.values().stream().anyMatch(all -> all.contains(one) && all.contains(other));
-  }
-
   final byte[] write(
       Shape shape,
       @Nullable Object value,

@@ -76,6 +76,10 @@ final class ClassRules {
     }
   }
 
+  boolean returns(Class<?> type, Method getter, Field field) {
+    return field.equals(files.flowOf(type, getter).returnedField());
+  }
+
   boolean fillsAField(Class<?> type, Method getter) {
     return files.canRead(type) && !files.flowOf(type, getter).assigned().isEmpty();
   }

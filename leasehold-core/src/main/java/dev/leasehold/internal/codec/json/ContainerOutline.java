@@ -66,6 +66,11 @@ final class ContainerOutline implements Outline {
   }
 
   @Override
+  public boolean open() {
+    return kind.equals("converted") && !members().isEmpty();
+  }
+
+  @Override
   public List<Member> members() {
     return members.get();
   }

@@ -110,6 +110,6 @@ final class ConvertedShape extends Shape {
 
   @Override
   public boolean open() {
-    return kind.equals("converted") || kind.equals("any");
+    return true;
   }
 }

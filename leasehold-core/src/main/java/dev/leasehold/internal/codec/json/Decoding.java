@@ -239,7 +239,7 @@ final class Decoding implements Snapshots.Knowledge {
     }
   }
 
-  private @Nullable Assumption assumptionOf(Property property) {
+  @Nullable Assumption assumptionOf(Property property) {
     return view == null ? null : view.assumptions.get(property);
   }
 

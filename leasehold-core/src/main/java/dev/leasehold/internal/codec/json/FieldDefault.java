@@ -96,10 +96,37 @@ public final class FieldDefault {
     return known == null ? null : known.json();
   }
 
+  /** Whether it would be a constant but for holders that copy its objects, or make new ones. */
+  public boolean isOnlyCopied() {
+    return own.proof == Proof.CONSTANT
+        && proof() == Proof.DERIVED
+        && initialValue() != null
+        && property.backing.stream()
+            .allMatch(
+                field ->
+                    new ClassFiles()
+                        .onlyCopy(
+                            holder.binding.filledByHolders.getOrDefault(field, own).code, field));
+  }
+
   /** Returns the JSON of what it holds before any setter or holder has run, or {@link #VARIES}. */
   public String initialJson() {
-    DefaultValue known = isStampedByItsClass() ? null : initialValue();
+    DefaultValue known = isStampedByItsClass() && !isLeftOutByJackson() ? null : initialValue();
     return known == null ? VARIES : known.json();
+  }
+
+  /** Jackson leaves out even a default that comes from a setting, so the entry must know that. */
+  private boolean isLeftOutByJackson() {
+    Property.Omission omission = holder.isOnlyOutline ? property.omission : null;
+    DefaultValue known = omission == null ? null : initialValue();
+    try {
+      return omission != null
+          && known != null
+          && omission.covers(
+              holder.binding.mapped().mapper::getSerializerProviderInstance, known.value());
+    } catch (IOException neverWritten) {
+      return false;
+    }
   }
 
   /** Returns a digest of the code that may put something else in the place of that. */

@@ -6,6 +6,7 @@ import dev.leasehold.internal.codec.Contents;
 import dev.leasehold.internal.codec.Snapshots;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalAmount;
@@ -42,6 +43,8 @@ final class LeafCheck {
 
   /** Whether the leaf holds a set or a map, which it may write as a list or a text in any order. */
   private boolean unordered;
+
+  private @Nullable Class<?> enumType;
 
   LeafCheck(Decoding in) {
     this.in = in;
@@ -140,6 +143,10 @@ final class LeafCheck {
   private void compare(ConvertedShape shape, Node stored, @Nullable Object value)
       throws IOException {
     Node seen = in.binding.trace(shape, value, in.echoes());
+    enumType =
+        value instanceof Enum<?> constant && shape.declared.isEnum()
+            ? constant.getDeclaringClass()
+            : null;
     unordered = !isContainer(value) && holdsUnordered(value);
     if (stored.kind == Node.Kind.NUMBER
         && in.at instanceof Property field
@@ -169,12 +176,22 @@ final class LeafCheck {
 
   private boolean isSameScalar(Node stored, Node seen) {
     return Spellings.same(stored, seen)
-        || in.binding.areSynonyms(stored.text, seen.text)
+        || areSynonyms(stored.text, seen.text)
         || in.binding.namedDates.stream().anyMatch(dates -> dates.areSame(stored, seen))
         || (unordered
             && stored.kind == Node.Kind.TEXT
             && seen.kind == Node.Kind.TEXT
             && Spellings.sameLetters(stored.text, seen.text));
+  }
+
+  /** One enum's alias must not excuse the fallback of another. */
+  private boolean areSynonyms(String stored, String seen) {
+    return in.binding.synonyms.entrySet().stream()
+        .filter(each -> each.getValue().contains(stored) && each.getValue().contains(seen))
+        .anyMatch(
+            each ->
+                enumType == null
+                    || (each.getKey() instanceof Field constant && constant.getType() == enumType));
   }
 
   private void compareFields(String place, Node stored, Node seen, Node again) {
@@ -208,6 +225,16 @@ final class LeafCheck {
     if (!strangers.isEmpty()) {
       unknown.add(new Unknown(stored, seen, strangers));
     }
+    ObjectShape outline = in.binding.outlined.get(seen.type());
+    for (Node filled : others) {
+      Assumption meant =
+          outline != null && outline.byName.get(filled.name) instanceof Property own
+              ? in.assumptionOf(own)
+              : null;
+      if (meant != null) {
+        compare(meant.property.place, meant.json, filled, filled);
+      }
+    }
     if (others.stream().anyMatch(field -> entries || bound.isFurther(field.name))) {
       grown = place;
     }
@@ -227,10 +254,7 @@ final class LeafCheck {
         ? same
         : seen.children.stream()
             .filter(other -> stored.field(other.name) == null)
-            .filter(
-                other ->
-                    Spellings.sameText(name, other.name)
-                        || in.binding.areSynonyms(name, other.name))
+            .filter(other -> Spellings.sameText(name, other.name) || areSynonyms(name, other.name))
             .findAny()
             .orElse(null);
   }

@@ -15,15 +15,17 @@ import com.fasterxml.jackson.databind.ser.std.BeanSerializerBase;
 import com.fasterxml.jackson.databind.ser.std.JsonValueSerializer;
 import com.fasterxml.jackson.databind.ser.std.ReferenceTypeSerializer;
 import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
+import com.fasterxml.jackson.databind.util.Converter;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import dev.leasehold.internal.codec.json.MapperShapes.Site;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,31 +104,49 @@ final class LeafOutlines {
           new BeanShapes(
                   shapes, type, site, NameTransformer.NOP, bean, shapes.deserializerOf(type, site))
               .outline();
-      return object == null ? leaf : object;
+      Map<String, JavaType> fields = new TreeMap<>();
+      bean.properties().forEachRemaining(field -> fields.put(field.getName(), field.getType()));
+      return object != null ? object : parts(leaf, fields, Site.NONE);
+    } else if (writer instanceof StdDelegatingSerializer) {
+      Converter<?, ?> converter = config.introspect(type).findSerializationConverter();
+      return converter == null
+          ? leaf
+          : shapes.shapeOf(converter.getOutputType(config.getTypeFactory()), Site.NONE);
     } else if (writer instanceof ContainerSerializer && type.isArrayType()) {
       return container(type, true, shapes.shapeOf(type.getContentType(), site));
     }
+    Map<String, JavaType> parameters = new TreeMap<>();
+    type.getBindings()
+        .getTypeParameters()
+        .forEach(each -> parameters.put("parameter " + (parameters.size() + 1), each));
     return writer.getClass().getName().startsWith("com.fasterxml.")
-            && !(writer instanceof StdDelegatingSerializer)
-        ? parameters(leaf, type, site)
+        ? parts(leaf, parameters, site)
         : leaf;
   }
 
-  /** Where a multimap or an entry has its parts is not known, only of which types they are. */
-  private Outline parameters(ConvertedShape leaf, JavaType type, Site site) throws IOException {
-    List<Shape> parts = new ArrayList<>();
-    for (JavaType parameter : type.getBindings().getTypeParameters()) {
-      parts.add(shapes.shapeOf(parameter, site));
+  /**
+   * For a leaf such as a multimap, of whose parts only the types are known, and not where they
+   * stand.
+   */
+  Outline parts(ConvertedShape leaf, Map<String, JavaType> types, Site site) throws IOException {
+    Map<String, Shape> parts = new TreeMap<>();
+    for (Map.Entry<String, JavaType> each : types.entrySet()) {
+      parts.put("in " + each.getKey(), shapes.shapeOf(each.getValue(), site));
     }
-    return parts.isEmpty()
-        ? leaf
-        : new ContainerOutline(
-            leaf.kind(),
-            () ->
-                IntStream.range(0, parts.size())
-                    .mapToObj(i -> parts.get(i).asMember("parameter " + (i + 1)))
-                    .toList(),
-            List::of);
+    Supplier<List<Outline.Member>> members =
+        () ->
+            parts.entrySet().stream()
+                .map(
+                    each ->
+                        new Outline.Member(
+                            each.getKey(),
+                            Set.of(),
+                            leaf.kind(),
+                            each.getValue().outline(),
+                            null,
+                            false))
+                .toList();
+    return parts.isEmpty() ? leaf : new ContainerOutline(leaf.kind(), members, List::of);
   }
 
   Outline container(JavaType type, boolean keepsOrder, Shape content) {

@@ -36,7 +36,7 @@ final class MapperBinding extends Binding {
   final ObjectMapper mapper;
 
   /** The whole value as one converted leaf. */
-  final Shape whole;
+  final ConvertedShape whole;
 
   private final ObjectReader reader;
   private final ObjectWriter writer;
@@ -66,6 +66,11 @@ final class MapperBinding extends Binding {
             (json, context) -> reader.readValue(json),
             false);
     shapes = new MapperShapes(this);
+    whole.inside =
+        () ->
+            lookInto(
+                whole,
+                () -> shapes.leaves.parts(whole, Map.of("root", type), MapperShapes.Site.NONE));
     try {
       boolean wrapped = mapper.getSerializationConfig().useRootWrapping();
       // The settings of an application's parser and generator show only in real bytes.

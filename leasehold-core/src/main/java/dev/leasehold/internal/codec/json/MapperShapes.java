@@ -22,6 +22,7 @@ import com.fasterxml.jackson.databind.jsontype.TypeIdResolver;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.fasterxml.jackson.databind.ser.ContainerSerializer;
 import com.fasterxml.jackson.databind.ser.std.BeanSerializerBase;
+import com.fasterxml.jackson.databind.ser.std.JsonValueSerializer;
 import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import dev.leasehold.internal.codec.Contents;
@@ -143,8 +144,10 @@ final class MapperShapes {
     }
     JsonSerializer<?> writer = serializerOf(type, site);
     JsonDeserializer<?> reader = deserializerOf(type, site);
-    if (reader instanceof Callbacks.Reading) {
-      return objectShape(type, site);
+    if (reader instanceof Callbacks.Reading bean) {
+      return writer.getClass() == JsonValueSerializer.class
+          ? WrapperShape.of(this, type, site, bean)
+          : objectShape(type, site);
     }
     if (!isStandard(writer) || !isStandard(reader)) {
       return null;

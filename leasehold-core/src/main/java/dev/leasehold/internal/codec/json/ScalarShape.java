@@ -145,7 +145,19 @@ final class ScalarShape extends Shape {
 
   @Override
   @Nullable Object read(Decoding in, JsonToken token) throws IOException {
-    JsonParser json = in.json;
+    Object value = readPlain(in.json, token);
+    return value != null ? value : convert(in, token);
+  }
+
+  private @Nullable Object convert(Decoding in, JsonToken token) throws IOException {
+    if (hasOnlyItsNames && in.json.getText().matches("\\p{L}.*")) {
+      throw new IOException(type.getName() + " has no constant " + in.json.getText());
+    }
+    return converted.get().read(in, token);
+  }
+
+  /** Returns null if the token needs a conversion. */
+  @Nullable Object readPlain(JsonParser json, JsonToken token) throws IOException {
     if (token == JsonToken.VALUE_NUMBER_INT && sort == Sort.LONG) {
       return json.getLongValue();
     } else if (token == JsonToken.VALUE_NUMBER_INT && sort == Sort.INT) {
@@ -161,10 +173,7 @@ final class ScalarShape extends Shape {
     } else if (token == JsonToken.VALUE_STRING) {
       value = sort == Sort.BYTES ? json.getBinaryValue() : readText(json.getText());
     }
-    if (value == null && hasOnlyItsNames && json.getText().matches("\\p{L}.*")) {
-      throw new IOException(type.getName() + " has no constant " + json.getText());
-    }
-    return value != null ? value : converted.get().read(in, token);
+    return value;
   }
 
   /** Returns null unless this type holds the very number. */

@@ -12,6 +12,7 @@ abstract sealed class Shape implements Outline
         SequenceShape,
         MapShape,
         OptionalShape,
+        WrapperShape,
         ObjectShape,
         OneOfShape,
         ConvertedShape {

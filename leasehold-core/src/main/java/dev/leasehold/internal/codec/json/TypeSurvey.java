@@ -220,7 +220,7 @@ final class TypeSurvey {
     return declared.value();
   }
 
-  private static boolean isCustom(Annotated annotated) {
+  static boolean isCustom(Annotated annotated) {
     return CUSTOM_FORMS.stream().anyMatch(annotated::hasAnnotation);
   }
 
