@@ -3,6 +3,7 @@ package dev.leasehold.server;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.server.config.OutgoingServer;
 import dev.leasehold.server.gateway.Gateway;
 import dev.leasehold.server.monitor.Monitor;
 import dev.leasehold.server.monitor.StandardError;
@@ -59,7 +60,7 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterFile cluster = config.read();
+    ClusterFile cluster = OutgoingServer.fileFor(listen, config.read());
     Monitor monitor =
         http == null
             ? null

@@ -2,6 +2,7 @@ package dev.leasehold.internal.actor;
 
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -39,12 +40,25 @@ public interface Env extends Executor {
    */
   default void offerDetour(Address leader, Address follower) {}
 
+  /** Returns a sentence for each detour that is in use. Any thread may ask. */
+  default List<String> detours() {
+    return List.of();
+  }
+
   /** Names a server that may have to be called, so that its host is looked up beforehand. */
   default void expect(Address server) {}
 
   /** Whether many bytes are still on their way to or from a peer. */
   default boolean isBackedUp(Address peer) {
     return false;
+  }
+
+  /**
+   * Returns when part of a message last came from a peer, or its connection last got room again.
+   * That is {@link Long#MIN_VALUE} if no message has been so large.
+   */
+  default long progressNanos(Address peer) {
+    return Long.MIN_VALUE;
   }
 
   /**

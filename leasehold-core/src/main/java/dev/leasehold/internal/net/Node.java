@@ -224,6 +224,16 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
+    public long progressNanos(Address peer) {
+      return linkTable.progressNanos(peer);
+    }
+
+    @Override
+    public List<String> detours() {
+      return linkTable.detours;
+    }
+
+    @Override
     public void offerDetour(Address leader, Address follower) {
       linkTable.offerDetour(leader, follower);
     }

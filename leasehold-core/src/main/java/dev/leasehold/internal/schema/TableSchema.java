@@ -9,7 +9,6 @@ import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.store.Key;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What one member knows of a JSON table's entry. Only its engine changes it. */
@@ -55,6 +55,14 @@ public final class TableSchema {
     return verdict.isDone() && refusal() == null;
   }
 
+  /**
+   * Whether a value can be shown before the entry has admitted this build. One that does not fit
+   * could take a missing field, an ordinal or a place in an array in another sense than its writer.
+   */
+  public boolean readsWithoutEntry(byte[] bytes) {
+    return build.spellsAllOut(bytes) && codec.writesAgain(bytes);
+  }
+
   /** Returns why this build must not use the table, or null if nothing says so yet. */
   public @Nullable String refusal() {
     return verdict.getNow(Optional.empty()).orElse(null);
@@ -83,14 +91,25 @@ public final class TableSchema {
     guests = Guests.of(entry, build);
     known = withOwnFields(entry);
     lacked = Guests.lacked(known, build);
+    codec.assume(Guests.keepDefaults(known, build));
     held.learn(known);
-    Set<Setting> unset = new HashSet<>();
-    for (Map<String, Guest> ofClass : guests.values()) {
-      ofClass.forEach((name, guest) -> unset.add(new Setting(name, guest.json())));
+    if (!lacked.isEmpty()) {
+      OutdatedTypes.unset(key.name(), unsetInEveryClass());
     }
-    unset.removeIf(setting -> setting.content().equals(Guest.NEVER_UNSET.json()));
-    OutdatedTypes.unset(key.name(), unset);
     learnRetired(entry.rollout().retired());
+  }
+
+  /** A read notes only a field's name, which two classes may have with different defaults. */
+  private Set<Setting> unsetInEveryClass() {
+    Map<String, Guest> byName = new HashMap<>();
+    for (Line line : lacked) {
+      byName.merge(
+          line.name(), line.asGuest(), (one, other) -> one.equals(other) ? one : Guest.NEVER_UNSET);
+    }
+    return byName.entrySet().stream()
+        .filter(each -> !each.getValue().equals(Guest.NEVER_UNSET))
+        .map(each -> new Setting(each.getKey(), each.getValue().json()))
+        .collect(Collectors.toSet());
   }
 
   /** This build may write as soon as it has added them, and before its watch has shown them. */

@@ -17,6 +17,7 @@ import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.replication.GroupMemory;
 import dev.leasehold.server.replication.LogPosition;
+import dev.leasehold.server.replication.Quorums;
 import dev.leasehold.server.replication.ServerFacts;
 import dev.leasehold.server.replication.ServerFacts.BeginGroup;
 import dev.leasehold.server.replication.ServerFacts.CommitMark;
@@ -164,7 +165,7 @@ public final class ServerMemory implements GroupMemory, Actor {
     List<String> groups = new ArrayList<>();
     logEnds.forEach(
         (group, end) -> {
-          LogPosition mark = marks.of(GroupId.named(group));
+          LogPosition mark = marks.binding(GroupId.named(group), end);
           if (mark.isOfSameHistoryAs(end)
               && (mark.term() > end.term() || mark.index() > end.index())) {
             groups.add(group);
@@ -186,6 +187,13 @@ public final class ServerMemory implements GroupMemory, Actor {
   @Override
   public @Nullable LogPosition committedBy(String group) {
     return isAskingForMarks() ? null : marks.of(GroupId.named(group));
+  }
+
+  @Override
+  public @Nullable LogPosition committedBy(String group, long term) {
+    return isAskingForMarks()
+        ? null
+        : marks.binding(GroupId.named(group), new LogPosition(term, 0));
   }
 
   @Override
@@ -218,11 +226,14 @@ public final class ServerMemory implements GroupMemory, Actor {
     return witnessWaitEndNanos != Long.MAX_VALUE;
   }
 
-  /** A coordinator on an empty folder has forgotten what a shard told it, so it is no witness. */
+  /**
+   * A coordinator on an empty folder has forgotten what a shard told it, so it is no witness. The
+   * coordinators themselves need only half of six, since the other half may have yet to be added.
+   */
   private boolean haveMostCoordinatorsAnswered() {
     List<Address> all = book.coordinators();
     return agreement.answersOf(all).stream().filter(each -> coordinator || each.hasLog()).count()
-        > all.size() / 2;
+        >= (coordinator ? Quorums.meetingEveryMajority(all.size()) : Quorums.majority(all.size()));
   }
 
   @Override
@@ -240,8 +251,8 @@ public final class ServerMemory implements GroupMemory, Actor {
 
   @Override
   public void heardWitness(GroupId group, LogPosition position) {
-    LogPosition known = marks.of(group);
-    // A coordinator that was rebuilt owes nothing to the one before, whose terms may be higher.
+    LogPosition known = marks.binding(group, position);
+    // Only a server can name a new history of the coordinator.
     if (position.isAheadOf(known) && (group.isShard() || position.isOfSameHistoryAs(known))) {
       sawCommit(group.toString(), position);
     }

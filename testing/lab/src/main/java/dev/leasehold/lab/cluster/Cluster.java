@@ -17,6 +17,7 @@ import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.LiveGroups;
 import dev.leasehold.server.disk.Folders;
+import dev.leasehold.server.process.TicketFile;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
 import java.io.IOException;
@@ -47,6 +48,9 @@ public final class Cluster implements AutoCloseable {
 
   /** The copy that a command edits. A fault may yet restart a server that it has removed. */
   private static final String OPERATORS_FILE = "operator.properties";
+
+  /** An empty file that is there from before init until the coordinators first have a leader. */
+  private static final String NEVER_UP = "never-up";
 
   private static final String LOOPBACK = "127.0.0.1";
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(120);
@@ -91,7 +95,12 @@ public final class Cluster implements AutoCloseable {
     Path data = processes.data();
     path = data.resolve(FILE);
     if (!Files.exists(path)) {
+      Files.writeString(data.resolve(NEVER_UP), "");
       init(options, build, ports, path);
+    } else if (Files.exists(data.resolve(NEVER_UP))) {
+      // The last ticket may have been spent before an election. Servers that have begun ignore
+      // this.
+      new TicketFile(path, ClusterFile.read(path)).issue();
     }
     file = ClusterFile.read(path);
 
@@ -132,6 +141,8 @@ public final class Cluster implements AutoCloseable {
     access = Access.of(file, LOOPBACK, file.gateways().isEmpty() ? database : null);
     replicas = file.client();
     groups = file.groups().subList(0, 1);
+    leader(groups.get(0));
+    Files.deleteIfExists(data.resolve(NEVER_UP));
     awaitHealth();
     groups = LiveGroups.ask(file).all();
     awaitHealth();
@@ -237,8 +248,8 @@ public final class Cluster implements AutoCloseable {
   /** Writes the cluster file with the build's own command, so that this build can read it. */
   private static void init(ClusterOptions options, Build build, IntSupplier ports, Path path)
       throws IOException {
-    if (options.shards < 1 || (options.replicas != 3 && options.replicas != 5)) {
-      throw new IllegalArgumentException("--shards must be at least 1, and --replicas 3 or 5");
+    if (options.shards < 1 || !Set.of(3, 5, 6).contains(options.replicas)) {
+      throw new IllegalArgumentException("--shards must be at least 1, and --replicas 3, 5 or 6");
     }
     List<String> init =
         new ArrayList<>(
@@ -354,6 +365,11 @@ public final class Cluster implements AutoCloseable {
 
   /** Waits until a group has a leader and all of its replicas serve, and returns the leader. */
   public Server leader(Group group) throws IOException, InterruptedException {
+    return leader(group, 0);
+  }
+
+  /** The same, except that so many of the replicas may be missing. */
+  public Server leader(Group group, int missing) throws IOException, InterruptedException {
     long start = System.nanoTime();
     while (true) {
       checkRunning();
@@ -362,8 +378,8 @@ public final class Cluster implements AutoCloseable {
       int leader = states.indexOf(ReplicaStatus.State.LEADER);
       if (leader >= 0
           && Collections.frequency(states, ReplicaStatus.State.FOLLOWER)
-              == group.replicas().size() - 1) {
-        return servers(group).get(leader);
+              >= group.replicas().size() - 1 - missing) {
+        return servers(group).get(group.replicas().indexOf(statuses.get(leader).replica()));
       }
       if (System.nanoTime() - start > PATIENCE_NANOS) {
         throw new IOException("The group " + group.name() + " did not become whole: " + statuses);

@@ -40,16 +40,7 @@ final class Accidents {
       long nanos = world.between(50 * MILLISECOND, 5 * SECOND);
       endNanos = Math.max(endNanos, world.now() + nanos);
       List<Host> group = world.pick(site.groups());
-      List<Host> victims = site.some(group, world.chance(0.3) ? group.size() : 1);
-      switch (world.random().nextInt(3)) {
-        case 0 -> victims.forEach(host -> host.machine.pause(nanos));
-        case 1 ->
-            site.network.separate(Site.machinesOf(victims), Site.machinesOf(site.all()), nanos);
-        default -> {
-          victims.forEach(Host::kill);
-          world.after(nanos, () -> victims.forEach(Host::start));
-        }
-      }
+      site.strike(site.some(group, world.chance(0.3) ? group.size() : 1), nanos);
       site.run(10 * MILLISECOND, 2 * SECOND);
     }
     world.runFor(Math.max(0, endNanos - world.now()) + 1);
@@ -123,6 +114,11 @@ final class Accidents {
     Map<Host, Folder> others = new LinkedHashMap<>();
     group.forEach(host -> others.put(host, host.folder.copy()));
     site.requireService();
+    // Snapshots that lack nothing would rightly serve, and so make the true folders the old ones.
+    long held = others.values().stream().mapToLong(Folder::entries).max().orElseThrow();
+    while (group.stream().anyMatch(host -> host.folder.entries() <= held)) {
+      site.requireService();
+    }
     // A witness that is not heard in time is beyond the promises.
     site.network.setWeather(Network.Weather.CALM);
     site.run(3 * SECOND, 6 * SECOND);
