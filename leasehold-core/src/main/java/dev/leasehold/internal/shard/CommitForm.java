@@ -35,10 +35,18 @@ public enum CommitForm {
   private static final int CLAIMS = 2;
 
   public static CommitForm of(Commit commit) {
-    if (commit.hasAttachments()) {
-      return ATTACHED;
+    CommitForm form = WHOLE;
+    for (int i = 0; i < commit.writes().size(); i++) {
+      Commit.Write write = commit.writes().get(i);
+      if (!write.attachments().isEmpty()) {
+        return ATTACHED;
+      } else if (write.erases() || write.claims()) {
+        form = FLAGGED;
+      } else if (write.isPatch() && form == WHOLE) {
+        form = PATCHES;
+      }
     }
-    return commit.erases() || commit.claims() ? FLAGGED : commit.hasPatch() ? PATCHES : WHOLE;
+    return form;
   }
 
   /** Returns the tag, of one for each form, that goes with a commit. */

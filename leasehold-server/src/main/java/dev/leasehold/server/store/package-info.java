@@ -12,5 +12,7 @@
  * Attempts} and {@code LockWaits} are the two sides of a commit that spans shards. {@code Upkeep}
  * moves the horizon and purges idle keys. {@code Backups}, {@code BackupCut} and {@code Restore}
  * are the command's side of a backup, and {@code BackupSource} the shard's.
+ *
+ * <p>{@code ShardHistory} files the records that commits bring, as {@code HistoryLayout} describes.
  */
 package dev.leasehold.server.store;
