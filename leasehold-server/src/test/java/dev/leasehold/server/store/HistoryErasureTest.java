@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.History;
-import dev.leasehold.server.reshape.MoveMessages.ExpectHistory;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.Key;
@@ -15,6 +14,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What erasing takes out of history, besides what the store's contract can see. */
 class HistoryErasureTest extends ThreeShards {
@@ -60,14 +61,17 @@ class HistoryErasureTest extends ThreeShards {
     assertThat(history.words(a)).containsExactly("erased");
   }
 
-  @Test
-  void aKeyThatIsErasedWhileItMovesLeavesNothingAtItsTarget() {
+  /** Its records are on their way already. With a wait, the source deletes its own first. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1000})
+  void aKeyThatIsErasedWhileItMovesLeavesNothingAtItsTarget(int waitMillis) {
     keep();
     history.write(1, "secret", a, c);
     cluster.pass(1000);
-    cluster.stop(ExpectHistory.class::isInstance);
+    cluster.stop(body -> body.getClass().getSimpleName().equals("Page"));
     history.move(0, 1);
     history.erase(2, a);
+    cluster.pass(waitMillis);
     cluster.resume();
     assertThat(history.hasMoved(0)).isTrue();
     assertThat(history.words(a)).containsExactly("erased");

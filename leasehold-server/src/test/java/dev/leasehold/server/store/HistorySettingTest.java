@@ -96,6 +96,24 @@ class HistorySettingTest extends ThreeShards {
   }
 
   @Test
+  void aSettingThatComesDuringACopyHoldsTheMoveUntilItsTargetCanReadIt() {
+    other.level = Level.V0_8;
+    cluster.stop(body -> body.getClass().getSimpleName().equals("Page"));
+    history.move(0, 1);
+    cluster.call(0, new KeepHistory(ON, cluster.map())).join();
+    history.write(1, "during", a);
+    cluster.resume();
+    cluster.pass(1000);
+    assertThat(history.hasMoved(0)).isFalse();
+    assertThat(history.stored(1)).isZero();
+
+    upgrade();
+    cluster.pass(5000);
+    assertThat(history.hasMoved(0)).isTrue();
+    assertThat(history.words(a)).containsExactly("during");
+  }
+
+  @Test
   void aShardConfirmsNoSettingForKeysThatItsTargetMayServeAlready() {
     cluster.stop(body -> body.getClass().getSimpleName().equals("Adopt"));
     history.move(0, 1);
