@@ -23,7 +23,7 @@ The entry also knew no enum constants, and nothing inside a wrapper.
 It runs nothing that reaches outside its operands, since the way may be one that no real run takes. My first sketch did, and would have raised a check's alarm or left a lock held.
 A class with no arguments is simply made.
 
-This adds code where the aim was to delete some: about 750 lines for the run, and about as many for the rest. The samples are still there too (`SampledDefault`), because the fingerprints in 0.8.0's receipts were made with them. No value depends on them.
+This adds code where the aim was to delete some: about 800 lines for the run, and twice that for the rest of this entry. The samples are still there too (`SampledDefault`), because the fingerprints in 0.8.0's receipts were made with them. No value depends on them.
 
 ## Where a default is not proven
 
