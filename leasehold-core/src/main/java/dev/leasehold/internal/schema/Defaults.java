@@ -78,6 +78,17 @@ record Defaults(Line field, Line remark) {
         known.withDefault(earlier.field.unset(), notes), earlier.remark.withAliases(others));
   }
 
+  /** As {@link #addedTo}, for a build that writes the field but gives it its own value. */
+  static Line neverRead(Line known, boolean isMeant, String path) {
+    Line differing = known.with(Note.DEFAULTS_DIFFER);
+    if (!isMeant && isAmbiguous(differing.notes()) && !isAmbiguous(known.notes())) {
+      throw EntryMerge.refusal(
+          "A build leaves out %s while it is %s, and this one never reads it. If that is meant, list it in its class's @Retired",
+          path, String.valueOf(known.unset()));
+    }
+    return differing;
+  }
+
   private static boolean isAmbiguous(Set<Note> notes) {
     return notes.contains(Note.LEFT_OUT) && notes.contains(Note.DEFAULTS_DIFFER);
   }

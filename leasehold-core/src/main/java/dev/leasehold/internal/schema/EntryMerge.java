@@ -122,6 +122,8 @@ final class EntryMerge {
       changed |= !both.remark().equals(remark);
       line = both.field();
       remark = both.remark();
+    } else if (own != null && known.unset() != null) {
+      line = Defaults.neverRead(line, converts, path);
     }
     changed |= !line.equals(known);
     if (own != null

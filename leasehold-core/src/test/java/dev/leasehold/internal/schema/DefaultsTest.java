@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.leasehold.Codecs;
 import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.json.JsonCodec;
@@ -257,6 +258,16 @@ class DefaultsTest {
   void oneDeclaredChangeExcusesNoOther() {
     Builds.of(Quiet.class, MeantLoud.class, Loud.class, Quiet.class)
         .refuses(Louder.class, "$.volume");
+  }
+
+  static final class Fixed {
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public int volume = 8;
+  }
+
+  @Test
+  void aFieldThatWasLeftOutDoesNotBecomeReadOnly() {
+    Builds.of(Quiet.class).refuses(Fixed.class, "$.volume");
   }
 
   static final class Renamed {

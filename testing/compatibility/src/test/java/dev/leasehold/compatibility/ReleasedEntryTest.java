@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +62,21 @@ class ReleasedEntryTest {
     wrong.sort(Comparator.comparing(String::length));
     assertThat(wrong.stream().limit(5)).as("of %d faults", wrong.size()).isEmpty();
     assertThat(compared).isGreaterThan(COUNT);
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  record Checked(String name, List<String> tags) {
+    Checked {
+      Objects.checkIndex(2, name.length());
+    }
+  }
+
+  @Test
+  void norIsAClassThatTakesNoSamples() throws Exception {
+    try (URLClassLoader released = ReleasedCodec.load(Releases.classPath("0.8.0"))) {
+      compare(released, null, new Checked("sword", List.of()));
+    }
+    assertThat(compared).isOne();
   }
 
   private void compare(ClassLoader released, ObjectMapper mapper, Object sample) throws Exception {

@@ -83,7 +83,10 @@ final class SampledDefault {
   private Found find(@Nullable Object model) {
     return new Found(
         DefaultValue.from(
-            () -> property.valueIn(make(holder, property, model, 0)),
+            () ->
+                property.isAssignedAsGiven
+                    ? holder.creator.absent[property.parameter]
+                    : property.valueIn(make(holder, property, model, 0)),
             holder.binding,
             property.shape));
   }
