@@ -5,6 +5,7 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.DirectoryMessages.Guess;
 import dev.leasehold.internal.lease.DirectoryMessages.Placed;
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.rpc.GroupId;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
 
@@ -75,9 +77,20 @@ public final class DirectoryRole implements Role<Runnable> {
             memory, new Holdings(partition, layout.partitionMap()), env.random().nextLong());
   }
 
-  /** Has the partition check its map against what its server remembers. */
-  public DirectoryRole remembering(MapMemory remembered) {
-    maps = remembered;
+  /** Has the partition go by the last map that its own server's replica of the lease group has. */
+  public DirectoryRole remembering(Supplier<@Nullable RangeMap> logged) {
+    maps =
+        new MapMemory() {
+          @Override
+          public @Nullable RangeMap newest() {
+            return logged.get();
+          }
+
+          @Override
+          public boolean isComplete() {
+            return true;
+          }
+        };
     return this;
   }
 

@@ -11,6 +11,7 @@ import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.reshape.MoveMessages.Begin;
 import dev.leasehold.server.reshape.MoveMessages.Learn;
 import dev.leasehold.server.reshape.MoveMessages.Order;
 import dev.leasehold.server.reshape.MoveMessages.Seal;
@@ -147,13 +148,16 @@ public final class Handovers {
   }
 
   public void serve(Address from, long call, Reshaping request) {
-    if (request instanceof Order order) {
+    if ((request instanceof Begin begin && isUnvouched(begin.base()))
+        || (request instanceof Survey early && isUnvouched(early.map()))) {
+      env.send(from, new Busy(call));
+    } else if (request instanceof Order order) {
       leader.propose(order, () -> env.send(from, new Reply(call, holdings.session())));
     } else if (request instanceof Survey survey && survey.group() == holdings.group()) {
       learn(survey.map());
       // Through the log, so that a leader which has been deposed reports nothing.
       leader.propose(
-          new Learn(survey.map()),
+          new Learn(memory.isComplete() ? newest() : survey.map()),
           () -> {
             heardMap = true;
             if (survey.move() != null && canStart(survey.move())) {
@@ -177,9 +181,13 @@ public final class Handovers {
       env.send(from, new MapIs(tier, holdings.map()));
     } else if (map.version() == holdings.map().version()) {
       heardMap = true;
-    } else {
+    } else if (!isUnvouched(map)) {
       learn(map);
     }
+  }
+
+  private boolean isUnvouched(RangeMap map) {
+    return memory.isComplete() && map.version() > newest().version();
   }
 
   public void learn(RangeMap map) {

@@ -24,6 +24,14 @@ public interface MapMemory {
     return true;
   }
 
+  /**
+   * Whether every map of the group's own coordinator comes to be known here. A newer one in a
+   * message may then be that of a coordinator from before a rebuild, and must wait.
+   */
+  default boolean isComplete() {
+    return false;
+  }
+
   /** Whether the group may delete what it holds of keys that a newer map gives to others. */
   default boolean mayDiscard() {
     return true;

@@ -9,12 +9,18 @@ import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
 import dev.leasehold.internal.lease.DirectoryMessages.Placed;
 import dev.leasehold.internal.lease.DirectoryMessages.Release;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.Busy;
+import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.RosterMessages.Roster;
 import dev.leasehold.server.fence.Generation;
+import dev.leasehold.server.reshape.PlanMessages.Report;
+import dev.leasehold.server.reshape.PlanMessages.Survey;
 import dev.leasehold.store.Key;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +49,25 @@ class DirectoryRoleTest {
     List<Message> answers = script.call(acquire);
     script.run(100, true);
     assertThat(answers).containsExactly(placed(member, third.firstEpoch(), true));
+  }
+
+  @Test
+  void aRebuiltPartitionTakesOnlyAMapThatItsOwnLeaseGroupHasLogged() {
+    AtomicReference<RangeMap> logged = new AtomicReference<>();
+    Script rebuilt =
+        new Script(
+            s -> new DirectoryRole(s, s, Script.LAYOUT, Audit.NONE).remembering(logged::get));
+    RangeMap first = Script.LAYOUT.partitionMap();
+    RangeMap retired = first.with(13, first.groups());
+    rebuilt.call(new Survey(0, retired, null));
+    rebuilt.role.receive(Script.CLIENT, new MapIs(Tier.PARTITIONS, retired));
+    rebuilt.run(100, true);
+
+    logged.set(first.with(1, first.groups()));
+    List<Message> answers = rebuilt.call(new Survey(0, logged.get(), null));
+    rebuilt.run(100, true);
+
+    assertThat(((Report) answers.get(0)).map().version()).isOne();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.leasehold.sim;
 
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.server.coordinator.LeaseRole;
 import dev.leasehold.sim.log.Group;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ final class Coordinator {
   @Nullable Group<?> leases;
   long hostedVersion = -1;
   private final Map<String, LeaseRole> leaseRoles = new HashMap<>();
+  private final Map<String, RangeMap> partitionMaps = new HashMap<>();
   private boolean superseded;
 
   Coordinator(int listedGeneration) {
@@ -36,7 +38,17 @@ final class Coordinator {
 
   LeaseRole started(Env replica, LeaseRole role) {
     leaseRoles.put(replica.self().machine(), role);
+    partitionMaps.remove(replica.self().machine());
     return role;
+  }
+
+  void applied(Env replica, RangeMap partitionMap) {
+    partitionMaps.put(replica.self().machine(), partitionMap);
+  }
+
+  /** Returns the last map that the lease group's replica beside a partition's has applied. */
+  @Nullable RangeMap partitionMapAt(Env partition) {
+    return partitionMaps.get(partition.self().machine());
   }
 
   /** Returns the generation of the lease group's replica beside a partition's. */

@@ -154,10 +154,12 @@ final class Servers implements AutoCloseable {
                             coordinatorsFile(),
                             own.listedGeneration,
                             coordinatorAudit(own, first),
-                            changed ->
-                                world.after(
-                                    world.between(World.MILLISECOND, 100 * World.MILLISECOND),
-                                    () -> host(own, changed)))
+                            changed -> {
+                              own.applied(env, changed);
+                              world.after(
+                                  world.between(World.MILLISECOND, 100 * World.MILLISECOND),
+                                  () -> host(own, changed));
+                            })
                         .whenSuperseded(reason -> world.after(1, own::supersede))));
     host(own, layout.partitionMap());
   }
@@ -216,6 +218,7 @@ final class Servers implements AutoCloseable {
                             partition,
                             coordinatorAudit(own, first),
                             new DirectoryMemory(1 << 30, null))
+                        .remembering(() -> own.partitionMapAt(env))
                         .ofGeneration(() -> own.generationAt(env))));
       }
     }
