@@ -166,7 +166,8 @@ public final class Digest {
     return skipsUnset && (!declared || isSubtype(type)) ? type.getName() : type.getSimpleName();
   }
 
-  private static boolean isSubtype(Class<?> type) {
+  /** Whether another of a program's classes could stand in its place. */
+  public static boolean isSubtype(Class<?> type) {
     return (type.getSuperclass() != null && !Structure.isOfJdk(type.getSuperclass()))
         || !Arrays.stream(type.getInterfaces()).allMatch(Structure::isOfJdk);
   }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
@@ -386,6 +388,37 @@ class ArgumentsTest {
         .isTrue();
     requireAllDiffer(
         belt("Aa,BB", "axe", "bow"), belt("Aa,BB", "bow", "axe"), belt("Aa,C", "axe", "bow"));
+  }
+
+  @JsonTypeInfo(
+      use = JsonTypeInfo.Id.NAME,
+      include = JsonTypeInfo.As.EXISTING_PROPERTY,
+      property = "type",
+      visible = true)
+  @JsonSubTypes({
+    @JsonSubTypes.Type(value = Buy.class, name = "buy"),
+    @JsonSubTypes.Type(value = Sell.class, name = "sell")
+  })
+  interface Deal {}
+
+  static final class Buy implements Deal {
+    public String type = "buy";
+    public String note;
+  }
+
+  static final class Sell implements Deal {
+    public String type = "sell";
+  }
+
+  record Typed(String type) {}
+
+  @Test
+  void aFieldThatTellsSubtypesApartCountsThoughItIsUnset() {
+    Codec<Deal> deals = Codecs.json(Deal.class);
+    requireAllDiffer(of(deals, new Buy()), of(deals, new Sell()));
+    assertThat(argumentsOf(deals, new Sell()).earlierFingerprints())
+        .noneMatch(earlier -> Fingerprints.match(earlier, of(deals, new Buy())));
+    assertThat(Fingerprints.match(of(deals, new Buy()), of(new Typed("buy")))).isTrue();
   }
 
   record Odds(double value) {}

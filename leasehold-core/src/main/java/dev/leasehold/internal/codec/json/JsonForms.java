@@ -28,17 +28,17 @@ public final class JsonForms {
    */
   public static byte[] lasting(JsonCodec<?> codec, Object value, LastingForm form) {
     Node tree = form == LastingForm.BY_NAME ? codec.traceState(value) : codec.trace(value);
+    Trimming.trim(
+        codec,
+        value,
+        tree,
+        (object, field) ->
+            (form != LastingForm.WITHOUT_ZEROS || isZero(codec.binding.bound(object.type()), field))
+                && isUnset(codec, object, field, form));
     for (Node object : objectsIn(tree)) {
       BoundClass bound = codec.binding.bound(object.type());
-      object.children.removeIf(
-          field ->
-              switch (form) {
-                case WITHOUT_ZEROS -> isZero(bound, field) && isUnset(codec, object, field, form);
-                case WITHOUT_DEFAULTS -> isUnset(codec, object, field, form);
-                case BY_NAME ->
-                    bound.shown.contains(field.name) || isUnset(codec, object, field, form);
-              });
       if (form == LastingForm.BY_NAME) {
+        object.children.removeIf(field -> bound.shown.contains(field.name));
         object.children.replaceAll(field -> withoutOrder(codec, object, field));
       }
       object.children.replaceAll(field -> field.named(bound.firstName(field.name)));
@@ -70,7 +70,7 @@ public final class JsonForms {
     return tree.toBytes();
   }
 
-  private static List<Node> objectsIn(Node tree) {
+  static List<Node> objectsIn(Node tree) {
     return tree.all().filter(node -> node.kind == Node.Kind.OBJECT && node.source != null).toList();
   }
 

@@ -1,0 +1,67 @@
+package dev.leasehold.internal.codec.json;
+
+import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.Comparison;
+import dev.leasehold.internal.codec.Digest;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+
+/** Takes unset fields out of a value's tree, but for those that say which subtype an object is. */
+final class Trimming {
+  private record Cut(Node object, Node field) {}
+
+  private Trimming() {}
+
+  static void trim(JsonCodec<?> codec, Object value, Node tree, BiPredicate<Node, Node> isUnset) {
+    List<Cut> ofSubtypes = new ArrayList<>();
+    for (Node object : JsonForms.objectsIn(tree)) {
+      if (Digest.isSubtype(object.type())) {
+        object.children.stream()
+            .filter(field -> isUnset.test(object, field))
+            .forEach(field -> ofSubtypes.add(new Cut(object, field)));
+      }
+    }
+    if (!ofSubtypes.isEmpty() && !cutIfHarmless(codec, value, tree, ofSubtypes)) {
+      // Sorted, so that every process keeps the same one of two fields that would each do.
+      Map<String, List<Cut>> byField = new TreeMap<>();
+      for (Cut cut : ofSubtypes) {
+        String field = cut.field.name + " " + cut.object.type().getName();
+        byField.computeIfAbsent(field, unused -> new ArrayList<>()).add(cut);
+      }
+      byField.values().forEach(cuts -> cutIfHarmless(codec, value, tree, cuts));
+    }
+    for (Node object : JsonForms.objectsIn(tree)) {
+      if (!Digest.isSubtype(object.type())) {
+        object.children.removeIf(field -> isUnset.test(object, field));
+      }
+    }
+  }
+
+  private static boolean cutIfHarmless(
+      JsonCodec<?> codec, Object value, Node tree, Collection<Cut> cuts) {
+    List<Node> objects = cuts.stream().map(Cut::object).distinct().toList();
+    List<List<Node>> before = objects.stream().map(object -> List.copyOf(object.children)).toList();
+    cuts.forEach(cut -> cut.object.children.remove(cut.field));
+    if (readsAs(codec, tree, value)) {
+      return true;
+    }
+    for (int i = 0; i < objects.size(); i++) {
+      objects.get(i).children.clear();
+      objects.get(i).children.addAll(before.get(i));
+    }
+    return false;
+  }
+
+  private static boolean readsAs(JsonCodec<?> codec, Node tree, Object value) {
+    try {
+      Object read = codec.read(tree.toBytes(), true).value();
+      return Comparison.differenceInAnyOrder(value, read, codec.keptFields) == null;
+    } catch (CodecException needsThem) {
+      return false;
+    }
+  }
+}
