@@ -28,7 +28,8 @@ The lasting form was the class's JSON, with some of its accidents taken out one 
 The two earlier forms are worked out only for a call that was told "reused", so other calls pay nothing for them. An id that really is reused now costs a read of the store.
 
 The first idea was to sort whatever a getter makes from a set or a map. That would take two requests for one: a `Map<Integer, Item>` shown as a list has its keys in the order.
-`ShownSets` sorts a list only if it has the set's very elements, and otherwise takes a digest of the field.
+The second took a digest of the field's Java state. A model-run test showed that this made a retry "reused" once the elements had gained a field, which 0.8.0 allowed.
+`ShownSets` now asks the class: a list is sorted only if the value reads the same from it in rising and in falling order. The digest remains for a text that is joined from scalars.
 
 ## Two requests that passed for one
 
@@ -45,5 +46,5 @@ A fraction that is a map's key, or that a user's serializer prints, still has it
 
 ## Tests
 
-Five cases of `ArgumentsTest` failed with the form of 0.8.0. `ReleasedReceiptsTest` has members of 0.7.2 and 0.8.0 make the receipts, and both cases failed without `EarlierReceipt`.
+Six cases of `ArgumentsTest` failed with the form of 0.8.0. `ReleasedReceiptsTest` has members of 0.7.2 and 0.8.0 make the receipts, and both cases failed without `EarlierReceipt`.
 `storedFingerprintsMatchTheirRetries` now compares its four stored numbers with the earlier forms, as the product does.

@@ -421,6 +421,48 @@ class ArgumentsTest {
     assertThat(Fingerprints.match(of(deals, new Buy()), of(new Typed("buy")))).isTrue();
   }
 
+  static class Gem {
+    public String id;
+  }
+
+  static final class CutGem extends Gem {
+    public int facets = 8;
+  }
+
+  static class Pouch<G extends Gem> {
+    private Map<String, G> gems = new HashMap<>();
+
+    public List<G> getGems() {
+      return new ArrayList<>(gems.values());
+    }
+
+    public void setGems(List<G> given) {
+      gems = new HashMap<>();
+      for (G gem : given) {
+        gems.put(gem.id, gem);
+      }
+    }
+  }
+
+  static final class OldPouch extends Pouch<Gem> {}
+
+  static final class NewPouch extends Pouch<CutGem> {}
+
+  private static <G extends Gem> long filled(Pouch<G> pouch, Supplier<G> maker, String... ids) {
+    List<G> gems = Stream.generate(maker).limit(ids.length).toList();
+    IntStream.range(0, ids.length).forEach(i -> gems.get(i).id = ids[i]);
+    pouch.setGems(gems);
+    return of(pouch);
+  }
+
+  @Test
+  void theElementsOfAMapThatIsShownAsAListMayGainAField() {
+    long before = filled(new OldPouch(), Gem::new, "Aa", "BB");
+    assertThat(Fingerprints.match(before, filled(new NewPouch(), CutGem::new, "BB", "Aa")))
+        .isTrue();
+    requireAllDiffer(before, filled(new NewPouch(), CutGem::new, "BB", "C"));
+  }
+
   record Odds(double value) {}
 
   record Digits(@JsonSerialize(using = AsNumber.class) String value) {}

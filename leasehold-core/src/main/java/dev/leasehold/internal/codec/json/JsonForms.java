@@ -35,11 +35,13 @@ public final class JsonForms {
         (object, field) ->
             (form != LastingForm.WITHOUT_ZEROS || isZero(codec.binding.bound(object.type()), field))
                 && isUnset(codec, object, field, form));
+    if (form == LastingForm.BY_NAME) {
+      ShownSets.dropOrders(codec, value, tree);
+    }
     for (Node object : objectsIn(tree)) {
       BoundClass bound = codec.binding.bound(object.type());
       if (form == LastingForm.BY_NAME) {
         object.children.removeIf(field -> bound.shown.contains(field.name));
-        object.children.replaceAll(field -> withoutOrder(codec, object, field));
       }
       object.children.replaceAll(field -> field.named(bound.firstName(field.name)));
     }
@@ -72,14 +74,6 @@ public final class JsonForms {
 
   static List<Node> objectsIn(Node tree) {
     return tree.all().filter(node -> node.kind == Node.Kind.OBJECT && node.source != null).toList();
-  }
-
-  private static Node withoutOrder(JsonCodec<?> codec, Node object, Node field) {
-    ObjectShape shape = codec.binding.objects.get(object.type());
-    return shape != null && shape.byName.get(field.name) instanceof Property own
-        ? codec.writing(
-            () -> ShownSets.withoutOrder(own, Objects.requireNonNull(object.source), field))
-        : field;
   }
 
   private static boolean isUnset(JsonCodec<?> codec, Node object, Node field, LastingForm form) {

@@ -43,20 +43,27 @@ final class Trimming {
 
   private static boolean cutIfHarmless(
       JsonCodec<?> codec, Object value, Node tree, Collection<Cut> cuts) {
-    List<Node> objects = cuts.stream().map(Cut::object).distinct().toList();
-    List<List<Node>> before = objects.stream().map(object -> List.copyOf(object.children)).toList();
+    Runnable undo = undoFor(cuts.stream().map(Cut::object).distinct().toList());
     cuts.forEach(cut -> cut.object.children.remove(cut.field));
-    if (readsAs(codec, tree, value)) {
-      return true;
+    boolean harmless = readsAs(codec, tree, value);
+    if (!harmless) {
+      undo.run();
     }
-    for (int i = 0; i < objects.size(); i++) {
-      objects.get(i).children.clear();
-      objects.get(i).children.addAll(before.get(i));
-    }
-    return false;
+    return harmless;
   }
 
-  private static boolean readsAs(JsonCodec<?> codec, Node tree, Object value) {
+  /** Returns what gives some nodes their present children back. */
+  static Runnable undoFor(List<Node> nodes) {
+    List<List<Node>> before = nodes.stream().map(node -> List.copyOf(node.children)).toList();
+    return () -> {
+      for (int i = 0; i < nodes.size(); i++) {
+        nodes.get(i).children.clear();
+        nodes.get(i).children.addAll(before.get(i));
+      }
+    };
+  }
+
+  static boolean readsAs(JsonCodec<?> codec, Node tree, Object value) {
     try {
       Object read = codec.read(tree.toBytes(), true).value();
       return Comparison.differenceInAnyOrder(value, read, codec.keptFields) == null;
