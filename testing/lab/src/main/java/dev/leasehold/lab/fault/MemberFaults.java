@@ -111,6 +111,7 @@ final class MemberFaults implements Members {
       case PARTIAL_PARTITION -> partition(victims, random);
       case SLOW_STORE -> SlowStore.inflict(fleet, storePorts(), mixed, random, say);
       case OVERLOAD -> Overload.inflict(fleet, say);
+      case LONG_OVERLOAD -> LongOverload.inflict(fleet, say);
       default -> throw new IllegalArgumentException(fault + " is not a fault of members");
     }
   }

@@ -68,6 +68,11 @@ public final class Tally {
     return timeline.sum(second, second + 1, Series.values()).answered();
   }
 
+  /** Returns how many of those due from {@code from} up to {@code until} have failed. */
+  public synchronized long failed(int from, int until) {
+    return timeline.sum(from, until, Series.values()).failed();
+  }
+
   /** Returns the writes that were due in the seconds from {@code from} up to {@code until}. */
   public synchronized Latencies writes(int from, int until) {
     return timeline.writes(from, until);
