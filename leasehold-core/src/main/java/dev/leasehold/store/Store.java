@@ -76,6 +76,14 @@ public interface Store extends AutoCloseable {
     return 0;
   }
 
+  /**
+   * While a reply runs, returns how long its request waited behind others, and otherwise 0. Time
+   * that it would have taken alone does not count. Members start fewer calls while this stays long.
+   */
+  default long queuedNanos() {
+    return 0;
+  }
+
   /** Sends what has been batched. The engine calls it at the end of each turn. */
   void flush();
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -84,6 +85,19 @@ class StuckFunctionTest {
     assertThat(command.join()).isEqualTo(BAD);
     assertThat(banks(other).get("guild")).isEqualTo(BAD);
     assertThat(stuck.availablePermits()).isZero();
+  }
+
+  @Test
+  void theWaitsForCommandsThatBlockTogetherDoNotAddUpToATimeout() {
+    List<String> keys = IntStream.range(0, 8).mapToObj(i -> "bank" + i).toList();
+    keys.forEach(banks(owner)::prefer);
+    for (String key : keys) {
+      var unused = banks(owner).withTimeout(Duration.ofMinutes(1)).async().apply(key, set, BAD);
+    }
+
+    banks(owner).put("ada", 7L);
+
+    assertThat(banks(other).get("ada")).isEqualTo(7);
   }
 
   @Test

@@ -69,6 +69,14 @@ public interface Env extends Executor {
     return ageNanos < TimeUnit.SECONDS.toNanos(10) && isBackedUp(peer);
   }
 
+  /**
+   * Returns about how long what this turn is handling has waited for the actor's thread: for its
+   * earlier work, and for a core.
+   */
+  default long queuedNanos() {
+    return 0;
+  }
+
   /** Runs a task in one of the actor's turns, in order, and never inside this call. */
   @Override
   void execute(Runnable task);

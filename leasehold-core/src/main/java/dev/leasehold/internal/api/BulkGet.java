@@ -34,6 +34,12 @@ final class BulkGet<V> {
   private long bytes;
   private @Nullable NotAppliedException missed;
 
+  /** The most that may still come for its reads which have timed out. Later ones queue behind. */
+  private long owedBytes;
+
+  private long seenLateBytes;
+  private int misses;
+
   private BulkGet(
       Gate gate,
       TableCalls<V> calls,
@@ -150,6 +156,7 @@ final class BulkGet<V> {
 
   private synchronized void miss(String key, NotAppliedException failure) {
     unread.add(key);
+    misses++;
     missed = missed == null ? failure : missed;
   }
 
@@ -159,6 +166,7 @@ final class BulkGet<V> {
       return List.of();
     }
     long nowNanos = gate.clock.nanos();
+    countLateBytes();
     if (bytes >= gate.settings.bytesUnderWay()) {
       deadlineNanos = nowNanos + gate.timeoutNanos;
       bytes = 0;
@@ -173,6 +181,16 @@ final class BulkGet<V> {
       round.add(unread.remove());
     }
     return round;
+  }
+
+  /** Only a round that brought values is owed more, so others' late values keep no call going. */
+  private void countLateBytes() {
+    long lateBytes = gate.calls.lateBytes.get();
+    long paidBytes = Math.min(owedBytes, lateBytes - seenLateBytes);
+    seenLateBytes = lateBytes;
+    owedBytes += (bytes > 0 ? (long) misses * calls.table.likelyBytes() : 0) - paidBytes;
+    misses = 0;
+    bytes += paidBytes;
   }
 
   @SuppressWarnings("NullAway") // No null is left.

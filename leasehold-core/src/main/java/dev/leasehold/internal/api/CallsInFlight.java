@@ -46,6 +46,9 @@ public final class CallsInFlight implements Callers {
   /** Those that came while room was limited, and that the engine has yet to see. */
   final AtomicInteger onTheirWay = new AtomicInteger();
 
+  /** The sizes of all values that have come after their reads had ended. */
+  final AtomicLong lateBytes = new AtomicLong();
+
   final CopyOnWriteArrayList<CallListener> listeners = new CopyOnWriteArrayList<>();
   final LongAdder localReads = new LongAdder();
   final LongAdder notApplied = new LongAdder();
@@ -171,6 +174,11 @@ public final class CallsInFlight implements Callers {
   @Override
   public boolean keepUp() {
     return answerBytes.get() < mostBytes;
+  }
+
+  @Override
+  public void cameLate(int bytes) {
+    lateBytes.addAndGet(bytes);
   }
 
   /** Refuses further calls. Those in flight have until their deadlines, or this time if later. */

@@ -7,4 +7,7 @@ public interface Callers {
 
   /** Whether the calls in flight are at their limit, or nearly. */
   boolean areNearLimit();
+
+  /** Hears that a value of this size has come after its read had ended. */
+  default void cameLate(int bytes) {}
 }

@@ -55,9 +55,16 @@ final class DirectReads {
       end(this);
       Value value = Value.of(reading.row().value());
       long nowNanos = context.now();
-      shard.answered(nowNanos);
+      long queuedNanos = context.storeQueuedNanos();
+      shard.answeredRead(queuedNanos, nowNanos);
+      boolean awaited = false;
       for (ReadCall each : calls) {
+        awaited |= !each.hasEnded();
+        each.queuedNanos = queuedNanos;
         each.stored(value, nowNanos + Timing.surelyAfter(reading.waitNanos()), nowNanos);
+      }
+      if (!awaited) {
+        flow.cameLate(value);
       }
     }
 
@@ -68,7 +75,10 @@ final class DirectReads {
     protected void due(long nowNanos) {
       context.troubles.storeIsLate(key, sentNanos, nowNanos);
       calls.removeIf(each -> each.hasEnded());
-      if (calls.isEmpty()) {
+      boolean mayBeNext =
+          shard.hasAnsweredSince(nowNanos - Tuning.RESEND_NANOS)
+              && nowNanos - sentNanos < Tuning.ABANDON_NANOS;
+      if (calls.isEmpty() && !mayBeNext) {
         Objects.requireNonNull(call).cancel();
         end(this);
       } else {

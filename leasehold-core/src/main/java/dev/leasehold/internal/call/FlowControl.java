@@ -1,9 +1,9 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.internal.member.Budgets;
-import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
-import dev.leasehold.internal.member.Quota;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.List;
 import java.util.Objects;
@@ -11,37 +11,26 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides where each of this process's calls waits until it may start. Every shard has lines and
- * windows of its own, so one that is slow or down holds up only the calls that need it.
+ * Decides where each of this process's calls waits until it may start. Every shard has lanes of its
+ * own, so one that is slow or down holds up only the calls that need it.
  */
 final class FlowControl {
   private final class Shard {
     final ShardOutage outage = new ShardOutage(context, router.order::reconsider);
-    final Admission reads;
-    final Admission writes;
+    final Lane reads = newLane();
+    final Lane writes = newLane();
 
     /**
      * Watches repeat their reads for ever, and their line must not make the gate refuse callers.
      */
-    final Admission watches;
+    final Lane watches = newLane();
 
-    /**
-     * A few large calls take all room, so they have their own. Reads have theirs apart from writes,
-     * which may wait out a dead owner's lease.
-     */
-    final Admission largeReads;
+    /** A few large calls take all of a lane's bytes, so they have their own. */
+    final Lane largeReads = newLane();
 
-    final Admission largeWrites;
+    final Lane largeWrites = newLane();
 
-    Shard(int number) {
-      reads = admission(readBytes.budgetOf(number));
-      writes = admission(writeBytes.budgetOf(number));
-      watches = admission(watchBytes.budgetOf(number));
-      largeReads = admission(largeReadBytes.budgetOf(number));
-      largeWrites = admission(largeWriteBytes.budgetOf(number));
-    }
-
-    Admission admissionOf(PendingCall call) {
+    Lane laneOf(PendingCall call) {
       boolean isWrite = call instanceof WriteCall;
       if (Budgets.isLarge(call.bytes())) {
         return isWrite ? largeWrites : largeReads;
@@ -53,33 +42,37 @@ final class FlowControl {
   private final Router router;
   private final Context context;
   private final Callers callers;
-  private final Quota readBytes;
-  private final Quota writeBytes;
-  private final Quota watchBytes;
-  private final Quota largeReadBytes;
-  private final Quota largeWriteBytes;
+  private final BytesUnderWay bytes;
+  private final OwnerLanes owners;
 
   /** By their numbers. Callers' threads read it. */
   private final List<Shard> shards = new CopyOnWriteArrayList<>();
 
   /** A scan waits for every shard, and so must hold up no call that needs only one. */
-  private final Admission scans;
+  private final Lane scans;
 
   FlowControl(Router router, Callers callers) {
     this.router = router;
     this.callers = callers;
     context = router.context;
-    long bytes = context.settings.bytesUnderWay();
-    readBytes = new Quota(context.shards, bytes);
-    writeBytes = new Quota(context.shards, bytes);
-    watchBytes = new Quota(context.shards, bytes);
-    largeReadBytes = new Quota(context.shards, bytes);
-    largeWriteBytes = new Quota(context.shards, bytes);
-    scans = admission(new ByteBudget(bytes));
+    bytes = new BytesUnderWay(context.settings.bytesUnderWay());
+    owners = new OwnerLanes(router, callers, this::passedOwnersLane);
+    scans = newLane();
   }
 
-  private Admission admission(ByteBudget bytes) {
-    return new Admission(context, router::start, callers, bytes);
+  private Lane newLane() {
+    return new Lane(context, router::start, this::causeOfTimeout, callers, bytes);
+  }
+
+  private CallWindow.Cause causeOfTimeout(PendingCall call) {
+    if (context.env.queuedNanos() > Tuning.STARVED_NANOS) {
+      return CallWindow.Cause.QUEUE;
+    }
+    // Reads that wait for a silent shard must not hold up those which an owner can answer.
+    boolean late = outageOf(call.key).isLate();
+    boolean forStore =
+        call instanceof WriteCall ? late : !late && call.awaited().equals(Waits.STORE);
+    return forStore ? CallWindow.Cause.STORE : CallWindow.Cause.OTHER;
   }
 
   /** See {@link Router#room}. */
@@ -99,7 +92,7 @@ final class FlowControl {
   private Shard shardOf(Key key) {
     int number = context.shards.of(key);
     while (shards.size() <= number) {
-      shards.add(new Shard(shards.size()));
+      shards.add(new Shard());
     }
     return shards.get(number);
   }
@@ -126,7 +119,7 @@ final class FlowControl {
       if (shard.outage.isLate() && !isWatch(call) && keepsRoomForOtherShards()) {
         refuse(call);
       } else {
-        offer(call, shard.admissionOf(call));
+        offer(call, shard.laneOf(call));
       }
     }
   }
@@ -149,7 +142,7 @@ final class FlowControl {
 
   /** Has a write wait for a shard that is down, or else for room. It passes none of its thread. */
   void place(WriteCall write) {
-    if (write.outage != null && context.now() >= Admission.lastStartNanos(write)) {
+    if (write.outage != null && context.now() >= write.lastStartNanos()) {
       // Left to its timer, it would keep those behind it waiting until they were too late as well.
       router.expire(write, Waits.timedOut(write));
       return;
@@ -158,17 +151,45 @@ final class FlowControl {
     WriteCall before = router.order.heldBefore(write);
     ShardOutage outage = before != null && before.outage != null ? before.outage : outageFor(write);
     if (outage != null) {
+      leaveOwnersLane(write);
       outage.hold(write);
       router.setTimer(write);
       return;
     }
     router.order.reconsiderLater(write);
     context.timers.cancel(write);
-    offer(
-        write,
+    Lane ofOwner =
         before != null
-            ? Objects.requireNonNull(before.admission)
-            : shardOf(write.key).admissionOf(write));
+            ? before.waitsForOwner ? laneOf(before) : null
+            : write.ownersTicket == null ? owners.of(write) : null;
+    if (ofOwner == null) {
+      offer(write, before != null ? laneOf(before) : shardOf(write.key).laneOf(write));
+    } else if (ofOwner.room() <= 0) {
+      // The gate cannot refuse it, since only the engine knows the owners.
+      router.giveUp(write, Router.OVERLOADED);
+    } else {
+      leaveOwnersLane(write);
+      write.waitsForOwner = true;
+      offer(write, ofOwner);
+    }
+  }
+
+  private static Lane laneOf(PendingCall held) {
+    return Objects.requireNonNull(held.ticket).lane();
+  }
+
+  private void passedOwnersLane(PendingCall write) {
+    write.waitsForOwner = false;
+    write.ownersTicket = write.ticket;
+    write.ticket = null;
+    place((WriteCall) write);
+  }
+
+  private static void leaveOwnersLane(PendingCall call) {
+    if (call.ownersTicket != null) {
+      call.ownersTicket.giveBack();
+      call.ownersTicket = null;
+    }
   }
 
   private @Nullable ShardOutage outageFor(WriteCall write) {
@@ -182,9 +203,8 @@ final class FlowControl {
     return null;
   }
 
-  private void offer(PendingCall call, Admission admission) {
-    call.admission = admission;
-    if (!admission.offer(call)) {
+  private void offer(PendingCall call, Lane lane) {
+    if (!lane.offer(call)) {
       router.setTimer(call);
     }
   }
@@ -196,11 +216,50 @@ final class FlowControl {
     }
   }
 
+  /**
+   * Hears that a call waits out a silent owner's lease. Nothing of it is on its way meanwhile, so
+   * it holds up no call to another owner.
+   */
+  void waitsForLease(PendingCall call) {
+    leaveOwnersLane(call);
+    if (call.ticket != null) {
+      call.ticket.giveBack();
+    }
+  }
+
+  /**
+   * Whether an answer must be dropped, and fetched again once the callbacks have caught up. That is
+   * so if it is far larger than was set aside for it, while earlier ones still fill the memory.
+   */
+  boolean putsOff(PendingCall call, Value answer) {
+    call.isPutOff =
+        Budgets.isLarge(answer.size())
+            && call.ticket != null
+            && answer.size() > 2 * call.ticket.bytes()
+            && !callers.keepUp();
+    return call.isPutOff;
+  }
+
+  boolean isStillPutOff(PendingCall call) {
+    call.isPutOff = call.isPutOff && !callers.keepUp();
+    return call.isPutOff;
+  }
+
+  /** Hears of a value that has come after its read had ended. */
+  void cameLate(Value value) {
+    callers.cameLate(value.size());
+  }
+
   /** Hears that a call has ended, wherever it was. */
   void ended(PendingCall call) {
-    if (call.admission != null) {
-      call.admission.ended(call);
-    } else if (call instanceof WriteCall write) {
+    if (call.ticket != null) {
+      call.ticket.ended();
+    }
+    if (call instanceof WriteCall write) {
+      if (write.ownersTicket != null) {
+        write.ownersTicket.ended();
+      }
+      owners.ended(write);
       leaveOutage(write);
     }
   }

@@ -35,12 +35,22 @@ public abstract class PendingCall extends Timer {
   long deadlineNanos;
 
   /** What holds it or has let it start. Calls that the engine makes for other calls have none. */
-  @Nullable Admission admission;
+  Lane.@Nullable Ticket ticket;
+
+  /**
+   * Whether that is for an {@linkplain OwnerLanes owner's lane}, and the ticket once it is past.
+   */
+  boolean waitsForOwner;
+
+  Lane.@Nullable Ticket ownersTicket;
 
   long admittedNanos;
-  long admittedBytes;
 
-  boolean hasCredit;
+  /** How long it has queued since then, as far as its answer says. */
+  long queuedNanos;
+
+  /** See {@link FlowControl#putsOff}. */
+  boolean isPutOff;
 
   /** The shard that it waits for before it is admitted; null if it waits for none. */
   @Nullable ShardOutage outage;
@@ -48,8 +58,8 @@ public abstract class PendingCall extends Timer {
   /** The first forward that was sent again because it was slow; 0 if none was. */
   long slowNumber;
 
-  /** When a forward of it was last found to be late on a link that was backed up. */
-  long queuedNanos = Long.MIN_VALUE;
+  /** Until when a late forward is not taken for lost, since something else is known to delay it. */
+  long noResendUntilNanos = Long.MIN_VALUE;
 
   /** Whether it was ended for lack of time, which can be well before its deadline. */
   boolean ranOutOfTime;
@@ -91,6 +101,15 @@ public abstract class PendingCall extends Timer {
 
   final Step step() {
     return step;
+  }
+
+  final long timeoutNanos() {
+    return deadlineNanos - startNanos;
+  }
+
+  /** Returns when it is refused if it is still held: later, its work would likely be wasted. */
+  final long lastStartNanos() {
+    return deadlineNanos - timeoutNanos() / 6;
   }
 
   final boolean hasEnded() {

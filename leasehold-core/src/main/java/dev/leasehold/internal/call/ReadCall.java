@@ -37,6 +37,12 @@ public final class ReadCall extends PendingCall {
   private boolean foundByOwner;
   private boolean askedOwner;
   private boolean askedStore;
+
+  /**
+   * Whether its owner has so long a queue that only the store is asked, unless that is slow too.
+   */
+  private boolean sparesOwner;
+
   private @Nullable Call lookup;
 
   /** The forward whose alarm rang before its answer came, or 0. */
@@ -98,7 +104,12 @@ public final class ReadCall extends PendingCall {
       Entry entry = table.entries.get(key.name());
       Member hinted = entry == null ? router.hints.use(key) : null;
       boolean cold = entry == null ? hinted == null : !entry.loaded() || entry.standsIn();
-      if (!(cold && ask == Ask.Plain.READ && askStore())) {
+      long ownersQueueNanos =
+          hinted == null ? 0 : router.peers.queuedNanos(hinted.address(), admittedNanos);
+      sparesOwner = ask == Ask.Plain.READ && storeIsQuickerThan(ownersQueueNanos) && askStore();
+      if (sparesOwner) {
+        askOtherNanos += ownersQueueNanos;
+      } else if (!(cold && ask == Ask.Plain.READ && askStore())) {
         askedOwner = true;
         router.route(this, entry, hinted, false);
       } else if (router.flow.outageOf(key).isDown()) {
@@ -109,6 +120,12 @@ public final class ReadCall extends PendingCall {
       askedOwner = true;
       router.route(this);
     }
+  }
+
+  /** A forward that the store's answer would pass only adds to the owner's queue. */
+  private boolean storeIsQuickerThan(long ownersQueueNanos) {
+    return ownersQueueNanos > Tuning.DIRECT_READ_NANOS
+        && router.flow.outageOf(key).queuesLessThan(ownersQueueNanos - Tuning.DIRECT_READ_NANOS);
   }
 
   private boolean askStore() {
@@ -152,7 +169,7 @@ public final class ReadCall extends PendingCall {
     }
     table.saw(value);
     if (!askedOwner && fromNanos <= nowNanos) {
-      if (!table.entries.containsKey(key.name())) {
+      if (!sparesOwner && !table.entries.containsKey(key.name())) {
         router.host.coldKeys.used(key, table, value.bytes() != null);
       }
       succeed(value);
@@ -175,7 +192,10 @@ public final class ReadCall extends PendingCall {
       showsNanos = Long.MAX_VALUE;
       // It goes on while the owner says nothing, or keys that are only read would never be taken.
       Peer peer = peer();
-      if (step() == Step.SENT && peer != null && !peer.heardSince(sentNanos())) {
+      if (step() != Step.ACTIVE && isPutOff(stored)) {
+        stored = null;
+        askedStore = false;
+      } else if (step() == Step.SENT && peer != null && !peer.heardSince(sentNanos())) {
         answerAndGoOn(stored);
       } else {
         succeed(stored);
@@ -184,7 +204,7 @@ public final class ReadCall extends PendingCall {
       askOtherNanos = Long.MAX_VALUE;
       if (stored == null) {
         lookForOwner();
-      } else {
+      } else if (!sparesOwner) {
         attempt();
       }
     } else if (nowNanos >= askOtherNanos) {
@@ -195,7 +215,7 @@ public final class ReadCall extends PendingCall {
   /** A store that is slow to read would be slower to claim, so only an owner can help. */
   private void lookForOwner() {
     Locator locator = router.context.locator();
-    if (locator == null || table.entries.containsKey(key.name())) {
+    if (locator == null || sparesOwner || table.entries.containsKey(key.name())) {
       attempt();
       return;
     }
@@ -219,8 +239,26 @@ public final class ReadCall extends PendingCall {
   }
 
   private void succeed(Value value) {
-    router.end(this);
-    answerCaller(value);
+    if (step() == Step.ACTIVE && isPutOff(value)) {
+      beginAgainLater();
+    } else {
+      router.end(this);
+      answerCaller(value);
+    }
+  }
+
+  private boolean isPutOff(Value value) {
+    return completion != null && !isForWatch() && router.flow.putsOff(this, value);
+  }
+
+  private void beginAgainLater() {
+    ended();
+    lookup = null;
+    askedStore = false;
+    stored = null;
+    showsNanos = Long.MAX_VALUE;
+    askOtherNanos = Long.MAX_VALUE;
+    router.backOff(this);
   }
 
   /**
@@ -228,8 +266,8 @@ public final class ReadCall extends PendingCall {
    */
   private void answerAndGoOn(Value value) {
     stored = null;
-    if (admission != null) {
-      admission.holdsAnswer(this, Math.min(admittedBytes, CALL_BYTES));
+    if (ticket != null) {
+      ticket.holdsAnswer(Math.min(ticket.bytes(), CALL_BYTES));
     }
     answerCaller(value);
   }

@@ -20,6 +20,7 @@ import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.QueueTime;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.txn.Borrower;
 import dev.leasehold.internal.txn.RunnerChoice;
@@ -189,10 +190,8 @@ public final class Router {
     }
   }
 
-  private static void waitForLease(PendingCall call) {
-    if (call.admission != null) {
-      call.admission.waitsForLease(call);
-    }
+  private void waitForLease(PendingCall call) {
+    flow.waitsForLease(call);
     call.ownerIsSilent();
   }
 
@@ -262,8 +261,7 @@ public final class Router {
 
   /** Returns the time after which no owner starts any copy of a call. */
   static long startByNanos(PendingCall call) {
-    return call.deadlineNanos
-        - Math.min(Tuning.ANSWER_NANOS, (call.deadlineNanos - call.startNanos) / 2);
+    return call.deadlineNanos - Math.min(Tuning.ANSWER_NANOS, call.timeoutNanos() / 2);
   }
 
   public void receive(PeerMessage.Response response, long nowNanos) {
@@ -271,8 +269,12 @@ public final class Router {
     // A copy that was only slow may still bring the outcome, which holds for every copy.
     if (call == null
         || (response.call() != call.number() && !(response.result() instanceof Result.Done))) {
+      if (response.result() instanceof Result.Found found) {
+        flow.cameLate(found.value());
+      }
       return;
     }
+    call.queuedNanos = response.queuedNanos() + queuedBeforeSending(call, nowNanos);
     if (call.peer() != null && response.call() == call.number()) {
       long member = Objects.requireNonNull(call.callee()).id();
       call.peer().clockShowed(member, response.clockMillis(), nowNanos);
@@ -304,6 +306,13 @@ public final class Router {
     } else {
       call.answered(result);
     }
+  }
+
+  /** A write may queue here too: behind its thread's earlier ones, or for room at its owner. */
+  private static long queuedBeforeSending(PendingCall call, long nowNanos) {
+    return call instanceof WriteCall && !call.hasLostCopy
+        ? QueueTime.ofWait(call.sentNanos() - call.admittedNanos, nowNanos - call.sentNanos())
+        : 0;
   }
 
   /** Hears that an alarm has rung. That can pass the answer which set it, if the value is large. */
@@ -436,8 +445,7 @@ public final class Router {
     long lastNanos = call.deadlineNanos - EARLY_NANOS;
     return call.step() == Step.HELD
         ? Math.min(
-            TimerWheel.looselyAfter(Admission.lastStartNanos(call)),
-            (Admission.lastStartNanos(call) + lastNanos) / 2)
+            TimerWheel.looselyAfter(call.lastStartNanos()), (call.lastStartNanos() + lastNanos) / 2)
         : lastNanos;
   }
 
@@ -448,7 +456,7 @@ public final class Router {
   private long resendNanos(PendingCall call) {
     return Math.max(
         call.sentNanos() + Tuning.RESEND_NANOS + peers.slownessNanos(call.sentNanos()),
-        call.queuedNanos + Tuning.BACKED_UP_LINK_NANOS);
+        call.noResendUntilNanos);
   }
 
   void timeOut(PendingCall call, long nowNanos) {
@@ -462,7 +470,11 @@ public final class Router {
       expire(call);
     } else if (call.step() == Step.PAUSED && nowNanos >= call.retryNanos()) {
       call.goOnFrom(Step.PAUSED);
-      call.attempt();
+      if (flow.isStillPutOff(call)) {
+        backOff(call);
+      } else {
+        call.attempt();
+      }
     } else if (isResent(call) && nowNanos >= resendNanos(call)) {
       resend(call, nowNanos);
     }
@@ -472,7 +484,15 @@ public final class Router {
   private void resend(PendingCall call, long nowNanos) {
     Address callee = Objects.requireNonNull(call.peer()).address;
     if (context.env.mayBeQueued(callee, nowNanos - call.sentNanos())) {
-      call.queuedNanos = nowNanos;
+      call.noResendUntilNanos = nowNanos + Tuning.BACKED_UP_LINK_NANOS;
+      return;
+    }
+    // The store explains the wait. A second copy would ask for the loans again, and have them
+    // fenced.
+    if (call instanceof WriteCall write
+        && write.keys.size() > 1
+        && flow.outageOf(call.key).isLate()) {
+      call.noResendUntilNanos = nowNanos + Tuning.SLOW_SERVER_NANOS;
       return;
     }
     long slow = call.number();

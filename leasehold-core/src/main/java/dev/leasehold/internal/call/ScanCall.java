@@ -79,8 +79,8 @@ public final class ScanCall extends Inquiry<Scan.Page> {
       held = page;
       showsNanos = router.context.now() + HOLD_NANOS;
       router.setTimer(this);
-      if (admission != null) {
-        admission.holdsAnswer(this, bytesOf(page));
+      if (ticket != null) {
+        ticket.holdsAnswer(bytesOf(page));
       }
     } else {
       removeDue(page);

@@ -36,6 +36,7 @@ final class ShardOutage {
   private final List<WriteCall> trials = new ArrayList<>();
 
   private long answeredNanos = Long.MIN_VALUE;
+  private long readQueuedNanos;
 
   /** When a call first needed the shard after its last answer, and when one last did. */
   private long firstNeededNanos = NEVER;
@@ -83,6 +84,20 @@ final class ShardOutage {
       trials.clear();
       waiting.forEach(release);
     }
+  }
+
+  /** Hears that it has answered a caller's read, which had queued for so long. */
+  void answeredRead(long queuedNanos, long nowNanos) {
+    readQueuedNanos = queuedNanos;
+    answered(nowNanos);
+  }
+
+  boolean queuesLessThan(long nanos) {
+    return !isLate() && readQueuedNanos < nanos;
+  }
+
+  boolean hasAnsweredSince(long nanos) {
+    return answeredNanos >= nanos;
   }
 
   /** Whether it owes an answer that a shard in health would have given. It may only be slow. */
@@ -150,7 +165,7 @@ final class ShardOutage {
         context.troubles.storeIsLate(key, sentNanos, nowNanos);
       }
       isFull =
-          nowNanos - sentNanos >= Admission.SHEDDING_NANOS
+          nowNanos - sentNanos >= Tuning.SHEDDING_NANOS
               && waiting.stream()
                       .mapToLong(WriteCall::bytes)
                       .filter(bytes -> !Budgets.isLarge(bytes))

@@ -21,9 +21,11 @@ final class Waits {
 
   static String timedOut(PendingCall call) {
     String awaited =
-        call.step() != Step.HELD
-            ? call.awaited()
-            : call.outage != null ? STORE : "room. " + Router.OVERLOADED;
+        call.isPutOff
+            ? "room for its answer, since this process's callbacks are behind"
+            : call.step() != Step.HELD
+                ? call.awaited()
+                : call.outage != null ? STORE : "room. " + Router.OVERLOADED;
     String text = "The call on " + call.key + " timed out waiting for " + awaited;
     return call.router.context.troubles.isStoreLate() && !awaited.equals(STORE)
         ? text + ". The store is not answering this process"

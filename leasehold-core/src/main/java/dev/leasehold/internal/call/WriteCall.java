@@ -384,7 +384,10 @@ public final class WriteCall extends PendingCall {
 
   @Override
   void answered(Result result) {
-    if (result instanceof Result.Done ran) {
+    if (result instanceof Result.Done ran && isPutOff(ran)) {
+      inDoubt = true;
+      router.backOff(this);
+    } else if (result instanceof Result.Done ran) {
       finish(ran.outcome(), ran.result(), ran.cause());
     } else if (result == Result.Plain.OK && swap != null) {
       finish(swap.outcome(), swap.result(), cause);
@@ -425,13 +428,25 @@ public final class WriteCall extends PendingCall {
     }
   }
 
+  /** Such a result is as good as lost on its way, and the next try gets it from the receipt. */
+  private boolean isPutOff(Result.Done ran) {
+    if (resultSize == null
+        || step() != Step.ACTIVE
+        || ran.outcome() != Receipt.Outcome.APPLIED
+        || !router.flow.putsOff(this, ran.result())) {
+      return false;
+    }
+    resultSize.saw(ran.result());
+    return true;
+  }
+
   /**
    * A write that expires at its owner takes all that follow it back to their caller. In a thread's
    * backlog the next is nearly as old, and would do the same, for as long as new ones come. So
    * those with little time left make way.
    */
   private void tryAgainInOrder() {
-    if (++misses > MOST_MISSES && router.context.now() >= Admission.lastStartNanos(this)) {
+    if (++misses > MOST_MISSES && router.context.now() >= lastStartNanos()) {
       router.expire(this, "The write to " + key + " timed out behind earlier ones of its thread");
     } else {
       attempt();

@@ -116,19 +116,23 @@ final class WriteOrder implements Lines.Line {
   }
 
   /**
-   * Returns a write just before this one that has not started, and if possible one that waits for a
-   * shard. This one must wait with it, or it could take the room that the other needs.
+   * Returns a write just before this one that has not started, and of several the one that has the
+   * furthest to go. This one must wait with it, or it could take the room that the other needs.
    */
   @Nullable WriteCall heldBefore(WriteCall write) {
     WriteCall held = null;
     for (Place place : write.places) {
       if (place.earlier != null
           && place.earlier.isAt(Step.HELD)
-          && (held == null || held.outage == null)) {
+          && (held == null || linesAhead(write(place.earlier)) > linesAhead(held))) {
         held = write(place.earlier);
       }
     }
     return held;
+  }
+
+  private static int linesAhead(WriteCall held) {
+    return held.outage != null ? 2 : held.waitsForOwner ? 1 : 0;
   }
 
   /** Has a write that is blocked, or that waits for a shard, looked at again in this turn. */

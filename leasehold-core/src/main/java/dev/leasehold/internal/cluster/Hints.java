@@ -59,6 +59,12 @@ public final class Hints {
     return owners.get(indexAt(slot));
   }
 
+  /** Returns the likely owner, and counts no use. */
+  public @Nullable Member peek(Key key) {
+    int slot = findOwner(key);
+    return slot < 0 ? null : owners.get(indexAt(slot));
+  }
+
   /** Returns roughly how often the key's hint has been used, or -1 if there is none. */
   public int uses(Key key) {
     int slot = findOwner(key);

@@ -2,6 +2,7 @@ package dev.leasehold.internal.cluster;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.protocol.Timing;
 import java.util.ArrayList;
@@ -45,6 +46,8 @@ public final class Peer extends Timer {
   private long clockMember;
   private long clockMillis;
   private long clockHeardNanos;
+  private long queuedNanos;
+  private long queueHeardNanos;
 
   Peer(Peers peers, Address address) {
     this.peers = peers;
@@ -63,6 +66,10 @@ public final class Peer extends Timer {
     return timedOutNanos > nanos;
   }
 
+  public int awaited() {
+    return awaited;
+  }
+
   public boolean heardSince(long nanos) {
     return heardNanos > nanos;
   }
@@ -77,6 +84,20 @@ public final class Peer extends Timer {
       seen = new DuplicateFilter();
     }
     return member == caller && seen.add(callSequence);
+  }
+
+  /** Learns how long calls wait for its engine. A write's outcome counts other queues too. */
+  public void noteQueue(PeerMessage message, long nowNanos) {
+    if (message instanceof PeerMessage.Response response
+        && (response.queuedNanos() < queuedNanos || !response.result().isOutcome())) {
+      queuedNanos = response.queuedNanos();
+      queueHeardNanos = nowNanos;
+    }
+  }
+
+  /** Returns that wait, or 0 if the news is old and no call is out that would bring more. */
+  public long queuedNanos(long nowNanos) {
+    return isAwaited() || nowNanos - queueHeardNanos < Tuning.STANDING_NANOS ? queuedNanos : 0;
   }
 
   /** Takes a reading of a member's steady clock from its response. */

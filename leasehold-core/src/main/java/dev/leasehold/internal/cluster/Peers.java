@@ -170,6 +170,12 @@ public final class Peers {
     return wasSilent;
   }
 
+  /** See {@link Peer#queuedNanos}. */
+  public long queuedNanos(Address address, long nowNanos) {
+    Peer peer = peers.get(address);
+    return peer == null ? 0 : peer.queuedNanos(nowNanos);
+  }
+
   /** Returns how much longer than among quick peers an answer may take. */
   public long slownessNanos(long nowNanos) {
     return 3 * roundTrip(nowNanos);

@@ -193,7 +193,7 @@ public final class LeaseKeeper implements Actor {
         ask(now, env.clock().wallMillis());
       }
     }
-    long nextNanos = Math.min(dueNanos, rpc.endTurn());
+    long nextNanos = Math.min(Math.min(dueNanos, rpc.endTurn()), membership.watchEngine());
     midStep = false;
     return nextNanos;
   }

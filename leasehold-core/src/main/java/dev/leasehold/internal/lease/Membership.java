@@ -24,4 +24,9 @@ public interface Membership {
 
   /** Whether the engine has run in the last few seconds. One that has not is not renewed. */
   boolean working();
+
+  /** Is called in each turn, and returns when it wants another, if before the next renewal. */
+  default long watchEngine() {
+    return Long.MAX_VALUE;
+  }
 }

@@ -9,6 +9,7 @@ import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.QueueTime;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Store;
 import java.util.ArrayDeque;
@@ -27,7 +28,6 @@ public final class Context {
   public final MemberSettings settings;
   public final Counters counters;
   public final TimerWheel timers = new TimerWheel();
-  public final Lag lag = new Lag();
   public final Lines lines = new Lines();
   public final Shards shards = new Shards();
   public final SteadyClock steadyClock;
@@ -43,6 +43,7 @@ public final class Context {
   private @Nullable Store store;
   private long lastNumber;
   private LongSupplier retentionMillis = () -> Long.MAX_VALUE;
+  private LongSupplier replyQueuedNanos = () -> 0;
   private boolean abandoned;
 
   public Context(Env env, MemberSettings settings, Counters counters) {
@@ -99,7 +100,25 @@ public final class Context {
 
   /** Answers a forward. Another member also learns this one's clock, for its next deadline. */
   public void respond(Address to, long call, Result result) {
-    send(to, new PeerMessage.Response(call, result, isSelf(to) ? 0 : steadyClock.millis(now())));
+    respond(to, call, result, 0);
+  }
+
+  /** Answers a forward that has queued for its key, besides for this engine and for the store. */
+  public void respond(Address to, long call, Result result, long atKeyNanos) {
+    boolean own = isSelf(to);
+    long clockMillis = own ? 0 : steadyClock.millis(now());
+    long queuedNanos = atKeyNanos + storeQueuedNanos() + (own ? 0 : env.queuedNanos());
+    send(to, new PeerMessage.Response(call, result, clockMillis, QueueTime.toMillis(queuedNanos)));
+  }
+
+  /** While a reply of the store runs, returns how long its request has queued, and otherwise 0. */
+  public long storeQueuedNanos() {
+    return replyQueuedNanos.getAsLong() + (store == null ? 0 : store.queuedNanos());
+  }
+
+  /** Names what knows that for a store which is reached by messages. */
+  public void timeRepliesWith(LongSupplier queuedNanos) {
+    replyQueuedNanos = queuedNanos;
   }
 
   /**

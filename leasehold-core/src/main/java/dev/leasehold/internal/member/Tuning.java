@@ -48,14 +48,24 @@ public final class Tuning {
   /** A request id of this age has had time to be tried before, and to time out. */
   public static final long RETRY_AGE_MILLIS = 1000;
 
-  /** Calls stand in a queue if even the quickest took this much longer than it usually does. */
-  public static final long STANDING_QUEUE_NANOS = 60 * MS;
+  // Flow control.
 
-  /** How often admission looks for a standing queue. */
-  public static final long ADMISSION_ROUND_NANOS = 250 * MS;
+  /** How long the calls of a wide window may queue. */
+  public static final long QUEUE_NANOS = 80 * MS;
 
-  /** An engine whose timers usually run this late is short of CPU. */
-  public static final long STARVED_NANOS = 10 * MS;
+  /** A lone call may queue this much longer. The extra falls with the root of the calls' number. */
+  public static final long LONE_QUEUE_NANOS = 400 * MS;
+
+  /**
+   * A queue stands once every answer has shown it for this long. After a pause all come at once.
+   */
+  public static final long STANDING_NANOS = 500 * MS;
+
+  /** A shorter overload is waited out, and no call is refused. */
+  public static final long SHEDDING_NANOS = 1000 * MS;
+
+  /** An engine whose work waits this long is short of CPU. */
+  public static final long STARVED_NANOS = 20 * MS;
 
   // Keys.
 
@@ -191,6 +201,11 @@ public final class Tuning {
 
   /** A function that has held up other work for this long is left behind with its thread. */
   public static final long STUCK_FUNCTION_NANOS = 100 * MS;
+
+  /** The same for one that follows such a function, and for how long that holds. */
+  public static final long NEXT_STUCK_FUNCTION_NANOS = 10 * MS;
+
+  public static final long WARY_NANOS = 1000 * MS;
 
   /** Code that has run for this long, or an engine that is this late, is taken to hang. */
   public static final long HUNG_NANOS = 4000 * MS;

@@ -36,6 +36,9 @@ public final class TurnGuard {
   /** It is made beforehand, since a thread that has lost the turn must throw nothing else. */
   private final TurnTaken taken = new TurnTaken();
 
+  /** Only the thread that watches uses it. */
+  private long waryUntilNanos = Long.MIN_VALUE;
+
   public TurnGuard(Context context, SideThread sideThread) {
     this.context = context;
     this.sideThread = sideThread;
@@ -73,14 +76,24 @@ public final class TurnGuard {
     throw taken;
   }
 
-  /** Takes the turn from a function that has held it for too long. Another thread calls this. */
-  public void relieveIfStuck() {
+  /**
+   * Takes the turn from a function that has held it for too long. Another thread calls this, twice
+   * a second and at the time that it returns. Functions often block together, on one lock or one
+   * service. So that their waits do not add up, those that follow the first get far less time.
+   */
+  public long relieveIfStuck() {
     InTurn run = running.get();
-    if (run != null
-        && context.env.clock().nanos() - context.stepDueNanos() >= Tuning.STUCK_FUNCTION_NANOS) {
+    long nowNanos = context.env.clock().nanos();
+    long patienceNanos =
+        nowNanos < waryUntilNanos ? Tuning.NEXT_STUCK_FUNCTION_NANOS : Tuning.STUCK_FUNCTION_NANOS;
+    if (run != null && nowNanos - context.stepDueNanos() >= patienceNanos) {
+      waryUntilNanos = nowNanos + Tuning.WARY_NANOS;
       context.env.takeTurn(
           () -> running.compareAndSet(run, null),
           () -> run.ended = sideThread.adopt(run.moveAside.get()));
     }
+    return nowNanos < waryUntilNanos
+        ? nowNanos + Tuning.NEXT_STUCK_FUNCTION_NANOS / 2
+        : Long.MAX_VALUE;
   }
 }

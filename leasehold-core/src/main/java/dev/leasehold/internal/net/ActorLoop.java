@@ -69,6 +69,7 @@ final class ActorLoop implements Executor {
 
   private final AtomicBoolean mayBeAsleep = new AtomicBoolean();
   private final AtomicReference<@Nullable Thread> resting = new AtomicReference<>();
+  private final TurnDelay delay = new TurnDelay();
   private final TurnLock lock = new TurnLock();
   private volatile boolean stopped;
   private volatile boolean ending;
@@ -219,6 +220,11 @@ final class ActorLoop implements Executor {
     return inline;
   }
 
+  /** See {@link dev.leasehold.internal.actor.Env#queuedNanos}. */
+  long queuedNanos() {
+    return inline ? 0 : delay.nanos(Clock.SYSTEM.nanos());
+  }
+
   private void wake() {
     if (resting.get() != null) {
       LockSupport.unpark(resting.getAndSet(null));
@@ -291,6 +297,7 @@ final class ActorLoop implements Executor {
       now = Clock.SYSTEM.nanos();
     }
     polling.waited(from, now);
+    delay.turnBegins(from, wakeNanos, now);
     return now;
   }
 

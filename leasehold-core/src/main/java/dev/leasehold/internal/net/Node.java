@@ -259,6 +259,11 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
+    public long queuedNanos() {
+      return loop.queuedNanos();
+    }
+
+    @Override
     public boolean inline() {
       return loop.isInline();
     }

@@ -2,6 +2,8 @@ package dev.leasehold.internal.peer;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.protocol.QueueTime;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Fixed;
@@ -24,6 +26,12 @@ public sealed interface PeerMessage extends Message {
     return switch (tag) {
       case Forward.TAG, Forward.SHORT_TAG -> inForm(tag, Forward.get(in, tag == Forward.TAG));
       case Response.TAG -> new Response(in.readLong(), Result.get(in), Wire.getNumber(in));
+      case Response.QUEUED_TAG ->
+          new Response(
+              in.readLong(),
+              Result.get(in),
+              Wire.getNumber(in),
+              QueueTime.received(Wire.getNumber(in)));
       case LoanEnd.TAG ->
           new LoanEnd(
               Encodings.getKey(in),
@@ -150,13 +158,24 @@ public sealed interface PeerMessage extends Message {
    * The answer to a {@link Forward}.
    *
    * @param clockMillis the sender's steady clock; 0 in an answer to itself
+   * @param queuedMillis the call's {@link QueueTime} at the sender and at the store
    */
-  record Response(long call, Result result, long clockMillis) implements PeerMessage {
+  record Response(long call, Result result, long clockMillis, int queuedMillis)
+      implements PeerMessage {
     static final int TAG = 24;
+    static final int QUEUED_TAG = 47;
+
+    public Response(long call, Result result, long clockMillis) {
+      this(call, result, clockMillis, 0);
+    }
+
+    public long queuedNanos() {
+      return queuedMillis * Timing.MILLISECOND_NANOS;
+    }
 
     @Override
     public int tag() {
-      return TAG;
+      return queuedMillis > 0 ? QUEUED_TAG : TAG;
     }
 
     @Override
@@ -164,13 +183,18 @@ public sealed interface PeerMessage extends Message {
       if (result == Result.Plain.FUNCTION_STUCK && !level.has(Level.V0_8)) {
         return new Response(call, Result.Plain.OVERLOADED, clockMillis);
       }
-      return this;
+      return queuedMillis == 0 || level.has(Level.V0_9)
+          ? this
+          : new Response(call, result, clockMillis);
     }
 
     @Override
     public void write(Buffer out) {
       result.put(out.writeLong(call));
       Wire.putNumber(out, clockMillis);
+      if (queuedMillis > 0) {
+        Wire.putNumber(out, queuedMillis);
+      }
     }
   }
 

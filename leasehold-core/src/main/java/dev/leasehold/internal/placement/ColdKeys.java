@@ -25,6 +25,9 @@ public final class ColdKeys {
   /** Taking is optional, so it yields while this many keys are being taken. */
   private static final int MOST_UNDER_WAY = 1024;
 
+  /** No window counts these keys, so they would crowd out the calls that one does. */
+  private static final int MOST_BEHIND_A_QUEUE = 2;
+
   private final Context context;
   private final OwnedKeys keys;
 
@@ -33,6 +36,9 @@ public final class ColdKeys {
   private final Rounds rounds;
   private final List<Key> wanted = new ArrayList<>();
   private long firstReads;
+
+  /** How long the last call at the store has queued. */
+  private long queuedNanos;
 
   public ColdKeys(Context context, OwnedKeys keys, Ownership ownership, Hints hints) {
     this.context = context;
@@ -44,6 +50,7 @@ public final class ColdKeys {
 
   /** Hears that a key with no known owner was read or written at the store. */
   public void used(Key key, OwnedTable table, boolean present) {
+    queuedNanos = context.storeQueuedNanos() + context.env.queuedNanos();
     if (usedAgain(key, table)) {
       want(key);
       return;
@@ -84,8 +91,9 @@ public final class ColdKeys {
       rounds.joinAfter(Tuning.SLOW_SERVER_NANOS);
       return;
     }
+    int most = queuedNanos > Tuning.STARVED_NANOS ? MOST_BEHIND_A_QUEUE : MOST_UNDER_WAY;
     for (Key key : wanted) {
-      if (ownership.takes() < MOST_UNDER_WAY && keys.get(key) == null && hints.uses(key) < 0) {
+      if (ownership.takes() < most && keys.get(key) == null && hints.uses(key) < 0) {
         ownership.take(key, null);
       }
     }

@@ -75,6 +75,7 @@ public final class ReplicaGroup {
   private long heardNanos = -ELECTION_NANOS;
 
   private long probedNanos = -ELECTION_NANOS;
+  private long followedNanos = Long.MIN_VALUE;
   private long usualReplyNanos;
 
   /** When the newest call that has been answered was sent. Older ones may have been lost. */
@@ -210,6 +211,8 @@ public final class ReplicaGroup {
       endLater(call, finalAnswer);
     } else if (list != queued) {
       send(call, now);
+    } else {
+      call.heldNanos = now;
     }
     if (leader == null) {
       rpc.checkBy(probeNanos());
@@ -252,6 +255,10 @@ public final class ReplicaGroup {
           case PARKED -> PARKED_LOST_NANOS;
         };
     call.sentNanos = now;
+    if (call.heldNanos <= now) {
+      // The wait for a leader was no queue.
+      call.queuedNanos = now - Math.max(call.heldNanos, followedNanos);
+    }
     call.resendNanos = now + backOff(lostNanos, call.tries++);
     rpc.checkBy(Math.min(call.resendNanos, now + SILENCE_NANOS));
     Request plain = call.request;
@@ -291,7 +298,9 @@ public final class ReplicaGroup {
           usualReplyNanos += (tookNanos - usualReplyNanos) / 8;
         }
       }
+      rpc.replyQueuedNanos = call.queuedNanos + reply.queuedMillis() * Timing.MILLISECOND_NANOS;
       call.reply.accept(reply.body());
+      rpc.replyQueuedNanos = 0;
     } else if (from.equals(call.sentTo)) {
       if (call.kind == Kind.ANY) {
         leaveAnyReplica(call);
@@ -308,6 +317,7 @@ public final class ReplicaGroup {
   /** A call for which the narrower window has no room waits for one of the others to end. */
   private void refused(WaitingCall call, long now) {
     pause(call, now);
+    call.heldNanos = Math.min(call.heldNanos, now);
     if (call.list == active) {
       window.refused(active.size, call.sentNanos, now);
       if (active.size > window.size()) {
@@ -352,6 +362,7 @@ public final class ReplicaGroup {
     replicas.ledBy(newLeader);
     progressNanos = now;
     heardNanos = now;
+    followedNanos = now;
     window.restart();
     while (active.size > window.size()) {
       WaitingCall later = queued.takeBack(active);

@@ -1,34 +1,49 @@
 package dev.leasehold.internal.rpc;
 
+import dev.leasehold.internal.protocol.QueueTime;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.internal.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The answer that ends a call.
  *
  * @param mark how far the group had committed, if its leader says so; see {@link Sightings}
+ * @param queuedMillis the request's {@link QueueTime} at the server
  */
-public record Reply(long call, Message body, @Nullable LogMark mark) implements Answer {
+public record Reply(long call, Message body, @Nullable LogMark mark, int queuedMillis)
+    implements Answer {
   static final int TAG = 2;
   static final int MARKED_TAG = 12;
+  static final int QUEUED_TAG = 224;
 
   public Reply(long call, Message body) {
     this(call, body, null);
   }
 
+  public Reply(long call, Message body, @Nullable LogMark mark) {
+    this(call, body, mark, 0);
+  }
+
   @Override
   public int tag() {
-    return mark == null ? TAG : MARKED_TAG;
+    return queuedMillis > 0 ? QUEUED_TAG : mark == null ? TAG : MARKED_TAG;
   }
 
   @Override
   public void write(Buffer out) {
     Messages.put(out.writeLong(call), body);
+    if (queuedMillis > 0) {
+      out.writeBoolean(mark != null);
+    }
     if (mark != null) {
       LogMark.put(out, mark);
+    }
+    if (queuedMillis > 0) {
+      Wire.putNumber(out, queuedMillis);
     }
   }
 
@@ -36,6 +51,10 @@ public record Reply(long call, Message body, @Nullable LogMark mark) implements 
   @SuppressWarnings("ReferenceEquality") // Saves a copy; equal bodies would be right too.
   public @Nullable Message at(Level level) {
     Message readable = body.at(level);
-    return readable == body ? this : readable == null ? null : new Reply(call, readable, mark);
+    int told = level.has(Level.V0_9) ? queuedMillis : 0;
+    if (readable == body && told == queuedMillis) {
+      return this;
+    }
+    return readable == null ? null : new Reply(call, readable, mark, told);
   }
 }

@@ -38,6 +38,7 @@ public final class Rpc implements Actor {
   final List<ReplicaGroup> groups = new CopyOnWriteArrayList<>();
 
   boolean closed;
+  long replyQueuedNanos;
   private final Set<Address> shunned = new LinkedHashSet<>();
   private @Nullable Lookout lookout;
   private List<Runnable> paused = new ArrayList<>();
@@ -210,6 +211,11 @@ public final class Rpc implements Actor {
   /** Runs a task in the first turn after so long. */
   public void after(long nanos, Runnable task) {
     later.add(new Later(now() + nanos, task));
+  }
+
+  /** While a reply runs, returns how long its call has queued, here and at the server; else 0. */
+  public long queuedNanos() {
+    return replyQueuedNanos;
   }
 
   public long now() {

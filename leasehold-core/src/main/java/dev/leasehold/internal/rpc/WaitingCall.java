@@ -29,6 +29,11 @@ final class WaitingCall implements Call {
   long resendNanos;
   int tries;
 
+  /** When the leader first had no room for it, and how long it has waited for that reason. */
+  long heldNanos = Long.MAX_VALUE;
+
+  long queuedNanos;
+
   @Nullable CallList list;
   @Nullable WaitingCall older;
   @Nullable WaitingCall newer;

@@ -270,13 +270,17 @@ public final class Assembly {
       if (settings.callbacks() instanceof CallbackPool pool) {
         pool.relieveIfStuck(clock.nanos(), settings.timeoutNanos());
       }
-      supervisor.relieveIfStuck();
       String hang = supervisor.hang();
       if (hang != null && !reportedHang) {
         LOG.error("This member is not live: {}", hang);
       }
       reportedHang = hang != null;
       return hang == null;
+    }
+
+    @Override
+    public long watchEngine() {
+      return supervisor.relieveIfStuck();
     }
 
     private void abandonOverdue() {

@@ -51,6 +51,11 @@ record ClockedEnv(Env plain, Clock clock) implements Env {
   }
 
   @Override
+  public long queuedNanos() {
+    return plain.queuedNanos();
+  }
+
+  @Override
   public void execute(Runnable task) {
     plain.execute(task);
   }

@@ -82,6 +82,7 @@ public final class Engine implements Actor {
     watches = new Watches(context, router);
     copies = new Copies(context, keys);
     lastingRpc = Rpc.yielding(context.env, book);
+    context.timeRepliesWith(lastingRpc::queuedNanos);
   }
 
   @Override
@@ -89,6 +90,7 @@ public final class Engine implements Actor {
     long nowNanos = context.now();
     if (message instanceof PeerMessage peerMessage) {
       Peer peer = router.peers.heard(from, nowNanos);
+      peer.noteQueue(peerMessage, nowNanos);
       if (message instanceof PeerMessage.Forward forward) {
         host.receive(peer, forward, nowNanos);
       } else if (message instanceof PeerMessage.UsedTogether used) {
@@ -186,9 +188,7 @@ public final class Engine implements Actor {
   public long endTurn() {
     boolean quiet = runWhatIsDue();
     long nowNanos = context.now();
-    long lateNanos = nowNanos - context.timers.nextNanos();
     if (!context.env.inline() && context.timers.run(nowNanos)) {
-      context.lag.ranLate(lateNanos);
       quiet = runWhatIsDue();
     }
     host.endTurn(nowNanos);

@@ -257,11 +257,9 @@ final class Supervisor implements Actor {
     return current != null && current.router.sideThread.isExhausted();
   }
 
-  /** Lets the engine go on if a function holds it up. Another thread calls this now and then. */
-  void relieveIfStuck() {
+  /** Lets the engine go on if a function holds it up, and returns when to look again. */
+  long relieveIfStuck() {
     Engine current = engine;
-    if (current != null) {
-      current.router.turnGuard.relieveIfStuck();
-    }
+    return current == null ? Long.MAX_VALUE : current.router.turnGuard.relieveIfStuck();
   }
 }

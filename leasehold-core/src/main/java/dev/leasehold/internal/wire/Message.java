@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Most are records with a {@link Tag}, and are written in their {@link Form}. Those that every
  * call sends, or that have several forms, override {@link #tag} and {@link #write} instead.
  *
- * <p>Each family of messages has a range of tags: calls 1-15, members' peers 16-47, coordinator
- * 48-79, store 80-111 and 176-223, replication 112-143, operations 144-175.
+ * <p>Each family of messages has a range of tags: calls 1-15 and 224, members' peers 16-47,
+ * coordinator 48-79, store 80-111 and 176-223, replication 112-143, operations 144-175.
  */
 public interface Message {
   /** The most bytes in one encoded message. */

@@ -20,6 +20,7 @@ public final class TestEnv implements Env, Clock {
   public long messagesSent;
   public long nanos = 1;
   public long wallAheadMillis;
+  public long queuedNanos;
   private final RandomGenerator random = new SplittableRandom(1);
 
   /** Returns a member's context in this world, with the builder's defaults on a heap of 3 GiB. */
@@ -61,6 +62,11 @@ public final class TestEnv implements Env, Clock {
   @Override
   public void send(Address to, Message message) {
     messagesSent++;
+  }
+
+  @Override
+  public long queuedNanos() {
+    return queuedNanos;
   }
 
   @Override

@@ -52,9 +52,10 @@ class TuningTest {
         Tuning.HUNG_NANOS);
     ascending(
         Tuning.FIRST_PAUSE_NANOS,
-        Tuning.STANDING_QUEUE_NANOS,
+        Tuning.QUEUE_NANOS,
         Tuning.LONGEST_PAUSE_NANOS,
-        Tuning.ADMISSION_ROUND_NANOS);
+        Tuning.STANDING_NANOS,
+        Tuning.SHEDDING_NANOS);
   }
 
   private static void ascending(long... nanos) {

@@ -434,6 +434,20 @@ class RpcTest implements Env, Clock {
   }
 
   @Test
+  void aCallHasQueuedForAsLongAsItWasRefusedAndNotWhileItWasOnlySlow() {
+    List<Long> queuedMillis = new ArrayList<>();
+    a.replyMillis = 150;
+    a.busy = true;
+    group.call(BODY, answer -> queuedMillis.add(rpc.queuedNanos() / Timing.MILLISECOND_NANOS));
+    run(60);
+    a.busy = false;
+    run(1000);
+
+    assertThat(queuedMillis).singleElement().matches(queued -> queued >= 60 && queued < 150);
+    assertThat(rpc.queuedNanos()).isZero();
+  }
+
+  @Test
   void aReplyToAnEarlierProcessEndsNoCall() {
     a.frozen = true;
     call();

@@ -3,19 +3,24 @@ package dev.leasehold.server.replication;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.QueueTime;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.util.random.RandomGenerator;
 
-/** A role's {@link Env}, which adds to each of its replies how far the log had got. */
+/** A role's {@link Env}, which adds to each reply how far the log had got, and its queue time. */
 record MarkingEnv(Env plain, LossWatch watch) implements Env {
   @Override
   public void send(Address to, Message message) {
     plain.send(
         to,
         message instanceof Reply reply
-            ? new Reply(reply.call(), reply.body(), watch.mark())
+            ? new Reply(
+                reply.call(),
+                reply.body(),
+                watch.mark(),
+                reply.queuedMillis() + QueueTime.toMillis(queuedNanos()))
             : message);
   }
 
@@ -57,6 +62,11 @@ record MarkingEnv(Env plain, LossWatch watch) implements Env {
   @Override
   public boolean mayBeQueued(Address peer, long ageNanos) {
     return plain.mayBeQueued(peer, ageNanos);
+  }
+
+  @Override
+  public long queuedNanos() {
+    return plain.queuedNanos();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.QueueTime;
 import dev.leasehold.internal.rpc.Busy;
 import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.Reply;
@@ -12,6 +13,10 @@ import dev.leasehold.internal.wire.Message;
 record Caller(Env env, Address address, long call) {
   void reply(Message body) {
     env.send(address, new Reply(call, body));
+  }
+
+  void reply(Message body, long queuedNanos) {
+    env.send(address, new Reply(call, body, null, QueueTime.toMillis(queuedNanos)));
   }
 
   void verdict(boolean accepted) {

@@ -356,7 +356,7 @@ final class Leader implements Leadership {
     } else if (!state.holdings.serves(key)) {
       handovers.redirect(caller.address(), caller.call(), 0, () -> query(caller, key, answer));
     } else if (blocker == null) {
-      caller.reply(answer.get());
+      caller.reply(answer.get(), queries.queuedNanos + rowReads.queuedNanos);
     } else if (!lockWaits.park(blocker, () -> answerUnlocked(caller, key, answer))) {
       caller.busy();
     }
@@ -383,7 +383,7 @@ final class Leader implements Leadership {
     long movesNanos = handovers.run(now);
     waitingClaims.release(now, this::claim, this::turnAway);
     state.lookahead.load();
-    boolean moreQueries = queries.endTurn();
+    boolean moreQueries = queries.endTurn(now);
     rowReads.endTurn();
     scans.endTurn();
     proposals.endTurn();

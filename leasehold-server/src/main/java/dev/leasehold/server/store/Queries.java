@@ -13,8 +13,14 @@ final class Queries {
   /** A mass takeover is taken a share at a time, so that the other keys' commits pass it. */
   private static final int MOST_IN_A_TURN = 256;
 
+  private record Confirmed(Runnable answer, long sinceNanos) {}
+
+  /** While an answer runs, how long it has waited here; otherwise 0. */
+  long queuedNanos;
+
   private final ReplicatedLog<?> log;
-  private final Queue<Runnable> confirmed = new ArrayDeque<>();
+  private final Queue<Confirmed> confirmed = new ArrayDeque<>();
+  private final List<Runnable> justConfirmed = new ArrayList<>();
   private List<Runnable> unconfirmed = new ArrayList<>();
   private int waiting;
 
@@ -32,19 +38,23 @@ final class Queries {
   }
 
   /** Answers this turn's share, and returns whether more could be answered at once. */
-  boolean endTurn() {
+  boolean endTurn(long nowNanos) {
     if (!unconfirmed.isEmpty() && log.holdsLease()) {
-      confirmed.addAll(unconfirmed);
+      justConfirmed.addAll(unconfirmed);
       unconfirmed.clear();
     }
+    justConfirmed.forEach(answer -> confirmed.add(new Confirmed(answer, nowNanos)));
+    justConfirmed.clear();
     for (int left = MOST_IN_A_TURN; left > 0 && !confirmed.isEmpty(); left--) {
       waiting--;
-      confirmed.remove().run();
+      queuedNanos = nowNanos - confirmed.element().sinceNanos;
+      confirmed.remove().answer.run();
     }
+    queuedNanos = 0;
     if (!unconfirmed.isEmpty()) {
       List<Runnable> batch = unconfirmed;
       unconfirmed = new ArrayList<>();
-      log.confirm(() -> confirmed.addAll(batch));
+      log.confirm(() -> justConfirmed.addAll(batch));
     }
     return !confirmed.isEmpty();
   }

@@ -21,7 +21,10 @@ final class RowReads {
   private static final int MOST_IN_BATCH = 32;
   private static final int MOST_BATCHES = 4;
 
-  private record Waiting(Key key, Runnable answer) {}
+  private record Waiting(Key key, Runnable answer, long sinceNanos) {}
+
+  /** While an answer runs, how long it has waited here; otherwise 0. */
+  long queuedNanos;
 
   private final ShardState state;
   private final Env env;
@@ -48,7 +51,7 @@ final class RowReads {
     } else if (state.storage.areInMemory(recordsOf(key))) {
       answer.run();
     } else if (waiting.size() < MOST_WAITING) {
-      waiting.add(new Waiting(key, answer));
+      waiting.add(new Waiting(key, answer, startNanos));
     } else {
       caller.busy();
     }
@@ -58,13 +61,14 @@ final class RowReads {
     while (batches < MOST_BATCHES && !waiting.isEmpty()) {
       List<Runnable> answers = new ArrayList<>();
       List<byte[]> records = new ArrayList<>();
+      long waitedNanos = env.clock().nanos() - waiting.element().sinceNanos;
       while (answers.size() < MOST_IN_BATCH && !waiting.isEmpty()) {
         Waiting next = waiting.remove();
         answers.add(next.answer);
         records.addAll(recordsOf(next.key));
       }
       batches++;
-      state.storage.prefetch(records, env, () -> fetched(answers));
+      state.storage.prefetch(records, env, () -> fetched(answers, waitedNanos));
     }
   }
 
@@ -72,10 +76,12 @@ final class RowReads {
     return state.heads.recordsOf(Records.claimKey(key));
   }
 
-  private void fetched(List<Runnable> answers) {
+  private void fetched(List<Runnable> answers, long waitedNanos) {
     batches--;
     if (!closed) {
+      queuedNanos = waitedNanos;
       answers.forEach(Runnable::run);
+      queuedNanos = 0;
     }
   }
 

@@ -7,6 +7,7 @@ import dev.leasehold.internal.protocol.Until;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.sim.log.Group;
 import dev.leasehold.sim.log.Replica;
+import dev.leasehold.sim.world.Cores;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Network;
 import dev.leasehold.sim.world.World;
@@ -32,6 +33,8 @@ final class Faults {
     HANG_ENGINE,
     HANG_FUNCTION,
     STALL_THREAD,
+    /** Members and servers share one slow core. */
+    STARVE,
     THROW,
     CUT_MEMBER,
     DELAY_MEMBER,
@@ -90,6 +93,11 @@ final class Faults {
       case HANG_ENGINE -> member.hangEngine(nanos);
       case HANG_FUNCTION -> member.hangNextFunction(nanos);
       case STALL_THREAD -> member.machine().stallInClock(world.random().nextInt(8), nanos);
+      case STARVE -> {
+        long turnNanos = world.between(MILLISECOND / 5, 50 * MILLISECOND);
+        Cores core = new Cores(world, 1, turnNanos, turnNanos / 20);
+        someMachines().forEach(machine -> machine.runOn(core, nanos));
+      }
       case THROW -> member.throwSoon();
       case CUT_MEMBER -> sides().forEach(others -> cutSomehow(victim, others, nanos));
       case DELAY_MEMBER -> {

@@ -9,6 +9,7 @@ import dev.leasehold.Codecs;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +56,20 @@ class LostOwnerOfLargeValuesTest extends Stage {
     CompletableFuture<byte[]> healthy = caller.get("healthy");
 
     world.runFor(100 * MILLISECOND);
+    assertThat(healthy).isCompleted();
+  }
+
+  @Test
+  void theyLeaveRoomForLargeWritesToOtherOwnersToo() {
+    a.crash();
+    for (String key : Stream.concat(keys.stream(), keys.stream()).toList()) {
+      var unused = caller.put(key, LARGE);
+      world.runFor(MILLISECOND);
+    }
+
+    CompletableFuture<?> healthy = caller.put("healthy", LARGE);
+
+    world.runFor(500 * MILLISECOND);
     assertThat(healthy).isCompleted();
   }
 

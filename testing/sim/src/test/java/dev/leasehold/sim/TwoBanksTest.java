@@ -14,6 +14,7 @@ import dev.leasehold.sim.game.Rules.Temper;
 import dev.leasehold.sim.world.World;
 import java.time.Instant;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,7 @@ class TwoBanksTest {
   private static final int CALLS_A_SECOND = 2000;
 
   private int answered;
+  private int maxInFlight;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -50,6 +52,13 @@ class TwoBanksTest {
             : "Every run on a slow store reached the bar this time");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void farMoreAreIfMembersHaveTheirUsualRoomForCalls(int seed) {
+    maxInFlight = 32_768;
+    assertThat(run(seed, 600)).isGreaterThan(10 * CALLS_A_SECOND * 95 / 100);
+  }
+
   /**
    * Returns how many calls were answered. One transfer in 20 has a caller's id, whose look-up holds
    * up the rest of its thread.
@@ -57,6 +66,13 @@ class TwoBanksTest {
   private int run(int seed, int delayMillis) {
     World world = new World(seed, null);
     try (Cluster cluster = new Cluster(world, Mix.plain(4, 2, MovePolicy.ADAPTIVE, true))) {
+      if (maxInFlight > 0) {
+        cluster.maxInFlight = maxInFlight;
+        for (Service member : List.copyOf(cluster.services)) {
+          member.crash();
+          assertThat(world.runUntil(cluster.replace(member, false)::up, 5 * SECOND)).isTrue();
+        }
+      }
       for (int key = 0; key < 2; key++) {
         cluster.await(
             cluster.services.get(key), cluster.request(Kind.PUT, Temper.WILLING, key), null);

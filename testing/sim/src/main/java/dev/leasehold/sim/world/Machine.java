@@ -6,6 +6,7 @@ import dev.leasehold.internal.wire.Level;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A host with two clocks of its own, which can be paused with all that runs on it. */
 public final class Machine implements Clock {
@@ -24,6 +25,9 @@ public final class Machine implements Clock {
   private long stalledUntil;
   private long stallNanos;
   private int readsBeforeStall;
+  private @Nullable Cores cores;
+  private long sharesCoresUntil;
+  private int waitingForCores;
 
   /** Each difference that there has been between the two clocks. */
   private final List<Long> gaps = new ArrayList<>();
@@ -146,9 +150,32 @@ public final class Machine implements Clock {
     return pausedUntil;
   }
 
-  /** Returns when the latest pause, or the latest stall of one thread, ends or ended. */
+  /** Returns when the latest pause, or one thread's stall or wait for a core, ends or ended. */
   public long disturbedUntil() {
-    return Math.max(pausedUntil, stalledUntil);
+    return Math.max(Math.max(pausedUntil, stalledUntil), waitingForCores > 0 ? world.now() : 0);
+  }
+
+  /** Has its turns cost CPU for a time. Otherwise they are free. */
+  public void runOn(Cores shared, long nanos) {
+    world.trace(() -> "FAULT " + name + " shares cores for " + nanos / World.MILLISECOND + " ms");
+    cores = shared;
+    sharesCoresUntil = world.now() + nanos;
+  }
+
+  /** Runs a thread's next turn once its last, which had so many messages, has been paid for. */
+  void schedule(int messages, Runnable turn) {
+    if (cores == null || world.now() >= sharesCoresUntil) {
+      world.after(world.random().nextLong(5, 100) * World.MICROSECOND, turn);
+      return;
+    }
+    waitingForCores++;
+    cores.spend(
+        messages,
+        () -> {
+          waitingForCores--;
+          stalledUntil = Math.max(stalledUntil, world.now());
+          turn.run();
+        });
   }
 
   /** Returns the true time that passes until the monotonic clock shows a reading. */

@@ -5,6 +5,8 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.actor.TurnTaken;
+import dev.leasehold.internal.protocol.QueueTime;
+import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.util.ArrayDeque;
@@ -49,6 +51,9 @@ public final class Node implements Env {
   private boolean listening = true;
   private boolean dead;
   private long turns;
+  private long wokeNanos;
+  private long turnedNanos;
+  private int unpaidMessages;
   private long callingThread;
 
   /** Takes the address over from any earlier node. */
@@ -160,7 +165,17 @@ public final class Node implements Env {
   @Override
   public void send(Address to, Message message) {
     Mishaps.reach(Mishaps.Point.SEND);
-    outbox.add(() -> network.send(this, to, message));
+    // A real replica adds this to its role's replies.
+    Message timed =
+        message instanceof Reply reply && reply.queuedMillis() == 0
+            ? new Reply(reply.call(), reply.body(), reply.mark(), QueueTime.toMillis(queuedNanos()))
+            : message;
+    outbox.add(() -> network.send(this, to, timed));
+  }
+
+  @Override
+  public long queuedNanos() {
+    return world.now() - wokeNanos;
   }
 
   @Override
@@ -201,14 +216,23 @@ public final class Node implements Env {
   void deliver(Consumer<Actor> delivery) {
     Actor receiver = actor;
     if (listening && receiver != null) {
-      execute(() -> delivery.accept(receiver));
+      execute(
+          () -> {
+            unpaidMessages++;
+            delivery.accept(receiver);
+          });
     }
   }
 
   private void wake() {
     if (!turnComing) {
       turnComing = true;
-      world.after(world.random().nextLong(5, 100) * World.MICROSECOND, this::turn);
+      // A caller's turn leaves the timers to the next, so they have waited for both.
+      if (!inline || world.now() - turnedNanos > World.MILLISECOND) {
+        wokeNanos = world.now();
+      }
+      machine.schedule(unpaidMessages, this::turn);
+      unpaidMessages = 0;
     }
   }
 
@@ -236,6 +260,7 @@ public final class Node implements Env {
       return;
     }
     turns++;
+    turnedNanos = world.now();
     Actor running = actor;
     wantedNanos = machine.peekNanos() + AFTER_FAILURE_NANOS;
     try {
@@ -246,6 +271,7 @@ public final class Node implements Env {
     if (!dead) {
       outbox.forEach(Runnable::run);
     }
+    unpaidMessages += outbox.size();
     outbox.clear();
     turnComing = false;
     if (inbox.isEmpty()) {

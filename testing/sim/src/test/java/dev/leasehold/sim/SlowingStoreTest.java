@@ -1,6 +1,5 @@
 package dev.leasehold.sim;
 
-import static dev.leasehold.sim.KnownIssuesTest.expectedToFail;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,8 +16,8 @@ import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs, like those of {@link KnownIssuesTest}, that take many calls. */
-class KnownOverloadIssuesTest {
+/** Stores whose answers come ever later, as those of a full one do, though nothing queues. */
+class SlowingStoreTest {
   private static final int MEMBERS = 3;
   private static final int KEYS = 1500;
 
@@ -27,7 +26,7 @@ class KnownOverloadIssuesTest {
       new Cluster(world, Mix.plain(MEMBERS, KEYS, MovePolicy.ADAPTIVE, true));
   private final Service caller = cluster.services.get(0);
 
-  KnownOverloadIssuesTest() {
+  SlowingStoreTest() {
     for (int key = 0; key < KEYS; key++) {
       cluster.await(cluster.services.get(key % MEMBERS), put(key), null);
     }
@@ -43,7 +42,7 @@ class KnownOverloadIssuesTest {
   /** {@link SlowStoreTest} shows that none fails if the store turns as slow at once. */
   @Test
   void aStoreThatSlowsByDegrees() {
-    expectedToFail("no call fails", allSucceed(500, tenth -> Math.min(1200, 20 * tenth), false));
+    assertThat(allSucceed(500, tenth -> Math.min(1200, 20 * tenth), false)).isTrue();
   }
 
   @Test
@@ -53,7 +52,7 @@ class KnownOverloadIssuesTest {
 
   @Test
   void aStoreThatSuddenlyTakesMostOfTheTimeout() {
-    expectedToFail("no call fails", allSucceed(250, tenth -> 2500, true));
+    assertThat(allSucceed(250, tenth -> 2500, true)).isTrue();
   }
 
   /** Makes so many calls a second for 10 s. The store's delay may change each tenth of a second. */

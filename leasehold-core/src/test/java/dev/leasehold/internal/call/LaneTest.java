@@ -3,10 +3,10 @@ package dev.leasehold.internal.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.key.OwnedKeys;
-import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Observer;
 import dev.leasehold.internal.member.TestEnv;
+import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
@@ -20,8 +20,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Puts admission in front of a server that ends so many calls each millisecond, in their order. */
-class AdmissionTest {
+/**
+ * Puts a lane in front of a server that ends so many calls each millisecond, in their order, and
+ * says how long each has queued.
+ */
+class LaneTest {
   private static final long MILLISECOND = Timing.MILLISECOND_NANOS;
   private static final long TIMEOUT = 3 * Timing.SECOND_NANOS;
 
@@ -44,9 +47,9 @@ class AdmissionTest {
       new Router(context, new OwnedKeys(context.counters, Observer.NONE), FEW_CALLERS);
   private final Deque<Sent> server = new ArrayDeque<>();
   private final List<Sent> lost = new ArrayList<>();
-  private final Admission admission =
-      new Admission(
-          context, this::send, FEW_CALLERS, new ByteBudget(context.settings.bytesUnderWay()));
+  private final BytesUnderWay bytes = new BytesUnderWay(context.settings.bytesUnderWay());
+  private final Lane lane = new Lane(context, this::send, this::causeOfTimeout, FEW_CALLERS, bytes);
+  private boolean reportsItsQueue = true;
   private long delayNanos;
   private long callBytes;
   private int luckyEvery;
@@ -62,7 +65,7 @@ class AdmissionTest {
     final boolean reachesServer;
 
     Sent(long size, boolean reachesServer) {
-      super(AdmissionTest.this.router, new Key("t", "k"));
+      super(LaneTest.this.router, new Key("t", "k"));
       this.size = size;
       this.reachesServer = reachesServer;
       startNanos = env.nanos;
@@ -96,6 +99,19 @@ class AdmissionTest {
     }
   }
 
+  private void end(Sent call) {
+    call.queuedNanos =
+        reportsItsQueue ? Math.max(0, env.nanos - call.admittedNanos - delayNanos) : 0;
+    call.ticket.ended();
+  }
+
+  private CallWindow.Cause causeOfTimeout(PendingCall call) {
+    if (env.queuedNanos > Tuning.STARVED_NANOS) {
+      return CallWindow.Cause.QUEUE;
+    }
+    return ((Sent) call).reachesServer ? CallWindow.Cause.STORE : CallWindow.Cause.OTHER;
+  }
+
   /** Returns the calls a millisecond that were answered in time. */
   private double run(int millis, int offered, int offeredInVain, int capacity) {
     answeredInTime = 0;
@@ -105,12 +121,12 @@ class AdmissionTest {
     for (int left = millis; left > 0; left--) {
       env.nanos += MILLISECOND;
       // Callers make a whole turn's calls before the engine sees any.
-      int room = admission.room();
+      int room = lane.room();
       for (int i = 0; i < offered + offeredInVain; i++) {
         if (i >= room) {
           refused++;
         } else {
-          admission.offer(new Sent(callBytes, i < offered));
+          lane.offer(new Sent(callBytes, i < offered));
         }
       }
       for (int i = 0; i < capacity && isReady(server.peek()); i++) {
@@ -118,12 +134,12 @@ class AdmissionTest {
         answeredInTime += env.nanos < call.deadlineNanos ? 1 : 0;
         longestAtServerNanos = Math.max(longestAtServerNanos, env.nanos - call.admittedNanos);
         longestAnswerNanos = Math.max(longestAnswerNanos, env.nanos - call.startNanos);
-        admission.ended(call);
+        end(call);
       }
       while (!lost.isEmpty() && Router.startByNanos(lost.get(0)) <= env.nanos) {
-        admission.ended(lost.remove(0));
+        end(lost.remove(0));
       }
-      admission.startWaiting();
+      lane.startWaiting();
     }
     return answeredInTime / (double) millis;
   }
@@ -176,16 +192,16 @@ class AdmissionTest {
   void theGateStaysNarrowIfEachTurnEndsManyCallsBeforeItTakesAny() {
     run(5_000, 1000, 0, 100);
     for (int turn = 0; turn < 200; turn++) {
-      int room = admission.room();
+      int room = lane.room();
       assertThat(room).isLessThan(10_000);
       env.nanos += 25 * MILLISECOND;
       for (int i = 0; i < 2500 && !server.isEmpty(); i++) {
-        admission.ended(server.remove());
+        end(server.remove());
       }
       for (int i = 0; i < room; i++) {
-        admission.offer(new Sent(0, true));
+        lane.offer(new Sent(0, true));
       }
-      admission.startWaiting();
+      lane.startWaiting();
     }
   }
 
@@ -201,10 +217,19 @@ class AdmissionTest {
   }
 
   @Test
-  void soDoesOneThatSlowsByDegreesOnceItHasSettled() {
+  void aStoreThatReportsNoQueueIsNotDrivenPastTheTimeout() {
+    reportsItsQueue = false;
+    run(25_000, 3, 0, 1);
+
+    assertThat(run(20_000, 3, 0, 1)).isGreaterThan(0.9);
+  }
+
+  @Test
+  void aStoreThatSlowsByDegreesHoldsNoCall() {
     for (int millis = 0; millis <= 1500; millis += 50) {
       delayNanos = millis * MILLISECOND;
       run(250, 2, 0, 100);
+      assertThat(longestWaitNanos).isZero();
     }
     run(15_000, 2, 0, 100);
     assertThat(run(5_000, 2, 0, 100)).isEqualTo(2);
@@ -289,7 +314,7 @@ class AdmissionTest {
     double answered = 0;
     long longestNanos = 0;
     for (int i = 0; i < 100 * seconds; i++) {
-      context.lag.ranLate(30 * MILLISECOND);
+      starve();
       answered += run(1, 1, 0, i % 4 == 0 ? 1 : 0);
       longestNanos = Math.max(longestNanos, longestAnswerNanos);
       run(9, 0, 0, 0);
@@ -353,9 +378,7 @@ class AdmissionTest {
   }
 
   private void catchUp() {
-    while (context.lag.isStarved()) {
-      context.lag.ranLate(0);
-    }
+    env.queuedNanos = 0;
   }
 
   @Test
@@ -368,10 +391,7 @@ class AdmissionTest {
   }
 
   private void starve() {
-    for (int i = 0; i < 100; i++) {
-      context.lag.ranLate(30 * MILLISECOND);
-    }
-    assertThat(context.lag.isStarved()).isTrue();
+    env.queuedNanos = 30 * MILLISECOND;
   }
 
   @Test
@@ -391,14 +411,41 @@ class AdmissionTest {
   }
 
   @Test
+  void onABusyMachineAPauseOfTheStoreFailsNoCall() {
+    starve();
+    run(2_000, 1, 0, 100);
+    run(1_500, 1, 0, 0);
+
+    assertThat(run(500, 1, 0, 100)).isEqualTo(4);
+  }
+
+  @Test
+  void onABusyMachineFewCallsStartBeforeTheFirstAnswer() {
+    starve();
+    run(1_000, 1, 0, 0);
+
+    assertThat(server).hasSizeLessThan(20);
+  }
+
+  @Test
+  void aLaneHasItsShareOfTheBytesThoughAnotherHoldsThemAll() {
+    bytes.newShare().add(context.settings.bytesUnderWay());
+    for (int i = 0; i < 100; i++) {
+      lane.offer(new Sent(4 << 20, true));
+    }
+
+    assertThat(server).hasSize(2);
+  }
+
+  @Test
   void largeCallsStartOnlyAsTheirBytesFit() {
     for (int i = 0; i < 100; i++) {
-      admission.offer(new Sent(4 << 20, true));
+      lane.offer(new Sent(4 << 20, true));
     }
     assertThat(server).hasSize(4);
 
-    admission.ended(server.remove());
-    admission.startWaiting();
+    end(server.remove());
+    lane.startWaiting();
 
     assertThat(server).hasSize(4);
   }

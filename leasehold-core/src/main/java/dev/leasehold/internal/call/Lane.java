@@ -1,0 +1,256 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Lines;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.TimerWheel;
+import dev.leasehold.internal.member.Tuning;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The calls of one kind for one shard or owner. As many start as its {@link CallWindow} and its
+ * bytes allow, and the others wait in line, where they cost nothing. Once the line has stood for a
+ * second it is kept short, so that the calls which are answered have not waited long.
+ */
+final class Lane implements Lines.Line {
+  /** A call that waits costs no CPU, while a caller that is refused at once may retry at once. */
+  private static final int SHORT_LINE = 512;
+
+  /** How many more calls an engine that is short of CPU starts before one is answered. */
+  private static final int BEFORE_AN_ANSWER = 16;
+
+  /** One call's place in the line, and then its room. */
+  final class Ticket {
+    private final PendingCall call;
+    private long batch = CallWindow.NO_BATCH;
+    private long startedNanos;
+    private int among;
+    private long takenBytes;
+
+    private Ticket(PendingCall call) {
+      this.call = call;
+    }
+
+    Lane lane() {
+      return Lane.this;
+    }
+
+    long bytes() {
+      return takenBytes;
+    }
+
+    /** Frees the room of a call whose time says nothing of this lane's queue. */
+    void giveBack() {
+      leave();
+    }
+
+    /** Hears that the call has its answer, and goes on with only this many bytes. */
+    void holdsAnswer(long answerBytes) {
+      ended();
+      take(answerBytes);
+    }
+
+    /** Hears that the call has ended, whether it had started or not. */
+    void ended() {
+      boolean underWay = batch != CallWindow.NO_BATCH;
+      boolean tookRoom = leave();
+      long nowNanos = context.now();
+      if (underWay && !call.ranOutOfTime && nowNanos < Router.startByNanos(call)) {
+        long tookNanos = nowNanos - startedNanos;
+        long queuedNanos = Math.min(tookNanos, call.queuedNanos + context.env.queuedNanos());
+        if (nowNanos - lastEndNanos >= Tuning.STANDING_NANOS) {
+          // A pause has ended. The calls that it held up are a burst, and no overload.
+          shortFromNanos = nowNanos;
+        }
+        window.answered(among, tookNanos, queuedNanos, call.timeoutNanos(), nowNanos);
+      } else if (tookRoom) {
+        window.timedOut(causeOfTimeout.apply(call), nowNanos);
+      }
+      if (underWay) {
+        lastEndNanos = nowNanos;
+      }
+    }
+
+    private boolean leave() {
+      take(0);
+      long left = batch;
+      batch = CallWindow.NO_BATCH;
+      return window.giveBack(left);
+    }
+
+    private void take(long newBytes) {
+      bytes.add(newBytes - takenBytes);
+      takenBytes = newBytes;
+    }
+  }
+
+  private final Context context;
+  private final Consumer<PendingCall> start;
+  private final Function<PendingCall, CallWindow.Cause> causeOfTimeout;
+  private final Callers callers;
+  private final BytesUnderWay.Share bytes;
+  private final CallWindow window = new CallWindow();
+  private final Queue<Ticket> line = new ArrayDeque<>();
+  private final Timer recheck = Timer.of(unused -> {});
+
+  /** From when to when the window, the bytes or the gate have held calls, with no long break. */
+  private long shortFromNanos;
+
+  private long shortUntilNanos = Long.MIN_VALUE;
+  private long lastEndNanos;
+  private boolean waitsForCallbacks;
+
+  /** How many calls were under way when one was last held, or the most since. */
+  private int capacity;
+
+  private volatile int room = Router.UNLIMITED;
+
+  Lane(
+      Context context,
+      Consumer<PendingCall> start,
+      Function<PendingCall, CallWindow.Cause> causeOfTimeout,
+      Callers callers,
+      BytesUnderWay budget) {
+    this.context = context;
+    this.start = start;
+    this.causeOfTimeout = causeOfTimeout;
+    this.callers = callers;
+    bytes = budget.newShare();
+  }
+
+  /** Returns how many more calls may come before the rest are refused. Any thread may ask. */
+  int room() {
+    return room;
+  }
+
+  /** Whether it neither holds a call back nor would. */
+  boolean isUnused() {
+    return line.isEmpty() && (window.isOpen() || window.underWay() == 0);
+  }
+
+  /** Lets no more than so many calls start before some are answered, unless it has a limit. */
+  void goSlowlyFrom(int calls) {
+    if (window.isOpen()) {
+      window.limitTo(calls, context.now());
+    }
+  }
+
+  /** Gives a call its ticket. Starts it and returns true, or holds it. */
+  boolean offer(PendingCall call) {
+    long nowNanos = context.now();
+    if (context.env.queuedNanos() > Tuning.STARVED_NANOS) {
+      // On a full machine the first word of a queue can be seconds away.
+      goSlowlyFrom(window.underWay() + BEFORE_AN_ANSWER);
+    }
+    Ticket ticket = new Ticket(call);
+    call.ticket = ticket;
+    int left = room;
+    if (left != Router.UNLIMITED) {
+      room = left - 1;
+      if (left <= 1) {
+        // After a long turn so many have ended that all which the gate let in can start at once.
+        noteShortage(nowNanos);
+      }
+    }
+    if (line.isEmpty() && hasRoom(nowNanos) && nowNanos < call.lastStartNanos()) {
+      start(ticket, nowNanos);
+      return true;
+    }
+    line.add(ticket);
+    context.lines.add(this);
+    return false;
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return line.isEmpty() && room == Router.UNLIMITED;
+  }
+
+  @Override
+  public boolean startWaiting() {
+    long nowNanos = context.now();
+    boolean any = false;
+    for (Ticket next = line.peek(); next != null; next = line.peek()) {
+      PendingCall call = next.call;
+      if (call.hasEnded()) {
+        line.remove();
+        continue;
+      }
+      boolean tooLate = nowNanos >= call.lastStartNanos();
+      // No call gives way to a mere trial, since the store may be about to end a pause.
+      if (!tooLate && (!hasRoom(nowNanos) || (window.isFull() && givesWay(call, nowNanos)))) {
+        break;
+      }
+      line.remove();
+      any = true;
+      if (tooLate) {
+        call.router.expire(call, Waits.timedOut(call));
+      } else if (givesWay(call, nowNanos)) {
+        call.router.giveUp(call, Router.OVERLOADED);
+      } else {
+        context.timers.cancel(call);
+        start(next, nowNanos);
+      }
+    }
+    boolean paused = nowNanos - lastEndNanos >= Tuning.STANDING_NANOS && !window.isOpen();
+    boolean sheds =
+        !paused && nowNanos < shortUntilNanos && nowNanos - shortFromNanos >= Tuning.SHEDDING_NANOS;
+    int left =
+        sheds
+            ? capacity + Math.max(SHORT_LINE, capacity / 8) - window.underWay() - line.size()
+            : Router.UNLIMITED;
+    room = left;
+    if (left <= 0) {
+      noteShortage(nowNanos);
+    }
+    if (!line.isEmpty() || left <= 0) {
+      // Most that makes room comes with a turn. Callbacks that catch up tell the engine nothing.
+      context.timers.setBy(
+          recheck,
+          waitsForCallbacks
+              ? nowNanos + 2 * Tuning.FIRST_PAUSE_NANOS
+              : TimerWheel.looselyAfter(nowNanos + Tuning.STANDING_NANOS / 2));
+    }
+    return any;
+  }
+
+  /**
+   * Whether a call makes way for newer ones, which have more time left. One that was made before
+   * the line formed is part of a burst, and is waited out.
+   */
+  private boolean givesWay(PendingCall call, long nowNanos) {
+    return !window.isOpen()
+        && call.startNanos >= shortFromNanos
+        && nowNanos - call.startNanos > call.timeoutNanos() / 3;
+  }
+
+  private boolean hasRoom(long nowNanos) {
+    if (bytes.hasRoom() && window.admits(nowNanos)) {
+      capacity = Math.max(capacity, window.withinLimit() + 1);
+      waitsForCallbacks = !callers.keepUp();
+      return !waitsForCallbacks;
+    }
+    noteShortage(nowNanos);
+    capacity = window.withinLimit();
+    return false;
+  }
+
+  private void noteShortage(long nowNanos) {
+    if (nowNanos >= shortUntilNanos && line.isEmpty()) {
+      shortFromNanos = nowNanos;
+    }
+    shortUntilNanos = nowNanos + Tuning.STANDING_NANOS;
+  }
+
+  private void start(Ticket ticket, long nowNanos) {
+    ticket.batch = window.take(nowNanos);
+    ticket.among = window.underWay();
+    ticket.startedNanos = nowNanos;
+    ticket.take(ticket.call.bytes());
+    ticket.call.admittedNanos = nowNanos;
+    start.accept(ticket.call);
+  }
+}

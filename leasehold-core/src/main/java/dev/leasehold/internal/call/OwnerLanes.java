@@ -1,0 +1,81 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.cluster.Peer;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.TimerWheel;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.store.Key;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lane for each owner that has lately said that writes queue there. Its writes pass that before
+ * their shard's, where the quick answers of all other owners would hide its queue.
+ */
+final class OwnerLanes extends Timer {
+  private final Router router;
+  private final Context context;
+  private final Callers callers;
+  private final Consumer<PendingCall> passOn;
+  private final Map<Address, Lane> lanes = new HashMap<>();
+
+  /** A write's bytes are counted in its shard's lane. */
+  private final BytesUnderWay anyBytes = new BytesUnderWay(Long.MAX_VALUE);
+
+  OwnerLanes(Router router, Callers callers, Consumer<PendingCall> passOn) {
+    this.router = router;
+    this.callers = callers;
+    this.passOn = passOn;
+    context = router.context;
+  }
+
+  /** Hears that a write has ended. */
+  void ended(WriteCall write) {
+    Peer owner = write.peer();
+    if (write.queuedNanos > Tuning.QUEUE_NANOS && owner != null) {
+      // Each turn of an overrun owner is longer than the last, so more news would come too late.
+      lanes
+          .computeIfAbsent(
+              owner.address, unused -> new Lane(context, passOn, this::cause, callers, anyBytes))
+          .goSlowlyFrom(owner.awaited() + 1);
+      tidyLater(context.now());
+    }
+  }
+
+  /** Returns the lane of any of a write's likely owners that has one. */
+  @Nullable Lane of(WriteCall write) {
+    for (int i = 0; i < write.keys.size() && !lanes.isEmpty(); i++) {
+      Key key = write.keys.get(i);
+      Member owner = router.hints.peek(key);
+      Lane lane = owner == null ? null : lanes.get(owner.address());
+      if (lane != null && router.host.keys.get(key) == null) {
+        return lane;
+      }
+    }
+    return null;
+  }
+
+  private CallWindow.Cause cause(PendingCall timedOut) {
+    Peer owner = timedOut.peer();
+    return owner != null && owner.queuedNanos(context.now()) > Tuning.QUEUE_NANOS
+        ? CallWindow.Cause.QUEUE
+        : CallWindow.Cause.OTHER;
+  }
+
+  private void tidyLater(long nowNanos) {
+    context.timers.setBy(this, TimerWheel.looselyAfter(nowNanos + Tuning.ABANDON_NANOS));
+  }
+
+  @Override
+  protected void due(long nowNanos) {
+    lanes.values().removeIf(Lane::isUnused);
+    if (!lanes.isEmpty()) {
+      tidyLater(nowNanos);
+    }
+  }
+}
