@@ -34,7 +34,7 @@ The second took a digest of the field's Java state. A model-run test showed that
 ## Two requests that passed for one
 
 A model-run test of this change found the opposite fault, which 0.8.0 has too. `Buy` and `Sell` each set their type id in a field. That is the field's default, so it was left out, and a sale under a purchase's id returned as if it had run.
-0.7.2 left a field out only if the value read the same without it, and 0.8.0 had dropped that check. `Trimming` brings it back for subtypes, the only objects whose class a field can decide.
+0.7.2 left a field out only if the value read the same without it, and 0.8.0 had dropped that check. `Trimming` brings it back for all but plain records. It first did so only for classes with a parent, which was a guess: a field of type `Object` can have subtypes too.
 
 The test also changed a default from 1 to 5, and an order for 5 then passed for the retry of one for 1. That has no fix. A true retry through the new build of an order that never set the count gives the very same object, under the same id.
 We take it for the retry, since that is a correct program and the other reuses an id.
@@ -46,5 +46,5 @@ A fraction that is a map's key, or that a user's serializer prints, still has it
 
 ## Tests
 
-Six cases of `ArgumentsTest` failed with the form of 0.8.0. `ReleasedReceiptsTest` has members of 0.7.2 and 0.8.0 make the receipts, and both cases failed without `EarlierReceipt`.
+Eight cases of `ArgumentsTest` each failed without their fix. `ReleasedReceiptsTest` has members of 0.7.2 and 0.8.0 make the receipts, and both cases failed without `EarlierReceipt`.
 `storedFingerprintsMatchTheirRetries` now compares its four stored numbers with the earlier forms, as the product does.

@@ -166,8 +166,7 @@ public final class Digest {
     return skipsUnset && (!declared || isSubtype(type)) ? type.getName() : type.getSimpleName();
   }
 
-  /** Whether another of a program's classes could stand in its place. */
-  public static boolean isSubtype(Class<?> type) {
+  private static boolean isSubtype(Class<?> type) {
     return (type.getSuperclass() != null && !Structure.isOfJdk(type.getSuperclass()))
         || !Arrays.stream(type.getInterfaces()).allMatch(Structure::isOfJdk);
   }

@@ -463,6 +463,39 @@ class ArgumentsTest {
     requireAllDiffer(before, filled(new NewPouch(), CutGem::new, "BB", "C"));
   }
 
+  static final class Bid {
+    public String type = "bid";
+  }
+
+  static final class Offer {
+    public String type = "offer";
+  }
+
+  record Lot(
+      @JsonTypeInfo(
+              use = JsonTypeInfo.Id.NAME,
+              include = JsonTypeInfo.As.EXISTING_PROPERTY,
+              property = "type")
+          @JsonSubTypes({
+            @JsonSubTypes.Type(value = Bid.class, name = "bid"),
+            @JsonSubTypes.Type(value = Offer.class, name = "offer")
+          })
+          Object side) {}
+
+  @Test
+  void subtypesNeedNoParentToBeToldApart() {
+    requireAllDiffer(of(new Lot(new Bid())), of(new Lot(new Offer())));
+  }
+
+  interface Message {}
+
+  record Counted(String type, @JsonProperty(required = true) int count) implements Message {}
+
+  @Test
+  void anAddedFieldMayBeRequired() {
+    assertThat(Fingerprints.match(of(new Typed("buy")), of(new Counted("buy", 0)))).isTrue();
+  }
+
   record Odds(double value) {}
 
   record Digits(@JsonSerialize(using = AsNumber.class) String value) {}

@@ -28,6 +28,8 @@ public final class JsonForms {
    */
   public static byte[] lasting(JsonCodec<?> codec, Object value, LastingForm form) {
     Node tree = form == LastingForm.BY_NAME ? codec.traceState(value) : codec.trace(value);
+    Runnable digestTexts =
+        form == LastingForm.BY_NAME ? ShownSets.dropOrders(codec, value, tree) : () -> {};
     Trimming.trim(
         codec,
         value,
@@ -35,9 +37,7 @@ public final class JsonForms {
         (object, field) ->
             (form != LastingForm.WITHOUT_ZEROS || isZero(codec.binding.bound(object.type()), field))
                 && isUnset(codec, object, field, form));
-    if (form == LastingForm.BY_NAME) {
-      ShownSets.dropOrders(codec, value, tree);
-    }
+    digestTexts.run();
     for (Node object : objectsIn(tree)) {
       BoundClass bound = codec.binding.bound(object.type());
       if (form == LastingForm.BY_NAME) {

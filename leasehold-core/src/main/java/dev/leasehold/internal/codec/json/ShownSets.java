@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class ShownSets {
   private ShownSets() {}
 
-  /** Changes a value's tree, which must still read as that value, and then no longer does. */
-  static void dropOrders(JsonCodec<?> codec, Object value, Node tree) {
+  /**
+   * Marks the lists that are sets, and returns the rest of the work, after which the tree no longer
+   * reads.
+   */
+  static Runnable dropOrders(JsonCodec<?> codec, Object value, Node tree) {
     Map<Property, List<Node>> lists = new LinkedHashMap<>();
     List<Runnable> texts = new ArrayList<>();
     for (Node object : JsonForms.objectsIn(tree)) {
@@ -46,7 +49,7 @@ final class ShownSets {
         shown.forEach(list -> list.source = Set.of());
       }
     }
-    texts.forEach(Runnable::run);
+    return () -> texts.forEach(Runnable::run);
   }
 
   /** Returns the set or map that a property's getter converts, if there is one. */

@@ -2,7 +2,6 @@ package dev.leasehold.internal.codec.json;
 
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.Comparison;
-import dev.leasehold.internal.codec.Digest;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -17,28 +16,35 @@ final class Trimming {
   private Trimming() {}
 
   static void trim(JsonCodec<?> codec, Object value, Node tree, BiPredicate<Node, Node> isUnset) {
-    List<Cut> ofSubtypes = new ArrayList<>();
+    List<Cut> doubtful = new ArrayList<>();
+    List<Cut> sure = new ArrayList<>();
     for (Node object : JsonForms.objectsIn(tree)) {
-      if (Digest.isSubtype(object.type())) {
-        object.children.stream()
-            .filter(field -> isUnset.test(object, field))
-            .forEach(field -> ofSubtypes.add(new Cut(object, field)));
+      for (Node field : object.children) {
+        if (isUnset.test(object, field)) {
+          (mayDecideClass(codec.binding, object, field) ? doubtful : sure)
+              .add(new Cut(object, field));
+        }
       }
     }
-    if (!ofSubtypes.isEmpty() && !cutIfHarmless(codec, value, tree, ofSubtypes)) {
+    if (!doubtful.isEmpty() && !cutIfHarmless(codec, value, tree, doubtful)) {
       // Sorted, so that every process keeps the same one of two fields that would each do.
       Map<String, List<Cut>> byField = new TreeMap<>();
-      for (Cut cut : ofSubtypes) {
+      for (Cut cut : doubtful) {
         String field = cut.field.name + " " + cut.object.type().getName();
         byField.computeIfAbsent(field, unused -> new ArrayList<>()).add(cut);
       }
       byField.values().forEach(cuts -> cutIfHarmless(codec, value, tree, cuts));
     }
-    for (Node object : JsonForms.objectsIn(tree)) {
-      if (!Digest.isSubtype(object.type())) {
-        object.children.removeIf(field -> isUnset.test(object, field));
-      }
-    }
+    sure.forEach(cut -> cut.object.children.remove(cut.field));
+  }
+
+  /** Nothing reads without a required field, but one that is null or zero is no type id. */
+  private static boolean mayDecideClass(Binding binding, Node object, Node field) {
+    ObjectShape shape = binding.objects.get(object.type());
+    boolean required =
+        shape != null && shape.byName.get(field.name) instanceof Property own && own.required;
+    return binding instanceof MapperBinding
+        && (!required || field.kind == Node.Kind.TEXT || !field.isEmpty());
   }
 
   private static boolean cutIfHarmless(
