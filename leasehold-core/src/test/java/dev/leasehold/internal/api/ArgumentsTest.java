@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
@@ -386,6 +388,112 @@ class ArgumentsTest {
         .isTrue();
     requireAllDiffer(
         belt("Aa,BB", "axe", "bow"), belt("Aa,BB", "bow", "axe"), belt("Aa,C", "axe", "bow"));
+  }
+
+  @JsonTypeInfo(
+      use = JsonTypeInfo.Id.NAME,
+      include = JsonTypeInfo.As.EXISTING_PROPERTY,
+      property = "type",
+      visible = true)
+  @JsonSubTypes({
+    @JsonSubTypes.Type(value = Buy.class, name = "buy"),
+    @JsonSubTypes.Type(value = Sell.class, name = "sell")
+  })
+  interface Deal {}
+
+  static final class Buy implements Deal {
+    public String type = "buy";
+    public String note;
+  }
+
+  static final class Sell implements Deal {
+    public String type = "sell";
+  }
+
+  record Typed(String type) {}
+
+  @Test
+  void aFieldThatTellsSubtypesApartCountsThoughItIsUnset() {
+    Codec<Deal> deals = Codecs.json(Deal.class);
+    requireAllDiffer(of(deals, new Buy()), of(deals, new Sell()));
+    assertThat(argumentsOf(deals, new Sell()).earlierFingerprints())
+        .noneMatch(earlier -> Fingerprints.match(earlier, of(deals, new Buy())));
+    assertThat(Fingerprints.match(of(deals, new Buy()), of(new Typed("buy")))).isTrue();
+  }
+
+  static class Gem {
+    public String id;
+  }
+
+  static final class CutGem extends Gem {
+    public int facets = 8;
+  }
+
+  static class Pouch<G extends Gem> {
+    private Map<String, G> gems = new HashMap<>();
+
+    public List<G> getGems() {
+      return new ArrayList<>(gems.values());
+    }
+
+    public void setGems(List<G> given) {
+      gems = new HashMap<>();
+      for (G gem : given) {
+        gems.put(gem.id, gem);
+      }
+    }
+  }
+
+  static final class OldPouch extends Pouch<Gem> {}
+
+  static final class NewPouch extends Pouch<CutGem> {}
+
+  private static <G extends Gem> long filled(Pouch<G> pouch, Supplier<G> maker, String... ids) {
+    List<G> gems = Stream.generate(maker).limit(ids.length).toList();
+    IntStream.range(0, ids.length).forEach(i -> gems.get(i).id = ids[i]);
+    pouch.setGems(gems);
+    return of(pouch);
+  }
+
+  @Test
+  void theElementsOfAMapThatIsShownAsAListMayGainAField() {
+    long before = filled(new OldPouch(), Gem::new, "Aa", "BB");
+    assertThat(Fingerprints.match(before, filled(new NewPouch(), CutGem::new, "BB", "Aa")))
+        .isTrue();
+    requireAllDiffer(before, filled(new NewPouch(), CutGem::new, "BB", "C"));
+  }
+
+  static final class Bid {
+    public String type = "bid";
+  }
+
+  static final class Offer {
+    public String type = "offer";
+  }
+
+  record Lot(
+      @JsonTypeInfo(
+              use = JsonTypeInfo.Id.NAME,
+              include = JsonTypeInfo.As.EXISTING_PROPERTY,
+              property = "type")
+          @JsonSubTypes({
+            @JsonSubTypes.Type(value = Bid.class, name = "bid"),
+            @JsonSubTypes.Type(value = Offer.class, name = "offer")
+          })
+          Object side) {}
+
+  @Test
+  void subtypesNeedNoParentToBeToldApart() {
+    requireAllDiffer(of(new Lot(new Bid())), of(new Lot(new Offer())));
+  }
+
+  interface Message {}
+
+  record Counted(String type, @JsonProperty(required = true) int count) implements Message {}
+
+  @Test
+  void anAddedFieldMayBeRequired() {
+    assertThat(Fingerprints.match(of(new Typed("buy")), of(new Counted("buy", 0)))).isTrue();
   }
 
   record Odds(double value) {}

@@ -2,6 +2,7 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.QueueTime;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.Busy;
@@ -16,6 +17,10 @@ import dev.leasehold.server.reshape.Holdings;
 record Caller(Env env, Address address, long call) {
   void reply(Message body) {
     env.send(address, new Reply(call, body));
+  }
+
+  void reply(Message body, long queuedNanos) {
+    env.send(address, new Reply(call, body, null, QueueTime.toMillis(queuedNanos)));
   }
 
   void verdict(boolean accepted) {
