@@ -1,0 +1,89 @@
+# Each key's history: the members' half
+
+## The problem
+
+A trial of 0.7.2 as a studio would use it could not answer "my sword vanished at 21:00". Receipts last a day, hold no old value, and are found only by an id that the player lacks.
+The one way to an old value was to restore a whole backup into a new cluster: six commands and 11 s for 2,038 rows, and it did not say who had changed the key.
+A log kept by hand inside each value could undo 586 rewards, but missed every `put`, import and expiry.
+
+The aims: every applied write once, atomically; no way around it; under 200 B for a small change to 512 B; 80% of the sustained rate; nothing for a table without it.
+
+## Who makes the records
+
+The store cannot. Up to 2,048 writes share one commit, a commit is often a patch, and the store never sees a procedure's name. So the owner attaches the records to the commit, as it does archived receipts, with no further hop or sync.
+Attachments are typed, so that events and timers need no further form of commit.
+
+Every write passes through `Writer.record`, and every commit through `Committer.seal`. The records wait in the key's `Draft`, owned or borrowed, and so are dropped exactly when their writes are.
+Loans, unowned writes and retries needed no code of their own.
+
+One thing was missing at the owner. A command that the owner lacks runs at its caller, and arrived as a bare new value. It now ends with its name and argument. The caller does not know the table's setting, so that is sent for any table.
+Puts and updates keep their bytes, but for four more on an update that deletes and on a comparison that ran at its caller.
+
+## How a value is rebuilt
+
+| Option | Why not |
+|---|---|
+| Whole values | 512 B and more for each write |
+| Deltas forwards | The oldest record needs a base. The store would have to fold deltas as they leave, in SQL too, or keep a quiet key's old whole value for ever |
+| **Deltas backwards, from the row** | Chosen. A record needs only newer ones, so stores drop old ones blindly, and turning history on copies nothing |
+
+Backwards alone has a trap: a bank with 600 writes a second has 1.5 billion records in 30 days. So one record in 64 holds its whole value, and fewer for values of 1 KiB and more, down to one in 1,024.
+The choice follows from the record's id, so no owner has to remember anything. A time is found by halving the key's versions, which spares both stores an index by time.
+`KeyPastTest` finds any of 150,000 writes in under 60 reads, across the jump in versions that a restored backup makes.
+
+The delta itself, by [DeltaOptions.java](DeltaOptions.java), on one core of a busy AMD EPYC. Bytes, and the range of microseconds in three runs after a first:
+
+| Change | Common start and end, as patches do | `Deflater` with the new value as dictionary | Copied pieces (chosen) |
+|---|---|---|---|
+| One number, in 546 B of JSON | 9; 0.24 to 0.26 | 18; 3.2 to 3.5 | 10; 0.33 to 0.40 |
+| Gold, an item and a time stamp | 546; 0.05 to 0.08 | 29; 2.8 to 3.8 | 79; 0.67 to 1.00 |
+| The same, in 104 KB | 103,595; 7 to 8 | 15,523; 394 to 449 | 30; 19 to 23 |
+| 4 MiB with nothing in common | all; 300 to 320 | all; 83,000 to 92,000 | all; 1,300 to 1,700 |
+
+Patches' margins fail on the most ordinary write of a game. `Deflater` is a library call and the smallest on the second row, but its window is 32 KiB, and it would hold the engine for 90 ms.
+
+Each record has a CRC-32C of the value that it left. It costs 4 B, and turns a missing record into an error where there would have been a wrong value.
+
+## How a member learns the setting
+
+The store rejects a commit that lacks records, so safety rests on nothing that a member believes. These were weighed, and only the last was built:
+
+- A flag in each claim, reading and loan. It changes three hot messages, and a key that is already loaded would still not know.
+- A verdict with a reason. Votes between shards would have to carry it, and `Store.commit` answers with a boolean.
+- **Ask the store:** once for each table, after a rejected commit, and every 10 s while it is on. Turning history on costs each member one fence for each commit that it has out, and no call fails.
+
+A member that hears of it in the middle of a batch attaches nothing, since the batch's first writes have no record. That commit is rejected, and they run again.
+
+Rejecting old members' commits is safe, but not enough: a member of 0.8.0 that owns a key keeps everyone from writing it. So the coordinator refuses `keepFor` while one has a lease, and admits none afterwards, as it did for expiry.
+With real members of 0.7.2 and 0.8.0, the setting was refused and named each. After it, one of 0.8.0 was not admitted.
+
+## Erasing
+
+The first thought was to follow the erased key's records to its partners. That fails if its table keeps no history, or a shorter one, while the guild bank's does. So stores index records by partner, and `erase` asks all shards after its commit.
+Splitting each argument into one share for each key would have made that atomic, but every read would need all partners, and no SQL view could show it.
+
+## Wrong guesses
+
+| Guess | What showed it | Now |
+|---|---|---|
+| The key's version just after an erasure bounds which arguments go | 8 of the first 241 seeds: a late retry read a later version, and took the arguments of later transactions | The erasure's receipt holds its version. A retry whose receipt a second erasure has emptied still uses the present one |
+| Settings can be ordered by revision alone | Reading: `discard` racing a change of the time could bring an era back, with a gap | They are ordered by era first |
+| Times rise within one commit | Reading, then a test: the search repeated until its stack overflowed | It starts from a record that it has seen to be later |
+| The store's horizon says how far back a value can be told | Likewise: not if the store's clock is behind | The reader's clock bounds it too |
+| Old members can be shut out first | A `keepFor` that an old shard held up had shut them out for nothing | The store is asked first |
+
+## Checks
+
+`sim --history` turns history on during the storm, and compares each key's records with what callers asked and heard, and with the committed values. Each of these mistakes, put in on purpose, failed within the first seeds:
+
+| Mistake | Seeds |
+|---|---|
+| Records attached to a batch that began before the setting was known | 83 |
+| An erasure keeps the unsent records of its own batch | 43 |
+| A `compareAndSet` that did not match is recorded | 6 |
+| A refusal that removes a due value is not | 6 |
+| No question after a rejected commit | 6 |
+| Partners' arguments stay | 4 |
+| A write that changes nothing is not recorded | 4 |
+
+`lab run --history` reads every key's history back after the run, and compares it with the callers' records.
