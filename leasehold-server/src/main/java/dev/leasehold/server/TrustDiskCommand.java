@@ -2,6 +2,7 @@ package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.inspect.LostData;
 import dev.leasehold.server.inspect.ServerSurvey;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ServerFacts;
@@ -81,6 +82,9 @@ final class TrustDiskCommand implements Callable<Integer> {
                   asListed,
                   out)
               .give(acceptLoss);
+    }
+    if (acceptLoss && needed) {
+      LostData.restoreHistorySettings(cluster).ifPresent(out::println);
     }
     if (acceptLoss) {
       out.println(needed ? "Done." : "Nothing was changed.");

@@ -20,7 +20,9 @@ import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Routes;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.HistoryMessages.HistorySettings;
 import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
@@ -145,6 +147,19 @@ final class Calls implements AutoCloseable {
             routes
                 .computeIfAbsent(tier, unused -> new Routes(rpc, cluster.layout(), tier))
                 .call(key, body, reply));
+  }
+
+  /**
+   * Reads the tables' settings of history from all shards, and gives them to any that lacks one.
+   */
+  Pending historySettings() {
+    return start(
+        "A shard",
+        cluster.servers(),
+        PATIENCE,
+        (id, reply) ->
+            new ShardedStore(rpc, cluster.layout())
+                .historySettings(all -> reply.accept(new HistorySettings(all))));
   }
 
   /** Sends members one copy each of a question. The first answer counts. */

@@ -3,6 +3,7 @@ package dev.leasehold.server.inspect;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.coordinator.RosterMessages.Running;
@@ -88,6 +89,23 @@ public final class LostData {
           "%s was left as it is. The coordinator's leader is too new to know who runs. Run this command again"
               .formatted(group.name()));
     }
+  }
+
+  /**
+   * Has the other shards give back the settings of history that one has lost, before any member
+   * writes again. Returns what the operator must do, if that may not have been enough.
+   */
+  public static Optional<String> restoreHistorySettings(ClusterFile cluster) {
+    try (Calls calls = new Calls(cluster)) {
+      calls.historySettings().await(Message.class);
+    } catch (IOException e) {
+      return Optional.of(
+          "Not every shard answers. If any table keeps its history, run keep-history once they do, before you start the members.");
+    }
+    return cluster.layout().shardMap().owners().size() > 1
+        ? Optional.empty()
+        : Optional.of(
+            "No other shard knows which tables keep their history. If any did, run keep-history for each before you start the members.");
   }
 
   private static boolean isCatchingUp(ReplicaStatus status) {

@@ -36,9 +36,14 @@ record TableHistory(
   /** Takes up a setting, if it is newer. */
   TableHistory given(HistorySetting other) {
     HistorySetting newer = setting.newer(other);
-    return isInEraOf(newer)
-        ? new TableHistory(newer, floor, horizonMillis, periods)
-        : starting(newer);
+    if (isInEraOf(newer)) {
+      return new TableHistory(newer, floor, horizonMillis, periods);
+    } else if (newer.isOn() && newer.sinceMillis() != HistorySetting.NOT_YET) {
+      // The whole store had this era, so this shard has lost it with its disks. An empty period
+      // below the floor counts as dropped just now, and so the horizon tells of the gap.
+      return new TableHistory(newer, 0, 0, new TreeMap<>(Map.of(-1L, OPEN, 0L, OPEN)));
+    }
+    return starting(newer);
   }
 
   /** Returns the state of a shard that has the records of both. */

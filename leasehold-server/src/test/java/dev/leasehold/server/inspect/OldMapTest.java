@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -75,6 +76,20 @@ class OldMapTest {
     // A command starts from the cluster file's map, and so asks the first shard.
     assertThat(cluster.run("get", "gold/" + moved.get(0)).status()).isZero();
     assertOnlyTheFirstShardsKeysWereLost(null);
+  }
+
+  @Test
+  void anEmptyShardKeepsHistoryAgainAndTellsOfTheGap() throws IOException {
+    assertThat(cluster.run("keep-history", "gold", "30d").status()).isZero();
+    Instant beforeLoss = Instant.now();
+    restart(first, folder.resolve("empty"));
+    acceptLoss(first);
+
+    String key = "gold/" + kept.get(0);
+    assertThat(cluster.run("put", key, "--int64=7").status()).isZero();
+    assertThat(cluster.run("history", key).out()).contains("-> 7");
+    assertThat(cluster.run("restore-key", key, "--dry-run", "--to=" + beforeLoss).err())
+        .contains("reaches back to");
   }
 
   @Test
