@@ -86,6 +86,16 @@ Holding every read would have been the least code, but one shard's outage would 
 | A default that is an object counted as changed once its class gained a field | Refused build |
 | A new check hid that a constructor calls `Set.copyOf`, so the field's kind seemed to change | Refused build |
 
+## What a model-run test found in the first version
+
+| Find | Cause | Fix |
+|---|---|---|
+| An unchanged class that collects its complaints in a list was refused at the upgrade | I took "each way that I tried throws" for "the field is required", which was a guess again | Only an exception that no unknown value has led to says that. A check of something that the way has produced is passed by (`Ways`), and any other failure counts as not followed |
+| The values of a `@JsonAnyGetter` map had no lines, so EPIC read as RARE | The object only said that it takes any name | They have a line |
+| A field came back after `--retire` with another default, and its stored zeros counted as set | Retiring let the entry forget the default, but removes only what is set | The default stays. Removing unset fields too would rewrite every key, and a running canary would put them back |
+| An enum went from names to ordinals, and its values became unreadable | A conversion fits any kind | A constant's former text must still read |
+| A default of `2e23` counted as set on another JDK | Its digits were compared | Its number is |
+
 ## Tests
 
 Of the first 35 cases of `DefaultsTest`, `ConstantsTest` and `FieldsInLeavesTest`, 34 failed on the jars of 0.8.0, one of them only because it calls a new method. The other guards what must stay.
@@ -95,4 +105,5 @@ Of the first 35 cases of `DefaultsTest`, `ConstantsTest` and `FieldsInLeavesTest
 
 - What an application's serializer writes is closed to the entry, also where it hands objects back to Jackson.
 - A default that differs between JVMs in more than its order is refused as changed. One that differs in order counts as set in objects that another JVM has made.
+- Two subtypes that swap their `@JsonTypeName`s look like two classes that have been renamed.
 - An argument or a result has no entry, so each build reads a missing field there by its own code.

@@ -75,6 +75,14 @@ An entry for Protocol Buffers would mend that. What the checks add to an ordinar
 `ClaimedMailDuplicatesNewField`, `UnknownFieldsLost` and the two programs above set the field while an old member runs, so they now end at that refusal. Each passes once the new build opens the table first.
 `AddedFieldTest`, `UnknownFieldsTest` and `ProtobufCodecTest` have the five cases, and fail on 0.8.0.
 
+## What a model-run test found
+
+| Find | Fix |
+|---|---|
+| A procedure gave the original a second to live where it could not remove it, and the unseen field was lost | What a caller has missed must live at least as long as before. An old build that has missed something does not set an expiry unseen either |
+| A procedure was refused for an added `Set.copyOf`, which each JVM writes in another order | Contents are compared without the order of a hashed set or map |
+| A result was booked as a read of the first table with its class, so retiring the field in the second ended nothing | The number of spaces after a result says which key keeps it |
+
 ## Wrong guesses
 
 - A value that decoding only adds to, such as a padded list, first outdated nothing. 0.7.2 refused its copies, and `ReproductionTest` said so. One that is only put in another order outdates nothing, since the program has seen all of it.

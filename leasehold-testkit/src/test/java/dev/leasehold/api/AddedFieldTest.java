@@ -76,6 +76,8 @@ class AddedFieldTest {
     final Command<P, I, Void> replace;
     final Command<P, Void, Void> remove;
     final Transfer<P, P, Long, Void> pay;
+    final Command<P, Void, Void> expire;
+    final Transfer<P, P, Void, P> second;
     final Leasehold member;
     final Table<P> players;
 
@@ -133,11 +135,24 @@ class AddedFieldTest {
                 to.set(to.get().earn(gold));
                 return null;
               });
+      expire =
+          new Command<>(
+              "expire",
+              1,
+              Codecs.none(),
+              Codecs.none(),
+              (cell, none) -> {
+                cell.expireAfter(Duration.ofHours(1));
+                return null;
+              });
+      second =
+          new Transfer<>(
+              "second", 1, Codecs.none(), Codecs.json(player), (from, to, none) -> to.get());
       member =
           cluster.member(
               builder ->
                   builder
-                      .register(earn, grant, replace, remove, pay)
+                      .register(earn, grant, replace, remove, pay, expire, second)
                       .movePolicy(policy)
                       .timeout(PATIENCE));
       players = member.table("players", Codecs.json(player));
@@ -333,6 +348,32 @@ class AddedFieldTest {
     }
     old.players.apply("cy", old.remove, null);
     assertThat(canary.players.get("cy")).isEqualTo(ADA);
+  }
+
+  @Test
+  void norDoesAnyHaveItExpireSooner() {
+    var old = oldBuild();
+    var other = oldBuild();
+    var canary = canary();
+    canary.players.expiringAfter(Duration.ofMinutes(30)).put("cy", ADA);
+    Table<Old> expiring = old.players.expiringAfter(Duration.ofHours(1));
+    assertThat(old.players.get("ada")).isNotNull();
+    for (var owner : List.of(canary, old, other)) {
+      owner.players.prefer("ada");
+      assertThatThrownBy(() -> expiring.apply("ada", old.expire, null))
+          .hasCauseInstanceOf(CodecException.class);
+      owner.players.prefer("cy");
+      expiring.apply("cy", old.expire, null);
+    }
+  }
+
+  @Test
+  void aResultCountsAsAReadOfTheKeyThatKeepsIt() {
+    var old = oldBuild();
+    canary().member.table("archive", Codecs.json(New.class));
+    Table<Old> archive = old.member.table("archive", Codecs.json(Old.class));
+    Old ada = old.member.transact(old.second, archive.key("bo"), old.players.key("ada"), null);
+    assertThatThrownBy(() -> archive.put("cy", ada)).hasMessageContaining("players/ada");
   }
 
   @Test

@@ -5,7 +5,6 @@ import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
-import dev.leasehold.internal.key.WrittenTables;
 import dev.leasehold.internal.value.KeptResults;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -22,8 +21,7 @@ final class Results {
    * Throws {@link CodecException} if the result may be the only copy of a field that this build
    * does not know. One that is unset in any of this member's tables is unset in a result too.
    */
-  static <R> @Nullable R decode(
-      Gate gate, List<Key> keys, WrittenTables tables, Value result, Codec<R> codec) {
+  static <R> @Nullable R decode(Gate gate, List<Key> keys, Value result, Codec<R> codec) {
     try {
       return result.decodeWhole(codec);
     } catch (CodecException e) {
@@ -31,9 +29,9 @@ final class Results {
         throw e;
       }
       Codec<R> lenient = json.withGuests(outline -> guests(gate, outline));
-      Key key = keys.get(Math.max(0, tables.codecs().indexOf(codec)));
-      return KeptResults.isMarked(result)
-          ? gate.calls.decode(key, result, lenient)
+      int keeper = KeptResults.keeperOf(result);
+      return keeper >= 0 && keeper < keys.size()
+          ? gate.calls.decode(keys.get(keeper), result, lenient)
           : result.decodeWhole(lenient);
     }
   }

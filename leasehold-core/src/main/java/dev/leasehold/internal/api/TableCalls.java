@@ -290,7 +290,7 @@ final class TableCalls<V> {
         procedure.name(),
         lives.isEmpty() ? request.change : request.change.living(lives),
         request.arguments,
-        result -> Results.decode(gate, keys, tables, result, procedure.result()));
+        result -> Results.decode(gate, keys, result, procedure.result()));
   }
 
   private <A, R> Request calling(

@@ -10,9 +10,12 @@ import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.schema.JsonSettings;
 import dev.leasehold.internal.value.ScratchCells;
 import dev.leasehold.internal.value.Value;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -76,15 +79,28 @@ public record Terms(long argument, List<String> unseen) {
                 .allMatch(each -> each instanceof Schema || !each.keepsUnknownFields()));
   }
 
-  /** Throws {@link CodecException} if a run has changed or removed what an unseen field held. */
+  /**
+   * Throws {@link CodecException} if a run has changed or removed what an unseen field held, or has
+   * it expire sooner.
+   */
   public void requireUnseenKept(ScratchCells cells, List<Codec<?>> tables) {
-    Map<Setting, Integer> lost = new HashMap<>();
+    Map<Setting, List<Long>> expiries = new HashMap<>();
     for (int i = 0; i < tables.size(); i++) {
-      setIn(tables.get(i), cells.original(i)).forEach(set -> lost.merge(set, 1, Integer::sum));
-      setIn(tables.get(i), cells.value(i)).forEach(set -> lost.merge(set, -1, Integer::sum));
+      Value value = cells.value(i);
+      for (Setting set : setIn(tables.get(i), value)) {
+        expiries.computeIfAbsent(set, unused -> new ArrayList<>()).add(value.expiresMillis());
+      }
     }
-    if (lost.values().stream().anyMatch(count -> count > 0)) {
-      throw new CodecException("The caller has not seen the fields " + unseen, null);
+    expiries.values().forEach(Collections::sort);
+    for (int i = 0; i < tables.size(); i++) {
+      long beforeMillis = cells.originalExpiresMillis(i);
+      for (Setting set : setIn(tables.get(i), cells.original(i))) {
+        List<Long> left = expiries.getOrDefault(set, List.of());
+        Optional<Long> kept = left.stream().filter(millis -> millis >= beforeMillis).findFirst();
+        left.remove(
+            kept.orElseThrow(
+                () -> new CodecException("The caller has not seen the fields " + unseen, null)));
+      }
     }
   }
 

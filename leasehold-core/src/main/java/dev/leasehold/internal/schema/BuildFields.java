@@ -13,6 +13,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One codec's fields, as the entry of a table that only this build has opened. */
@@ -47,7 +48,8 @@ final class BuildFields {
    */
   private static void describeAll(Outline outline, Set<Outline> met) {
     if (met.add(outline)) {
-      outline.members().forEach(member -> describeAll(member.value(), met));
+      Stream.concat(outline.members().stream(), Stream.ofNullable(outline.further()))
+          .forEach(member -> describeAll(member.value(), met));
     }
   }
 
@@ -101,6 +103,7 @@ final class BuildFields {
     for (int i = 0; i < members.size(); i++) {
       add(place, step, step == Step.COLUMN ? "" + i : members.get(i).name(), members.get(i));
     }
+    Stream.ofNullable(outline.further()).forEach(further -> add(place, Step.FURTHER, "", further));
     for (EnumConstant each : constants) {
       lines.add(
           new Line(

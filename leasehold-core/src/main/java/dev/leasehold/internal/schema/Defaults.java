@@ -53,7 +53,9 @@ record Defaults(Line field, Line remark) {
   Defaults addedTo(
       Line known, @Nullable Line knownRemark, FieldDefault mine, boolean isMeant, String path) {
     Set<Note> notes = new HashSet<>(known.notes());
-    Defaults earlier = notes.remove(Note.RETIRED) ? this : of(known, knownRemark, this);
+    // Values keep a retired field where it is unset, so it comes back with the same default.
+    notes.remove(Note.RETIRED);
+    Defaults earlier = of(known, knownRemark, this);
     if (!earlier.hasOtherCodeThan(this) || !mine.canKeepStoring()) {
       notes.addAll(field.notes());
     }

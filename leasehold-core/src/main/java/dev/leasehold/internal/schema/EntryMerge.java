@@ -88,6 +88,9 @@ final class EntryMerge {
     }
     for (Line own : build.entry.at(pair.own)) {
       boolean isNew = entry.find(pair.known, own.step(), own.name()) == null;
+      if (isNew && own.step() == Step.CONSTANT && !converts) {
+        names.requireFormerText(own, own.pathBelow(path));
+      }
       if (isNew && own.step() != Step.DEFAULT) {
         changed = true;
         add(pair, own, path, isRetired(pair, own, converts), lines);

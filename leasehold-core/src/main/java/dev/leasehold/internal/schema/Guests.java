@@ -4,7 +4,6 @@ import dev.leasehold.internal.codec.json.Assumption;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.schema.EntryMerge.Pair;
-import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,9 +53,7 @@ final class Guests {
     for (Pair pair : guests.visited) {
       for (Line known : entry.at(pair.known())) {
         BuildFields.Field own = known.step() == Step.FIELD ? build.field(pair.own(), known) : null;
-        if (own != null
-            && !known.notes().contains(Note.RETIRED)
-            && !build.retired(pair.own()).contains(known.name())) {
+        if (own != null && !build.retired(pair.own()).contains(known.name())) {
           Line remark = entry.find(pair.known(), Step.DEFAULT, known.name());
           own.lines().keepTo(known, remark, own.missing()).ifPresent(all::add);
         }

@@ -5,9 +5,11 @@ import dev.leasehold.internal.codec.json.JsonCodec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds what a JSON value has set under some names, at any depth and in any class. */
 public final class JsonSettings {
@@ -24,7 +26,14 @@ public final class JsonSettings {
     for (int i = 0; i < spans.size(); i++) {
       spans.addAll(spans.get(i).parts());
     }
-    StoredFields stored = new StoredFields(new BuildFields(codec).entry, bytes);
+    Set<Integer> unordered = new HashSet<>();
+    StoredFields.Visitor noting =
+        (line, path, part) -> {
+          if (line.kinds().contains("set") || line.kinds().contains("unordered-map")) {
+            unordered.add(part.start());
+          }
+        };
+    StoredFields stored = new StoredFields(new BuildFields(codec).entry, bytes, noting);
     Set<Integer> unset =
         stored.fields.stream()
             .filter(field -> !stored.isSet(field))
@@ -32,7 +41,23 @@ public final class JsonSettings {
             .collect(Collectors.toSet());
     return spans.stream()
         .filter(span -> names.contains(span.name()) && !unset.contains(span.start()))
-        .map(span -> new Setting(span.name(), span.json(bytes)))
+        .map(span -> new Setting(span.name(), contentOf(span, unordered)))
         .toList();
+  }
+
+  /**
+   * Returns a text that is the same however a process has spaced it, or ordered its hashed parts.
+   */
+  private static String contentOf(Span span, Set<Integer> unordered) {
+    Stream<String> parts =
+        span.parts().stream().map(part -> counted(part.name()) + contentOf(part, unordered));
+    return span.token().id()
+        + "="
+        + counted(span.text())
+        + (unordered.contains(span.start()) ? parts.sorted() : parts).toList();
+  }
+
+  private static String counted(String text) {
+    return text.length() + ":" + text;
   }
 }

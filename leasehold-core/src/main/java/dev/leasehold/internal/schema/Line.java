@@ -55,7 +55,9 @@ public record Line(
     /** Says that no build has told its name from any of its aliases. Its kind is their step. */
     RENAMED,
     /** A type that is somewhere inside a converted leaf. */
-    PART;
+    PART,
+    /** What each of an object's further names holds, which {@code JsonAnyGetter} writes. */
+    FURTHER;
 
     boolean isNewerThan08() {
       return compareTo(ANY) > 0;
@@ -80,7 +82,8 @@ public record Line(
 
   /** Whether it has a known place in the values, as a remark on another line has not. */
   public boolean isStored() {
-    return !kinds.isEmpty() && (step == Step.CONSTANT || !step.isNewerThan08());
+    return !kinds.isEmpty()
+        && (step == Step.CONSTANT || step == Step.FURTHER || !step.isNewerThan08());
   }
 
   /** Returns it as a build that lacks it sees it. */
@@ -126,7 +129,7 @@ public record Line(
       case COLUMN, ELEMENT -> above + "[" + name + "]";
       case MAP_VALUE -> above + "{}";
       case SUBTYPE, PART -> above + "<" + name + ">";
-      case ANY -> above + ".*";
+      case ANY, FURTHER -> above + ".*";
     };
   }
 

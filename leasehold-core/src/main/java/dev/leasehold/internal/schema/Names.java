@@ -107,6 +107,23 @@ record Names(SchemaEntry entry, SchemaEntry build, Pair pair) {
   }
 
   /**
+   * Throws if a constant gets a new text, and the build cannot read what has been stored for it.
+   */
+  void requireFormerText(Line own, String path) {
+    for (Line known : others(entry.at(pair.known()), own).toList()) {
+      // One that is stored as an object may have gained a field.
+      if (known.kinds().containsAll(own.kinds())
+          && !known.name().startsWith("{")
+          && !isInBuild(known)
+          && build.at(pair.own()).stream().noneMatch(known::isAliasOf)) {
+        throw EntryMerge.refusal(
+            "%s has been stored as %s, which this build cannot read. Keep that form, or put it in @JsonAlias",
+            path, known.name());
+      }
+    }
+  }
+
+  /**
    * Throws if what is stored for one constant has been stored for another. A number may be an
    * ordinal, which passes to another constant with no sign in the code, so its new name must be
    * declared.

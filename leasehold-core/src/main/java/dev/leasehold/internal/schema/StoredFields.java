@@ -195,6 +195,9 @@ public final class StoredFields {
       if (line != null || !(typeIds.contains(part.name()) || isIgnored(place, part.name()))) {
         fields.add(new Field(place, path, line, object, i));
         enter(line, path, part, List.of());
+      } else if (!typeIds.contains(part.name())
+          && entry.at(place).stream().noneMatch(each -> each.name().equals(part.name()))) {
+        enter(first(place, Step.FURTHER), path, part, List.of());
       }
     }
     for (Line line : entry.at(place)) {

@@ -54,6 +54,10 @@ public final class ScratchCells implements Cells {
     return cells[index].original;
   }
 
+  public long originalExpiresMillis(int index) {
+    return cells[index].originalExpiresMillis;
+  }
+
   void encodeAll() {
     for (int i = 0; i < cells.length; i++) {
       var unused = value(i);
@@ -116,14 +120,14 @@ public final class ScratchCells implements Cells {
       throw thrown;
     }
     repeatRefusal();
-    boolean isKept = false;
+    int keeper = -1;
     for (Scratch<?> cell : cells) {
       cell.requireSetIfChanged();
-      isKept |= cell.holds(result);
+      keeper = cell.holds(result) ? cell.index : keeper;
     }
     Value encoded = Value.encode(procedure.result(), result);
-    return isKept && procedure.result() instanceof JsonCodec
-        ? KeptResults.marked(encoded)
+    return keeper >= 0 && procedure.result() instanceof JsonCodec
+        ? KeptResults.marked(encoded, keeper)
         : encoded;
   }
 
@@ -142,6 +146,8 @@ public final class ScratchCells implements Cells {
 
     /** What the key held before this write, without its expiry time. */
     private final Value original;
+
+    private final long originalExpiresMillis;
 
     /** The encoded value, without its expiry time. */
     private Value stored;
@@ -179,6 +185,7 @@ public final class ScratchCells implements Cells {
       this.stored = original;
       whole = stored;
       expiresMillis = stored.expiresMillis();
+      originalExpiresMillis = expiresMillis;
     }
 
     @Override
@@ -187,6 +194,10 @@ public final class ScratchCells implements Cells {
         lifeMillis = 0;
         expiresMillis = ExpiryHeader.NEVER;
       } else if (mayExpire) {
+        if (OutdatedTypes.mayBeAny() && !OutdatedTypes.unseenIn(codec).isEmpty()) {
+          // It is a delete that comes later, and may follow a read in part.
+          requireWhole();
+        }
         lifeMillis = ExpiryHeader.lifeMillis(timeToLive);
       } else {
         throw new IllegalStateException(

@@ -68,6 +68,7 @@ class ConstantsTest {
   @Test
   void anOrdinalKeepsItsConstant() {
     Builds.of(Two.class).refuses(Inserted.class, "$=1 is RARE in this build, and EPIC");
+    Builds.of(Split.class).refuses(Inserted.class, "has been stored as RARE");
     Builds.of(Inserted.class).refuses(Two.class, "$=1");
     Builds.of(Two.class).refuses(Replaced.class, "@JsonAlias");
     Builds.of(Two.class, Appended.class, Two.class, Declared.class, Replaced.class, Two.class);

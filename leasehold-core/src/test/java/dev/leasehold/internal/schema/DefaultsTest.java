@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A missing field stands for the same in every build, whatever else their code does. */
 class DefaultsTest {
@@ -83,6 +85,20 @@ class DefaultsTest {
     assertThat(new StoredFields(entry, Builds.json("{'tags' : [ ]}")).setAt("$.tags")).isEmpty();
     assertThat(new StoredFields(entry, Builds.json("{'tags' : [ '' ]}")).setAt("$.tags"))
         .hasSize(1);
+  }
+
+  static final class Vast {
+    public String name;
+    public double mass = Double.parseDouble("2e23");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2.0E23", "1.9999999999999998E23"})
+  void andWhicheverJdkPrintsIt(String digits) {
+    assertThat(
+            Builds.of(Plain.class, Vast.class)
+                .rewrite(Plain.class, "{'name':'axe','mass':" + digits + "}"))
+        .isEqualTo("{'name':'axe'}");
   }
 
   @JsonInclude(NON_DEFAULT)

@@ -6,6 +6,8 @@ import static dev.leasehold.internal.schema.Builds.text;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -18,7 +20,9 @@ import com.fasterxml.jackson.databind.type.TypeFactory;
 import dev.leasehold.Codec;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.Value;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -53,9 +57,14 @@ class FieldsInLeavesTest {
       @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
           List<T> held) {}
 
+  static final class Open<T> {
+    @JsonAnyGetter @JsonAnySetter final Map<String, T> held = new LinkedHashMap<>();
+  }
+
   static Stream<Arguments> holders() {
     return Stream.of(
         Arguments.of(Bag.class, "[%s]", "$[].wear"),
+        Arguments.of(Open.class, "{'left':%s}", "$.*.wear"),
         Arguments.of(Hand.class, "{'held':%s}", "$.held.wear"),
         Arguments.of(Chain.class, "{'held':[%s]}", "$.held[].wear"),
         Arguments.of(Typed.class, "{'held':[{'Item':%s}]}", "$.held[]<Item>.wear"));

@@ -149,8 +149,9 @@ class SchemaEntryTest {
         .hasMessageContainingAll("lives", "does not know");
     assertThatThrownBy(() -> open(NoLives.class)).hasMessageContaining("$.lives");
     entry = entry.retiring("$.lives");
-    open(NoLives.class);
-    assertThat(rewritten(Gold.class, "{'gold':1,'lives':0}")).isEqualTo("{'gold':1}");
+    assertThatThrownBy(() -> open(NoLives.class)).hasMessageContaining("$.lives");
+    open(ThreeLives.class);
+    assertThat(rewritten(Gold.class, "{'gold':1,'lives':3}")).isEqualTo("{'gold':1}");
 
     assertThatThrownBy(() -> openAll(ThreeLives.class, Gold.class, NoLives.class))
         .hasMessageContaining("$.lives");

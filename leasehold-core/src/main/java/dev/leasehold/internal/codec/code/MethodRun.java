@@ -50,6 +50,11 @@ final class MethodRun extends BasicInterpreter {
 
   private @Nullable Held result;
 
+  /** The last branch, if that was on something known, and the way that it did not take. */
+  private @Nullable AbstractInsnNode guard;
+
+  private int otherWay;
+
   MethodRun(PartialRun run, Class<?> owner, MethodNode method) {
     super(ASM9);
     this.run = run;
@@ -77,9 +82,20 @@ final class MethodRun extends BasicInterpreter {
       try {
         at = step(at, values);
       } catch (InvocationTargetException thrown) {
+        if (at.getOpcode() == ATHROW && guard != null) {
+          run.ways.noteCheck(guard, otherWay);
+        } else if (at instanceof MethodInsnNode call
+            && call.desc.endsWith(")V")
+            && !call.name.equals("<init>")
+            && values.stream().noneMatch(Draft.class::isInstance)) {
+          run.ways.noteCheck(call, 0);
+        }
         at = handlerOf(at, thrown);
         frame.clearStack();
-        frame.push(new Held(Type.getType(Throwable.class), thrown.getCause()));
+        frame.push(
+            new Held(
+                Type.getType(Throwable.class),
+                Objects.requireNonNullElse(thrown.getCause(), UNKNOWN)));
       }
     }
     return null;
@@ -102,7 +118,7 @@ final class MethodRun extends BasicInterpreter {
       throws ReflectiveOperationException {
     List<AbstractInsnNode> ways = new ArrayList<>(FlowGraph.targetsOf(at));
     if (ways.isEmpty()) {
-      if (operands != null) {
+      if (operands != null && !run.ways.leavesOut(at)) {
         Object value = evaluate(at, values);
         if (result != null) {
           result.value = value;
@@ -113,24 +129,39 @@ final class MethodRun extends BasicInterpreter {
     if (at instanceof JumpInsnNode) {
       ways.add(at.getNext());
     }
-    return ways.get(
-        values.contains(UNKNOWN)
-            ? run.choose(at, ways.size(), visits.merge(at, 1, Integer::sum) - 1)
-            : Arithmetic.wayOf(at, values));
+    if (values.contains(UNKNOWN)) {
+      guard = null;
+      return ways.get(run.ways.choose(at, ways.size(), visits.merge(at, 1, Integer::sum) - 1));
+    }
+    int way = run.ways.take(at, Arithmetic.wayOf(at, values));
+    if (at.getOpcode() != GOTO) {
+      guard = at;
+      otherWay = (way + 1) % ways.size();
+    }
+    return ways.get(way);
   }
 
   private AbstractInsnNode handlerOf(AbstractInsnNode at, InvocationTargetException thrown)
       throws ReflectiveOperationException {
-    int index = method.instructions.indexOf(at);
-    for (TryCatchBlockNode block : method.tryCatchBlocks) {
-      if (method.instructions.indexOf(block.start) <= index
-          && index < method.instructions.indexOf(block.end)
-          && (block.type == null
-              || RealSteps.load(owner, block.type).isInstance(thrown.getCause()))) {
+    Throwable cause = thrown.getCause();
+    for (TryCatchBlockNode block : blocksAround(at)) {
+      if (block.type == null
+          || cause == null
+          || RealSteps.load(owner, block.type).isInstance(cause)) {
         return block.handler;
       }
     }
     throw thrown;
+  }
+
+  private List<TryCatchBlockNode> blocksAround(AbstractInsnNode at) {
+    int index = method.instructions.indexOf(at);
+    return method.tryCatchBlocks.stream()
+        .filter(
+            block ->
+                method.instructions.indexOf(block.start) <= index
+                    && index < method.instructions.indexOf(block.end))
+        .toList();
   }
 
   private @Nullable Object evaluate(AbstractInsnNode at, List<@Nullable Object> values)
@@ -205,6 +236,11 @@ final class MethodRun extends BasicInterpreter {
       }
     }
     passOver(at, values);
+    if (at instanceof MethodInsnNode
+        && !blocksAround(at).isEmpty()
+        && run.ways.choose(at, 2, 0) == 1) {
+      throw new InvocationTargetException(null); // It may throw whatever is caught here.
+    }
     return UNKNOWN;
   }
 

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 
 /**
@@ -56,10 +55,7 @@ public final class PartialRun {
   private final IdentityHashMap<Object, Map<Field, @Nullable Object>> partial =
       new IdentityHashMap<>();
 
-  /** For each branch on something unknown, how many of its ways have ended in an exception. */
-  private final Map<AbstractInsnNode, Integer> failedWays = new HashMap<>();
-
-  private @Nullable AbstractInsnNode lastChoice;
+  final Ways ways = new Ways();
   private int depth;
   private int steps;
 
@@ -68,19 +64,18 @@ public final class PartialRun {
   /**
    * Returns a script's result, or {@link #UNKNOWN}.
    *
-   * @throws InvocationTargetException if the code throws on every way
+   * @throws InvocationTargetException if the code throws whatever the unknown values are
    * @throws ReflectiveOperationException otherwise, if it cannot be followed
    */
   public static @Nullable Object of(Script script) throws ReflectiveOperationException {
-    for (PartialRun run = new PartialRun(); ; run.lastChoice = null) {
+    for (PartialRun run = new PartialRun(); ; ) {
       try {
         Object result = script.play(run);
         return run.isKnown(result) ? result : UNKNOWN;
       } catch (InvocationTargetException thrown) {
-        if (run.lastChoice == null) {
-          throw thrown;
+        if (!run.ways.next()) {
+          throw run.ways.isOpen ? new ReflectiveOperationException(thrown) : thrown;
         }
-        run.failedWays.merge(run.lastChoice, 1, Integer::sum);
         run.partial.clear();
       }
     }
@@ -182,14 +177,5 @@ public final class PartialRun {
     if (++steps > MAX_STEPS) {
       throw new ReflectiveOperationException("The code runs for too long");
     }
-  }
-
-  /** Chooses among the ways of a branch on something unknown. Coming round again ends a loop. */
-  int choose(AbstractInsnNode branch, int ways, int earlierVisits) {
-    int failed = failedWays.getOrDefault(branch, 0);
-    if (failed < ways - 1) {
-      lastChoice = branch;
-    }
-    return (failed + earlierVisits) % ways;
   }
 }

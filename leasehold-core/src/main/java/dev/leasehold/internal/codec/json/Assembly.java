@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.leasehold.internal.codec.Snapshots;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -152,7 +151,7 @@ final class Assembly {
 
   private void takeUnknown(Node field) {
     Guest guest = in.view == null ? null : in.view.guests.apply(shape).get(field.name);
-    if (guest == null || !field.isWrittenAs(guest.json().getBytes(StandardCharsets.UTF_8))) {
+    if (guest == null || !guest.isUnsetAs(field)) {
       extras().unknown.add(field);
     }
     if (guest == null) {

@@ -162,6 +162,13 @@ final class BeanShapes {
     }
     inputs.values().forEach(this::addInput);
     ObjectShape shape = new ObjectShape(shapes.binding, raw, creator);
+    AnnotatedMember any = bean.findAnyGetter();
+    if (any != null && any.getType().isMapLikeType() && !any.hasAnnotation(JsonSerialize.class)) {
+      later.add(
+          () ->
+              shape.further =
+                  shapes.shapeOf(any.getType().getContentType(), MapperShapes.Site.NONE));
+    }
     shape.isRow = writer instanceof BeanAsArraySerializer;
     shape.ids = idsOf(fields);
     shape.isReachedByItsParts =

@@ -13,11 +13,14 @@ public record Guest(String json) {
 
   /** Whether some JSON is that, however its mapper has spaced and escaped it. */
   public boolean isUnsetAs(String stored) {
-    return stored.equals(json)
-        || (stored.length() > json.length() && isUnsetAs(Node.parse(stored)));
+    return stored.equals(json) || isUnsetAs(Node.parse(stored));
   }
 
   boolean isUnsetAs(Node stored) {
-    return stored.isWrittenAs(json.getBytes(StandardCharsets.UTF_8));
+    return stored.isWrittenAs(json.getBytes(StandardCharsets.UTF_8))
+        // JDKs print some fractions with different digits.
+        || (stored.kind == Node.Kind.NUMBER
+            && stored.text.contains("E")
+            && Spellings.sameText(stored.text, json));
   }
 }

@@ -54,6 +54,9 @@ final class ObjectShape extends Shape {
   /** Whether Jackson writes and reads the class, and may store more names than these. */
   boolean isOnlyOutline;
 
+  /** What the map of its {@code JsonAnyGetter} holds. */
+  @Nullable Shape further;
+
   @Nullable ObjectIds ids;
 
   /** The field for its own type id, which it passes over unless it has a property of that name. */
@@ -308,6 +311,15 @@ final class ObjectShape extends Shape {
       names.removeAll(member.aliases());
     }
     return names;
+  }
+
+  @Override
+  public @Nullable Member further() {
+    return withUnwrapped()
+        .flatMap(each -> Stream.ofNullable(each.further))
+        .findFirst()
+        .map(shape -> shape.asMember(""))
+        .orElse(null);
   }
 
   @Override

@@ -74,6 +74,11 @@ public interface Outline {
     return open();
   }
 
+  /** Returns what an object holds under each name that is none of its fields', if anything. */
+  default @Nullable Member further() {
+    return null;
+  }
+
   /** Whether it may take any name. */
   default boolean open() {
     return false;

@@ -159,8 +159,48 @@ class FieldDefaultTest {
     }
   }
 
+  record Collecting(String name, Integer lives) {
+    Collecting {
+      List<String> complaints = new ArrayList<>();
+      if (name == null || name.length() < 3) {
+        complaints.add("short");
+      }
+      if (isNumber(name) || !starts(name, "s") || starts(name, "x")) {
+        complaints.add("odd");
+      }
+      int letters = 0;
+      for (int i = 0; i < name.length(); i++) {
+        letters += Character.isLetter(name.charAt(i)) ? 1 : 0;
+      }
+      if (letters < 3 || isNumber(name)) {
+        throw new IllegalArgumentException("no word");
+      }
+      requireNone(complaints);
+      lives = lives == null ? 3 : lives;
+    }
+
+    private static void requireNone(List<String> complaints) {
+      if (!complaints.isEmpty()) {
+        throw new IllegalArgumentException(complaints.toString());
+      }
+    }
+
+    private static boolean starts(String name, String start) {
+      return !name.isEmpty() && name.startsWith(start);
+    }
+
+    private static boolean isNumber(String text) {
+      try {
+        var unused = Long.parseLong(text);
+        return true;
+      } catch (NumberFormatException other) {
+        return false;
+      }
+    }
+  }
+
   @ParameterizedTest
-  @ValueSource(classes = {Numbers.class, Things.class, Made.class, Built.class})
+  @ValueSource(classes = {Numbers.class, Things.class, Made.class, Built.class, Collecting.class})
   void eachDefaultIsFoundAndNothingOutsideIsTouched(Class<?> type) {
     @SuppressWarnings("unchecked")
     JsonCodec<Object> codec = (JsonCodec<Object>) Codecs.json(type);
