@@ -61,8 +61,8 @@ Each constant has a line: what is stored for it, its name in the code, and its a
 | Option | Verdict |
 |---|---|
 | Refuse enums that are stored by ordinal | Stored values must still read, and appending is harmless |
-| Refuse any new name for a stored text | `@JsonProperty("r")` exists so that the constant can be renamed |
-| **Refuse if a name has moved to another text, or if a number has a new name with no `@JsonAlias` of the former** | Chosen. Replacing the last constant and renaming it are the same change of ordinals, so the rename must be declared |
+| Refuse only if a name has moved, or if a number has a new name | Built first, since `@JsonProperty("s")` exists so that a constant can be renamed. But a deploy that removed SWORD and gave `"s"` to SHIELD then read swords as shields |
+| **Refuse any new name for a stored code, unless `@JsonAlias` has the former** | Chosen. Replacing a constant and renaming it are the same change, so the rename must be declared. A text that is the former name declares it |
 
 ## The stored form
 
@@ -93,8 +93,14 @@ Holding every read would have been the least code, but one shard's outage would 
 | An unchanged class that collects its complaints in a list was refused at the upgrade | I took "each way that I tried throws" for "the field is required", which was a guess again | Only an exception that no unknown value has led to says that. A check of something that the way has produced is passed by (`Ways`), and any other failure counts as not followed |
 | The values of a `@JsonAnyGetter` map had no lines, so EPIC read as RARE | The object only said that it takes any name | They have a line |
 | A field came back after `--retire` with another default, and its stored zeros counted as set | Retiring let the entry forget the default, but removes only what is set | The default stays. Removing unset fields too would rewrite every key, and a running canary would put them back |
+| Changed defaults passed behind an interface with `@JsonDeserialize(as)`, a field's converter, and `@JsonMerge` | The outline followed the declared type | It follows what is read. A merged object has the defaults of the one that its holder has made |
+| Another enum's alias still excused a map's key | Only a leaf that was an enum had been mended | No alias counts if the leaf holds another constant with that text |
 | An enum went from names to ordinals, and its values became unreadable | A conversion fits any kind | A constant's former text must still read |
 | A default of `2e23` counted as set on another JDK | Its digits were compared | Its number is |
+
+Half of these were one kind: a place that the entry could not see was admitted in silence. Opening places one by one does not end that, so the unseen case has rules of its own now.
+A field that has no line is never left out, and a closed leaf lists every enum that its type declares at any depth. Listing its declared classes too was rejected: a serializer may write them by hand, and they would be refused for rules that do not concern them.
+The price is that 0.7.2 cannot read a default that is not empty there.
 
 ## Tests
 
@@ -103,7 +109,7 @@ Of the first 35 cases of `DefaultsTest`, `ConstantsTest` and `FieldsInLeavesTest
 
 ## What is left
 
-- What an application's serializer writes is closed to the entry, also where it hands objects back to Jackson.
+- Behind an application's serializer, three things are still unguarded: what an earlier release has left out there, what a class that Jackson writes itself leaves out, and an enum that the serializer's type does not declare.
 - A default that differs between JVMs in more than its order is refused as changed. One that differs in order counts as set in objects that another JVM has made.
 - Two subtypes that swap their `@JsonTypeName`s look like two classes that have been renamed.
 - An argument or a result has no entry, so each build reads a missing field there by its own code.

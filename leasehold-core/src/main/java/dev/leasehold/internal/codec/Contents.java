@@ -36,6 +36,17 @@ public final class Contents {
     return CollectionRules.of(container, Structure.of(container.getClass())).isUnordered();
   }
 
+  /** Whether a value is a scalar, or has it anywhere inside. */
+  public static boolean holds(@Nullable Object value, Object scalar) {
+    Predicate<Object> hasIt =
+        part ->
+            Structure.of(part.getClass()).kind == Structure.Kind.OBJECT
+                ? Structure.of(part.getClass()).state().stream()
+                    .anyMatch(field -> scalar.equals(Structure.read(field, part)))
+                : Structure.parts(part).stream().anyMatch(scalar::equals);
+    return scalar.equals(value) || find(value, Comparison.ALL_FIELDS, hasIt) != null;
+  }
+
   /** Returns the value or a part of it that is wanted, or null if none is. */
   public static @Nullable Object find(
       @Nullable Object value, Function<Class<?>, Field[]> kept, Predicate<Object> wanted) {

@@ -7,7 +7,6 @@ import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -38,19 +37,8 @@ final class BuildFields {
     List<Line> top = new ArrayList<>();
     places.add(top);
     Outline root = codec.outline();
-    describeAll(root, Collections.newSetFromMap(new IdentityHashMap<>()));
     top.add(new Line(Step.VALUE, "", place(root), Set.of(root.kind()), Set.of(), null, Set.of()));
     entry = new SchemaEntry(places, Rollout.NONE);
-  }
-
-  /**
-   * A class inside a leaf is described when it is first asked for, and may fill any other's fields.
-   */
-  private static void describeAll(Outline outline, Set<Outline> met) {
-    if (met.add(outline)) {
-      Stream.concat(outline.members().stream(), Stream.ofNullable(outline.further()))
-          .forEach(member -> describeAll(member.value(), met));
-    }
   }
 
   @Nullable Outline outline(int place) {

@@ -124,9 +124,8 @@ record Names(SchemaEntry entry, SchemaEntry build, Pair pair) {
   }
 
   /**
-   * Throws if what is stored for one constant has been stored for another. A number may be an
-   * ordinal, which passes to another constant with no sign in the code, so its new name must be
-   * declared.
+   * Throws if what is stored for one constant has been stored for another. A code that has passed
+   * to a new constant looks like one whose constant has a new name, so that must be declared.
    */
   void requireSameConstant(Line known, Line own, String path) {
     if (known.kinds().containsAll(own.kinds())) {
@@ -137,8 +136,11 @@ record Names(SchemaEntry entry, SchemaEntry build, Pair pair) {
                 .anyMatch(other -> other.kinds().containsAll(own.kinds()))
             || others(build.at(pair.own()), own)
                 .anyMatch(other -> known.kinds().containsAll(other.kinds()));
-    if (moved
-        || (own.name().matches("\\d+") && Collections.disjoint(own.aliases(), known.kinds()))) {
+    boolean isDeclared =
+        !Collections.disjoint(own.aliases(), known.kinds())
+            || Stream.concat(known.kinds().stream(), own.kinds().stream())
+                .anyMatch(own.name()::equalsIgnoreCase);
+    if (moved || !isDeclared) {
       throw EntryMerge.refusal(
           "%s is %s in this build, and %s in an earlier one. Keep each constant's place and code, and add"
               + " new ones at the end. If it only has a new name, put the former in @JsonAlias",

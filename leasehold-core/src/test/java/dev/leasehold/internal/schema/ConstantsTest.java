@@ -117,13 +117,19 @@ class ConstantsTest {
     }
   }
 
-  record Both(Aliased helm, Lenient boots) {}
+  record Both(
+      Aliased helm, Lenient boots, Map<Lenient, Long> purse, AtomicReference<Lenient> ring) {}
 
   @Test
   void oneEnumsAliasDoesNotHideTheNewConstantOfAnother() {
-    assertThat(Builds.of().rewrite(Both.class, "{'helm':'EPIC'}")).contains("'helm':'RARE'");
+    assertThat(Builds.of().rewrite(Both.class, "{'helm':'EPIC','ring':'RARE'}"))
+        .contains("'helm':'RARE'");
     assertThatThrownBy(() -> Builds.of().read(Both.class, "{'boots':'EPIC'}"))
         .hasMessageContaining("boots");
+    assertThatThrownBy(() -> Builds.of().read(Both.class, "{'purse':{'EPIC':7}}"))
+        .hasMessageContaining("purse");
+    assertThatThrownBy(() -> Builds.of().read(Both.class, "{'ring':'EPIC'}"))
+        .hasMessageContaining("ring");
   }
 
   enum Coded {
@@ -147,9 +153,24 @@ class ConstantsTest {
     GRAND
   }
 
+  enum Renamed {
+    @JsonProperty("a")
+    RARE,
+    @JsonProperty("b")
+    @JsonAlias("EPIC")
+    GRAND
+  }
+
+  enum KeepsItsText {
+    @JsonProperty("EPIC")
+    GRAND
+  }
+
   @Test
-  void aCodeMayGetANewNameButNotAnotherConstant() {
-    Builds.of(Coded.class, Relabelled.class).refuses(Recoded.class, "$=a");
+  void aCodeGetsANewNameOnlyIfThatIsDeclared() {
+    Builds.of(Coded.class).refuses(Relabelled.class, "$=b", "@JsonAlias");
+    Builds.of(Coded.class, Renamed.class, Relabelled.class).refuses(Recoded.class, "$=a");
+    Builds.of(Original.class, KeepsItsText.class);
   }
 
   record Gear(Split helm, Split boots) {}

@@ -10,16 +10,23 @@ import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonMerge;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.type.TypeFactory;
+import com.fasterxml.jackson.databind.util.StdConverter;
 import dev.leasehold.Codec;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.Value;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,10 +68,18 @@ class FieldsInLeavesTest {
     @JsonAnyGetter @JsonAnySetter final Map<String, T> held = new LinkedHashMap<>();
   }
 
+  @JsonDeserialize(as = Box.class)
+  interface Container<T> {
+    T held();
+  }
+
+  record Box<T>(T held) implements Container<T> {}
+
   static Stream<Arguments> holders() {
     return Stream.of(
         Arguments.of(Bag.class, "[%s]", "$[].wear"),
         Arguments.of(Open.class, "{'left':%s}", "$.*.wear"),
+        Arguments.of(Container.class, "{'held':%s}", "$.held.wear"),
         Arguments.of(Hand.class, "{'held':%s}", "$.held.wear"),
         Arguments.of(Chain.class, "{'held':[%s]}", "$.held[].wear"),
         Arguments.of(Typed.class, "{'held':[{'Item':%s}]}", "$.held[]<Item>.wear"));
@@ -148,6 +163,82 @@ class FieldsInLeavesTest {
     Builds builds = Builds.of(Configured.class);
     setting = 5;
     builds.refuses(Reconfigured.class, "$.lives");
+  }
+
+  @JsonInclude(NON_DEFAULT)
+  static final class Wand {
+    public int charges = 3;
+
+    Wand with(int others) {
+      charges = others;
+      return this;
+    }
+  }
+
+  static final class Replacing {
+    public Wand wand = new Wand().with(5);
+  }
+
+  static final class Merging {
+    @JsonMerge public Wand wand = new Wand();
+  }
+
+  static final class MergingFive {
+    @JsonMerge public Wand wand = new Wand().with(5);
+  }
+
+  @Test
+  void aMergedObjectHasTheDefaultsThatItsHolderGivesIt() {
+    Builds.of(Replacing.class, Merging.class).refuses(MergingFive.class, "$.wand.charges");
+    Builds.of(Merging.class).refuses(MergingFive.class, "$.wand.charges");
+  }
+
+  static final class Naming extends StdConverter<String, Item> {
+    @Override
+    public Item convert(String name) {
+      return new Item(name);
+    }
+  }
+
+  record Converting(
+      @JsonSerialize(converter = Naming.class) String one,
+      @JsonSerialize(contentConverter = Naming.class) List<String> all) {}
+
+  @Test
+  void aFieldsConverterHasTheFieldsOfWhatItMakes() {
+    assertThat(
+            Stream.of("$.one.name", "$.all[].name").map(Builds.of(Converting.class).entry::field))
+        .doesNotContainNull();
+  }
+
+  static final class Passing extends JsonSerializer<Object> {
+    @Override
+    public void serialize(Object value, JsonGenerator json, SerializerProvider provider)
+        throws IOException {
+      provider.defaultSerializeValue(value, json);
+    }
+  }
+
+  record Closed<T>(@JsonSerialize(using = Passing.class) T held) {}
+
+  record Hiding(Closed<Wand> wand) {}
+
+  @Test
+  void behindASerializerNothingIsLeftOut() {
+    assertThat(Builds.of().write(Hiding.class, new Hiding(new Closed<>(new Wand()))))
+        .contains("'charges':3");
+  }
+
+  record Graded(List<ConstantsTest.Two> grades) {}
+
+  record Regraded(List<ConstantsTest.Inserted> grades) {}
+
+  @Test
+  void andOrdinalsKeepTheirConstants() {
+    Builds builds = Builds.of();
+    builds.open(codecOf(Closed.class, Graded.class));
+    assertThatThrownBy(() -> builds.open(codecOf(Closed.class, Regraded.class)))
+        .hasMessageContaining("=1 is RARE");
   }
 
   record Hero(AtomicReference<Worn> held) {}

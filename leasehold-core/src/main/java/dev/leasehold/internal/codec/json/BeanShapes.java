@@ -1,5 +1,6 @@
 package dev.leasehold.internal.codec.json;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo.As;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.ObjectIdGenerator;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
@@ -47,6 +48,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +130,7 @@ final class BeanShapes {
     shape.isOnlyOutline = true;
     shapes.rules.apply(shape);
     shapes.later.addAll(later);
-    shapes.binding.outlined.putIfAbsent(raw, shape);
+    shapes.binding.outlined.computeIfAbsent(raw, unused -> new CopyOnWriteArrayList<>()).add(shape);
     return shape;
   }
 
@@ -326,6 +328,10 @@ final class BeanShapes {
       shapes.binding.hasLeaves = true;
     } else {
       later.add(() -> property.shape = shapes.shapeOf(input.getType(), own));
+    }
+    property.merges = input.getMetadata().getMergeInfo() != null && property.parameter < 0;
+    if (property.merges && inner == null) {
+      later.add(() -> shapes.leaves.merge(property, input.getType(), own));
     }
   }
 

@@ -8,12 +8,17 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.reflect.Field;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The description of one type. Its fields are set as it is constructed. */
@@ -45,8 +50,8 @@ abstract class Binding {
   /** One shape of each class that has one. */
   final Map<Class<?>, ObjectShape> objects = new ConcurrentHashMap<>();
 
-  /** One outline of each class that Jackson reads by its fields. */
-  final Map<Class<?>, ObjectShape> outlined = new ConcurrentHashMap<>();
+  /** The outlines of each class that Jackson reads by its fields. */
+  final Map<Class<?>, List<ObjectShape>> outlined = new ConcurrentHashMap<>();
 
   /** The classes that can be read but not written, each with the reason. */
   final Map<Class<?>, String> unwritable = new ConcurrentHashMap<>();
@@ -64,7 +69,32 @@ abstract class Binding {
 
   private final Map<Class<?>, BoundClass> bound = new ConcurrentHashMap<>();
 
+  private volatile @Nullable Set<FieldDefault> listed;
+
   abstract Shape root();
+
+  /** Returns the defaults that a table's entry has. Asking describes the classes inside leaves. */
+  final Set<FieldDefault> listed() {
+    Set<FieldDefault> known = listed;
+    if (known == null) {
+      Set<Outline> all = Collections.newSetFromMap(new IdentityHashMap<>());
+      collect(root().outline(), all);
+      known =
+          all.stream()
+              .flatMap(outline -> outline.members().stream())
+              .flatMap(member -> Stream.ofNullable(member.missing()))
+              .collect(Collectors.toSet());
+      listed = known;
+    }
+    return known;
+  }
+
+  private static void collect(Outline outline, Set<Outline> met) {
+    if (met.add(outline)) {
+      Stream.concat(outline.members().stream(), Stream.ofNullable(outline.further()))
+          .forEach(member -> collect(member.value(), met));
+    }
+  }
 
   /** Returns the binding whose mapper converts its leaves. */
   abstract MapperBinding mapped();

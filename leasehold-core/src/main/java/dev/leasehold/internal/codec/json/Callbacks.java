@@ -292,8 +292,10 @@ final class Callbacks {
     /** Its properties before Jackson has taken the unwrapped ones out. */
     final transient List<SettableBeanProperty> declared;
 
+    /** What it makes, which may be a subtype of what is declared. */
+    final JavaType type;
+
     private final boolean isUsual;
-    private final JavaType type;
 
     Reading(
         MapperBinding binding,

@@ -32,7 +32,7 @@ final class ContainerOutline implements Outline {
    * own.
    */
   static Outline of(ObjectShape holder, Property property) {
-    Outline declared = property.shape.outline();
+    Outline declared = property.merged != null ? property.merged : property.shape.outline();
     boolean isMap = declared.kind().equals("map");
     if (!(isMap || declared.kind().equals("list"))
         || (holder.onlyAssigns && property.parameter >= 0)) {

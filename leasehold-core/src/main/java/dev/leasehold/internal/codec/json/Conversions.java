@@ -35,7 +35,7 @@ final class Conversions {
     ByType conversion = new ByType(type, site);
     return new ConvertedShape(
         kindOf(binding.mapper, type, site),
-        type.getRawClass(),
+        type,
         conversion::write,
         frozenIf(site, type, conversion::read),
         hasIds(binding.mapper, type, site));
@@ -51,7 +51,7 @@ final class Conversions {
     ByType usual = new ByType(type, site);
     return new ConvertedShape(
         reader == null ? kindOf(binding.mapper, type, site) : "converted",
-        type.getRawClass(),
+        type,
         writer == null ? usual::write : writer::writeValue,
         frozenIf(
             site,

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import java.io.IOException;
 import java.util.function.Supplier;
@@ -24,7 +25,7 @@ final class ConvertedShape extends Shape {
   }
 
   private final String kind;
-  final Class<?> declared;
+  final JavaType declared;
   private final Writer writer;
   private final Reader reader;
 
@@ -36,7 +37,7 @@ final class ConvertedShape extends Shape {
 
   private volatile @Nullable Outline outline;
 
-  ConvertedShape(String kind, Class<?> type, Writer writer, Reader reader, boolean refers) {
+  ConvertedShape(String kind, JavaType type, Writer writer, Reader reader, boolean refers) {
     declared = type;
     this.kind = kind;
     this.writer = writer;

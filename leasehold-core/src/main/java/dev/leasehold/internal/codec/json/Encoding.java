@@ -21,6 +21,9 @@ final class Encoding {
   /** Whether it only makes a fingerprint, which leaves out all that 0.7.2 did. */
   boolean isRequest;
 
+  /** Whether a serializer has handed this part back. */
+  boolean isInLeaf;
+
   private @Nullable SerializerProvider provider;
 
   Encoding(
@@ -38,6 +41,7 @@ final class Encoding {
   Encoding within(JsonGenerator other, SerializerProvider its) {
     Encoding inner = new Encoding(binding, other, null, echoes);
     inner.provider = its;
+    inner.isInLeaf = true;
     inner.isRequest = isRequest;
     return inner;
   }

@@ -78,12 +78,13 @@ public final class FieldDefault {
     for (Field field : property.backing) {
       least = least.and(holder.binding.filledByHolders.getOrDefault(field, own).proof);
     }
-    return least;
+    return holder.mergedInto == null ? least : least.and(holder.mergedInto.missing.own.proof);
   }
 
   /** Whether its own class's code may fill it from outside. */
   boolean isStampedByItsClass() {
-    return own.proof == Proof.UNSTEADY;
+    return own.proof == Proof.UNSTEADY
+        || (holder.mergedInto != null && holder.mergedInto.missing.own.proof == Proof.UNSTEADY);
   }
 
   boolean isSteady() {
@@ -214,6 +215,11 @@ public final class FieldDefault {
     Node sorted =
         holder.binding.trace(property.shape, value, Map.of()).sorting(Contents::isUnordered);
     return sorted.toJson().equals(known.json()) ? sorted : null;
+  }
+
+  /** False behind an application's serializer, where no entry would notice that it has changed. */
+  boolean isInEntry() {
+    return holder.binding.listed().contains(this);
   }
 
   /** Whether a value can be left out of what is stored. */

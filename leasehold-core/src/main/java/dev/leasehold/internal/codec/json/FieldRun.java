@@ -27,7 +27,12 @@ final class FieldRun {
 
   /** Returns what it holds if nothing is stored for it, as {@link PartialRun#of} does. */
   @Nullable Object ifMissing() throws IOException, ReflectiveOperationException {
-    if (property.isAssignedAsGiven) {
+    DefaultValue first =
+        holder.mergedInto == null ? null : holder.mergedInto.missing.initialValue();
+    Object merged = first == null ? null : first.value();
+    if (merged != null) {
+      return property.valueIn(merged);
+    } else if (property.isAssignedAsGiven) {
       return creator.absent[property.parameter];
     } else if (needsNoOthers()) {
       return property.valueIn(creator.create(creator.absent, null));

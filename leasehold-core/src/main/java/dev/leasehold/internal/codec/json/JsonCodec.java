@@ -72,6 +72,8 @@ public final class JsonCodec<V> implements Schema<V> {
 
   /** Returns what its JSON holds. */
   public Outline outline() {
+    // A class inside a leaf may fill any other's fields, so all are described first.
+    var unused = binding.listed();
     return binding.root().outline();
   }
 

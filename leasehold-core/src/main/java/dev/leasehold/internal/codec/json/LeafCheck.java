@@ -6,7 +6,6 @@ import dev.leasehold.internal.codec.Contents;
 import dev.leasehold.internal.codec.Snapshots;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalAmount;
@@ -44,7 +43,7 @@ final class LeafCheck {
   /** Whether the leaf holds a set or a map, which it may write as a list or a text in any order. */
   private boolean unordered;
 
-  private @Nullable Class<?> enumType;
+  private @Nullable Object leaf;
 
   LeafCheck(Decoding in) {
     this.in = in;
@@ -143,10 +142,7 @@ final class LeafCheck {
   private void compare(ConvertedShape shape, Node stored, @Nullable Object value)
       throws IOException {
     Node seen = in.binding.trace(shape, value, in.echoes());
-    enumType =
-        value instanceof Enum<?> constant && shape.declared.isEnum()
-            ? constant.getDeclaringClass()
-            : null;
+    leaf = value;
     unordered = !isContainer(value) && holdsUnordered(value);
     if (stored.kind == Node.Kind.NUMBER
         && in.at instanceof Property field
@@ -186,12 +182,10 @@ final class LeafCheck {
 
   /** One enum's alias must not excuse the fallback of another. */
   private boolean areSynonyms(String stored, String seen) {
-    return in.binding.synonyms.entrySet().stream()
-        .filter(each -> each.getValue().contains(stored) && each.getValue().contains(seen))
-        .anyMatch(
-            each ->
-                enumType == null
-                    || (each.getKey() instanceof Field constant && constant.getType() == enumType));
+    Map<Object, Set<String>> named = new HashMap<>(in.binding.synonyms);
+    named.values().removeIf(texts -> !texts.contains(seen));
+    return named.values().removeIf(texts -> texts.contains(stored))
+        && named.keySet().stream().noneMatch(other -> Contents.holds(leaf, other));
   }
 
   private void compareFields(String place, Node stored, Node seen, Node again) {
@@ -225,14 +219,13 @@ final class LeafCheck {
     if (!strangers.isEmpty()) {
       unknown.add(new Unknown(stored, seen, strangers));
     }
-    ObjectShape outline = in.binding.outlined.get(seen.type());
-    for (Node filled : others) {
-      Assumption meant =
-          outline != null && outline.byName.get(filled.name) instanceof Property own
-              ? in.assumptionOf(own)
-              : null;
-      if (meant != null) {
-        compare(meant.property.place, meant.json, filled, filled);
+    for (ObjectShape outline : in.binding.outlined.getOrDefault(seen.type(), List.of())) {
+      for (Node filled : others) {
+        Assumption meant =
+            outline.byName.get(filled.name) instanceof Property own ? in.assumptionOf(own) : null;
+        if (meant != null) {
+          compare(meant.property.place, meant.json, filled, filled);
+        }
       }
     }
     if (others.stream().anyMatch(field -> entries || bound.isFurther(field.name))) {
@@ -241,10 +234,13 @@ final class LeafCheck {
   }
 
   private boolean isUnsetGuest(Class<?> holder, Node field) {
-    ObjectShape outline = in.binding.outlined.get(holder);
-    Guest guest =
-        in.view == null || outline == null ? null : in.view.guests.apply(outline).get(field.name);
-    return guest != null && guest.isUnsetAs(field);
+    List<ObjectShape> outlines = in.binding.outlined.get(holder);
+    TableView view = in.view;
+    return view != null
+        && outlines != null
+        && outlines.stream()
+            .map(outline -> view.guests.apply(outline).get(field.name))
+            .allMatch(guest -> guest != null && guest.isUnsetAs(field));
   }
 
   /** A map's key or the id in a wrapper may have been spelled otherwise. */

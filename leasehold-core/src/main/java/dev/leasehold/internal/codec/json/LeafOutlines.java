@@ -17,9 +17,11 @@ import com.fasterxml.jackson.databind.ser.std.ReferenceTypeSerializer;
 import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
 import com.fasterxml.jackson.databind.util.Converter;
 import com.fasterxml.jackson.databind.util.NameTransformer;
+import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.json.MapperShapes.Site;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,10 +60,17 @@ final class LeafOutlines {
     JavaType type = output.getType();
     if (type.isEnumType()) {
       return constants(leaf);
+    }
+    AnnotatedMember field = output.getMember();
+    Object converter = config.getAnnotationIntrospector().findSerializationConverter(field);
+    Object ofElements = config.getAnnotationIntrospector().findSerializationContentConverter(field);
+    if (converter != null) {
+      return outputOf(converter, field);
+    } else if (ofElements != null && type.isContainerType()) {
+      return container(type, true, outputOf(ofElements, field));
     } else if (FieldConversions.hasOwnSerializer(shapes, output, site)) {
       return leaf;
     }
-    AnnotatedMember field = output.getMember();
     if (output.getTypeSerializer() != null) {
       return subtypes(leaf, type, output.getTypeSerializer(), field);
     }
@@ -74,6 +83,74 @@ final class LeafOutlines {
     }
     Shape content = subtypes(leaf, type.getContentType(), ids, field);
     return type.isReferenceType() ? content : container(type, true, content);
+  }
+
+  /** An application's serializer may hand Jackson any enum that its type declares, at any depth. */
+  Outline closed(ConvertedShape leaf) throws IOException {
+    Map<String, JavaType> enums = new TreeMap<>();
+    findEnums(leaf.declared, "it", new HashSet<>(), enums);
+    return parts(leaf, enums, Site.NONE);
+  }
+
+  private void findEnums(
+      JavaType type, String path, Set<Class<?>> met, Map<String, JavaType> enums) {
+    Class<?> raw = type.getRawClass();
+    if (type.isEnumType()) {
+      // A deploy may rename either the enum or a field on the way to it.
+      enums.putIfAbsent(path, type);
+      enums.putIfAbsent(raw.getSimpleName(), type);
+    } else if (type.isArrayType()) {
+      findEnums(type.getContentType(), path, met, enums);
+    } else {
+      for (int i = 0; i < type.containedTypeCount(); i++) {
+        findEnums(type.containedType(i), path + "." + (i + 1), met, enums);
+      }
+      if (!Structure.isOfJdk(raw) && !raw.getName().startsWith("com.fasterxml.") && met.add(raw)) {
+        Structure.of(raw)
+            .state()
+            .forEach(
+                field ->
+                    findEnums(
+                        config.getTypeFactory().constructType(field.getGenericType()),
+                        path + "." + field.getName(),
+                        met,
+                        enums));
+        for (Class<?> subtype : raw.isSealed() ? raw.getPermittedSubclasses() : new Class<?>[0]) {
+          findEnums(
+              config.constructType(subtype), path + "." + subtype.getSimpleName(), met, enums);
+        }
+      }
+    }
+  }
+
+  private Shape outputOf(Object converter, AnnotatedMember field) throws IOException {
+    return shapes.shapeOf(
+        shapes.provider.converterInstance(field, converter).getOutputType(config.getTypeFactory()),
+        Site.NONE);
+  }
+
+  /**
+   * Gives a field with {@code JsonMerge} an outline whose defaults are those of the object that it
+   * is read into.
+   */
+  void merge(Property property, JavaType type, Site site) throws IOException {
+    List<Object> key = List.of(type, property.place);
+    if (!found.containsKey(key)
+        && shapes.serializerOf(type, site) instanceof BeanSerializerBase bean) {
+      ObjectShape own = fieldsOf(type, site, bean);
+      if (own != null) {
+        own.mergedInto = property;
+        found.put(key, own);
+      }
+    }
+    property.merged = found.get(key);
+  }
+
+  private @Nullable ObjectShape fieldsOf(JavaType type, Site site, BeanSerializerBase bean)
+      throws IOException {
+    return new BeanShapes(
+            shapes, type, site, NameTransformer.NOP, bean, shapes.deserializerOf(type, site))
+        .outline();
   }
 
   /** Returns the outline of a type apart from its id. */
@@ -91,6 +168,11 @@ final class LeafOutlines {
   }
 
   private Outline look(ConvertedShape leaf, JavaType type, Site site) throws IOException {
+    if (shapes.deserializerOf(type, site) instanceof Callbacks.Reading reader
+        && !reader.type.hasRawClass(type.getRawClass())
+        && reader.type.isTypeOrSubTypeOf(type.getRawClass())) {
+      return shapes.shapeOf(reader.type, site);
+    }
     JsonSerializer<?> writer = shapes.serializerOf(type, site);
     if (writer instanceof ReferenceTypeSerializer) {
       return shapes.shapeOf(type.getContentType(), site);
@@ -100,10 +182,7 @@ final class LeafOutlines {
           ? leaf
           : shapes.shapeOf(value.getType(), Site.NONE);
     } else if (writer instanceof BeanSerializerBase bean) {
-      ObjectShape object =
-          new BeanShapes(
-                  shapes, type, site, NameTransformer.NOP, bean, shapes.deserializerOf(type, site))
-              .outline();
+      ObjectShape object = fieldsOf(type, site, bean);
       Map<String, JavaType> fields = new TreeMap<>();
       bean.properties().forEachRemaining(field -> fields.put(field.getName(), field.getType()));
       return object != null ? object : parts(leaf, fields, Site.NONE);
@@ -169,7 +248,7 @@ final class LeafOutlines {
           return json.isScalar() ? json.text : json.toJson();
         };
     return new ContainerOutline(
-        leaf.kind(), List::of, () -> EnumConstant.allOf(leaf.declared, printer));
+        leaf.kind(), List::of, () -> EnumConstant.allOf(leaf.declared.getRawClass(), printer));
   }
 
   private Shape subtypes(

@@ -61,7 +61,7 @@ final class MapperBinding extends Binding {
     whole =
         new ConvertedShape(
             "converted",
-            type.getRawClass(),
+            type,
             (value, json, provider) -> writer.writeValue(json, value),
             (json, context) -> reader.readValue(json),
             false);
@@ -105,7 +105,10 @@ final class MapperBinding extends Binding {
       }
       try {
         Outline found = describe(search);
-        return found instanceof Shape shape && !shape.equals(leaf) ? shape.outline() : found;
+        if (found.equals(leaf)) {
+          return describe(() -> shapes.leaves.closed(leaf));
+        }
+        return found instanceof Shape shape ? shape.outline() : found;
       } catch (IOException | RuntimeException notBound) {
         // A field of such a type does no harm while it is null. Using it gives Jackson's reason.
         return leaf;

@@ -57,6 +57,9 @@ final class ObjectShape extends Shape {
   /** What the map of its {@code JsonAnyGetter} holds. */
   @Nullable Shape further;
 
+  /** The field into whose first object it is read, if that has {@code JsonMerge}. */
+  @Nullable Property mergedInto;
+
   @Nullable ObjectIds ids;
 
   /** The field for its own type id, which it passes over unless it has a property of that name. */
@@ -287,7 +290,9 @@ final class ObjectShape extends Shape {
               own.isConverted ? own.shape.kind() : value.kind(),
               value,
               own.missing,
-              own.omission != null && (isOnlyOutline || own.missing.isSteady())));
+              // The first entries of a merged map fill whatever the stored ones leave out.
+              (own.merges && Map.class.isAssignableFrom(own.type))
+                  || (own.omission != null && (isOnlyOutline || own.missing.isSteady()))));
     }
     return slot instanceof OutputSlot output
             && (output.sort == OutputSlot.Sort.SHOWN || output.sort == OutputSlot.Sort.READ_ONLY)

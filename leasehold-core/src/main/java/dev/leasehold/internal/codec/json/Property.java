@@ -61,6 +61,12 @@ final class Property extends Slot {
   @Nullable Setter setter;
   boolean required;
 
+  /** Whether Jackson reads it into what it already holds. */
+  boolean merges;
+
+  /** If it merges an object, the outline of that. */
+  @Nullable Outline merged;
+
   /** The class's or its builder's method that its setter calls. */
   @Nullable Method setterMethod;
 
@@ -145,7 +151,9 @@ final class Property extends Slot {
     return asked.covers(out::provider, value)
         && (out.isRequest
             ? sampled.mayStandFor(value)
-            : missing.standsFor(value) && !foundStored.contains(name));
+            : missing.standsFor(value)
+                && !foundStored.contains(name)
+                && (!out.isInLeaf || missing.isInEntry()));
   }
 
   @Override

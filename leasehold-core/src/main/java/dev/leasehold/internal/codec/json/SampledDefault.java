@@ -117,9 +117,9 @@ final class SampledDefault {
       return sample(oneOf.subtypes.values().iterator().next(), depth);
     } else if (shape instanceof ConvertedShape leaf) {
       return LEAVES.stream()
-          .filter(leaf.declared::isInstance)
+          .filter(leaf.declared.getRawClass()::isInstance)
           .findFirst()
-          .orElse(Creator.zeroOf(leaf.declared));
+          .orElse(Creator.zeroOf(leaf.declared.getRawClass()));
     }
     return shape instanceof ScalarShape scalar ? scalar.sample() : shape.empty();
   }

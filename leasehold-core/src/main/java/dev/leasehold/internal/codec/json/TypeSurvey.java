@@ -88,7 +88,7 @@ final class TypeSurvey {
     } else if (raw.isEnum()) {
       Annotations.refuseForeign(raw, ownMapper);
       note(ScalarShape.namesIn(raw).toString());
-      Arrays.stream(raw.getFields()).forEach(this::addAliases);
+      Arrays.stream(raw.getFields()).filter(Field::isEnumConstant).forEach(this::addNames);
     } else if (!isOfApplication(raw)) {
       note(raw.getName());
       custom |= raw == Iterable.class;
@@ -230,14 +230,13 @@ final class TypeSurvey {
         .anyMatch(c -> c.getParameterCount() == 1 && c.hasAnnotation(JsonCreator.class));
   }
 
-  private void addAliases(Field constant) {
+  @SuppressWarnings({"unchecked", "rawtypes"}) // Its type is an enum.
+  private void addNames(Field constant) {
     JsonAlias aliases = constant.getAnnotation(JsonAlias.class);
     JsonProperty renamed = constant.getAnnotation(JsonProperty.class);
-    if (aliases != null) {
-      Set<String> names = new HashSet<>(List.of(aliases.value()));
-      names.add(renamed == null ? constant.getName() : renamed.value());
-      found.synonyms.put(constant, names);
-    }
+    Set<String> names = new HashSet<>(aliases == null ? List.of() : List.of(aliases.value()));
+    names.add(renamed == null ? constant.getName() : renamed.value());
+    found.synonyms.put(Enum.valueOf((Class) constant.getType(), constant.getName()), names);
   }
 
   private void note(String fact) {
