@@ -81,6 +81,8 @@ An entry for Protocol Buffers would mend that. What the checks add to an ordinar
 |---|---|
 | A procedure gave the original a second to live where it could not remove it, and the unseen field was lost | What a caller has missed must live at least as long as before. An old build that has missed something does not set an expiry unseen either |
 | A procedure was refused for an added `Set.copyOf`, which each JVM writes in another order | Contents are compared without the order of a hashed set or map |
+| A last place in an object that is stored as an array was not held, could not be unset or retired, and was not kept for a caller that had missed it | It is treated as a field. Retiring one that is not the last stores its default |
+| A hold missed a field under an external type id, or in a map entry | Where a field's place is not known, any field of its name counts |
 | A result was booked as a read of the first table with its class, so retiring the field in the second ended nothing | The number of spaces after a result says which key keeps it |
 
 ## Wrong guesses

@@ -162,7 +162,7 @@ final class EntryMerge {
   }
 
   private Line lacked(Pair pair, Line known, boolean retired) {
-    if (known.step() != Step.FIELD || pair.own == SchemaEntry.NOTHING) {
+    if (!known.isField() || pair.own == SchemaEntry.NOTHING) {
       return known;
     } else if (retired) {
       return known.with(Note.RETIRED);
@@ -236,7 +236,7 @@ final class EntryMerge {
                 path,
                 converts));
     BuildFields.Field field = build.field(pair.own, own);
-    if (former == null && own.step() == Step.FIELD && pair.known != SchemaEntry.NOTHING) {
+    if (former == null && own.isField() && pair.known != SchemaEntry.NOTHING) {
       requireNoRename(pair, own, above);
       if (field != null && field.missing().isOnlyCopied()) {
         // No stored value has had this field filled, so every build can be held to its default.

@@ -52,7 +52,7 @@ final class Guests {
     List<Assumption> all = new ArrayList<>();
     for (Pair pair : guests.visited) {
       for (Line known : entry.at(pair.known())) {
-        BuildFields.Field own = known.step() == Step.FIELD ? build.field(pair.own(), known) : null;
+        BuildFields.Field own = known.isField() ? build.field(pair.own(), known) : null;
         if (own != null && !build.retired(pair.own()).contains(known.name())) {
           Line remark = entry.find(pair.known(), Step.DEFAULT, known.name());
           own.lines().keepTo(known, remark, own.missing()).ifPresent(all::add);
@@ -79,7 +79,7 @@ final class Guests {
   private Map<String, Guest> guestsAt(Pair pair) {
     Map<String, Guest> guests = new LinkedHashMap<>();
     for (Line known : entry.at(pair.known())) {
-      if (known.step() == Step.FIELD
+      if (known.isField()
           && !build.retired(pair.own()).contains(known.name())
           && !EntryMerge.hasUnderAnyName(entry, build, pair, known)) {
         lacked.add(known);

@@ -52,6 +52,6 @@ public final class HeldFields {
 
   private static boolean isSet(SchemaEntry entry, String path, Value value) {
     byte[] bytes = value.bare().bytes();
-    return bytes != null && !new StoredFields(entry, bytes).setAt(path).isEmpty();
+    return bytes != null && new StoredFields(entry, bytes).maySet(path);
   }
 }

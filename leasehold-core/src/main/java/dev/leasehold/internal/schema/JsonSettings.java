@@ -3,11 +3,13 @@ package dev.leasehold.internal.schema;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -17,14 +19,11 @@ public final class JsonSettings {
 
   /** Bytes that are not JSON have none. */
   public static List<Setting> in(JsonCodec<?> codec, byte[] bytes, Collection<String> names) {
-    List<Span> spans = new ArrayList<>();
+    Span value;
     try {
-      spans.add(Span.of(bytes));
+      value = Span.of(bytes);
     } catch (IOException notJson) {
       return List.of();
-    }
-    for (int i = 0; i < spans.size(); i++) {
-      spans.addAll(spans.get(i).parts());
     }
     Set<Integer> unordered = new HashSet<>();
     StoredFields.Visitor noting =
@@ -39,9 +38,15 @@ public final class JsonSettings {
             .filter(field -> !stored.isSet(field))
             .map(field -> field.span().start())
             .collect(Collectors.toSet());
-    return spans.stream()
-        .filter(span -> names.contains(span.name()) && !unset.contains(span.start()))
-        .map(span -> new Setting(span.name(), contentOf(span, unordered)))
+    Map<Integer, String> columns = new HashMap<>();
+    stored.fields.stream()
+        .filter(StoredFields.Field::isColumn)
+        .forEach(field -> columns.put(field.span().start(), "" + field.index()));
+    Function<Span, String> nameOf = span -> columns.getOrDefault(span.start(), span.name());
+    return value
+        .all()
+        .filter(span -> names.contains(nameOf.apply(span)) && !unset.contains(span.start()))
+        .map(span -> new Setting(nameOf.apply(span), contentOf(span, unordered)))
         .toList();
   }
 

@@ -89,7 +89,7 @@ public record SchemaEntry(List<List<Line>> places, Rollout rollout) {
   private @Nullable Line field(int place, String above, String wanted) {
     for (Line line : at(place)) {
       String path = line.pathBelow(above);
-      if (path.equals(wanted) && line.step() == Step.FIELD) {
+      if (path.equals(wanted) && line.isField()) {
         return line;
       }
       Line below = wanted.startsWith(path) ? field(line.holds(), path, wanted) : null;

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,11 @@ record Span(
 
   @Nullable Span get(String field) {
     return parts.stream().filter(part -> part.name.equals(field)).findFirst().orElse(null);
+  }
+
+  /** Returns it and all that is inside it. */
+  Stream<Span> all() {
+    return Stream.concat(Stream.of(this), parts.stream().flatMap(Span::all));
   }
 
   String json(byte[] bytes) {

@@ -4,9 +4,13 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.leasehold.internal.schema.Line.Step;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,10 @@ public final class StoredFields {
     String path() {
       return above + "." + span().name();
     }
+
+    boolean isColumn() {
+      return holder.token() == JsonToken.START_ARRAY;
+    }
   }
 
   final List<Field> fields = new ArrayList<>();
@@ -35,7 +43,14 @@ public final class StoredFields {
 
   record Lack(int place, Line line) {}
 
-  private final List<String> unclear = new ArrayList<>();
+  /** A part of the value in which only a class could tell what stands where. */
+  private record Unclear(String path, Span part) {
+    boolean holds(String below) {
+      return below.startsWith(path + "<");
+    }
+  }
+
+  private final List<Unclear> unclear = new ArrayList<>();
   private final SchemaEntry entry;
   private final byte[] bytes;
 
@@ -84,7 +99,21 @@ public final class StoredFields {
 
   /** Whether a path leads through an object whose subtype only a class could tell. */
   public boolean hides(String path) {
-    return unclear.stream().anyMatch(above -> path.startsWith(above + "<"));
+    return unclear.stream().anyMatch(each -> each.holds(path));
+  }
+
+  /** Whether a field is set. Where it {@link #hides}, any field of its name counts. */
+  boolean maySet(String path) {
+    Line line = entry.field(path);
+    return !setAt(path).isEmpty()
+        || (line != null
+            && unclear.stream()
+                .filter(each -> each.holds(path))
+                .flatMap(each -> each.part.all())
+                .anyMatch(
+                    part ->
+                        part.name().equals(line.name())
+                            && !line.asGuest().isUnsetAs(part.json(bytes))));
   }
 
   /** Whether each of its objects is known to have all of its fields. */
@@ -106,9 +135,26 @@ public final class StoredFields {
    */
   public byte[] without(String path) {
     BitSet cut = new BitSet();
-    fieldsSetAt(path).forEachOrdered(field -> cut(field, cut));
+    Map<Integer, String> fillers = new HashMap<>();
+    for (Field field : fieldsSetAt(path).toList()) {
+      if (field.isColumn() && field.index + 1 < field.holder.parts().size()) {
+        // Later fields must keep their places.
+        String unset = Objects.requireNonNull(field.line).asGuest().json();
+        if (unset.isEmpty()) {
+          throw new IllegalArgumentException(
+              path + " has no constant default, and later places of its array are in use");
+        }
+        cut.set(field.span().start(), field.span().end());
+        fillers.put(field.span().end(), unset);
+      } else {
+        cut(field, cut);
+      }
+    }
     ByteArrayOutputStream left = new ByteArrayOutputStream(bytes.length);
     for (int i = cut.nextClearBit(0); i < bytes.length; i = cut.nextClearBit(i + 1)) {
+      if (i > 0 && cut.get(i - 1)) {
+        left.writeBytes(fillers.getOrDefault(i, "").getBytes(StandardCharsets.UTF_8));
+      }
       left.write(bytes[i]);
     }
     return left.toByteArray();
@@ -150,7 +196,7 @@ public final class StoredFields {
     int place = line.holds();
     String path = line.pathBelow(above);
     if (!value.parts().isEmpty() && first(place, Step.PART) != null) {
-      unclear.add(path);
+      unclear.add(new Unclear(path, value));
     }
     Line typeId = first(place, Step.TYPE_ID);
     Line each =
@@ -161,7 +207,11 @@ public final class StoredFields {
       enterWrapper(place, path, value);
     } else if (value.token() == JsonToken.START_ARRAY) {
       for (int i = 0; i < value.parts().size(); i++) {
-        enter(entry.find(place, Step.COLUMN, "" + i), path, value.parts().get(i), List.of());
+        Line column = entry.find(place, Step.COLUMN, "" + i);
+        if (column != null) {
+          fields.add(new Field(place, path, column, value, i));
+        }
+        enter(column, path, value.parts().get(i), List.of());
       }
     } else if (typeId != null) {
       Span id = value.get(typeId.name());
@@ -184,7 +234,7 @@ public final class StoredFields {
     if (subtype != null) {
       enter(subtype, path, parts.get(parts.size() - 1), List.of());
     } else if (!parts.isEmpty()) {
-      unclear.add(path);
+      unclear.add(new Unclear(path, wrapper));
     }
   }
 

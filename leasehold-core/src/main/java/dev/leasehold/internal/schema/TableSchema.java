@@ -125,7 +125,10 @@ public final class TableSchema {
   private void learnRetired(List<String> paths) {
     int seen = Objects.requireNonNullElse(retirements, paths.size());
     for (String path : paths.subList(Math.min(seen, paths.size()), paths.size())) {
-      OutdatedTypes.retired(key.name(), name -> path.endsWith("." + name) && !missesAny(name));
+      OutdatedTypes.retired(
+          key.name(),
+          name ->
+              (path.endsWith("." + name) || path.endsWith("[" + name + "]")) && !missesAny(name));
     }
     retirements = paths.size();
   }

@@ -127,7 +127,7 @@ class ConstantsTest {
     assertThatThrownBy(() -> Builds.of().read(Both.class, "{'boots':'EPIC'}"))
         .hasMessageContaining("boots");
     assertThatThrownBy(() -> Builds.of().read(Both.class, "{'purse':{'EPIC':7}}"))
-        .hasMessageContaining("purse");
+        .hasMessageContainingAll("would change", "purse");
     assertThatThrownBy(() -> Builds.of().read(Both.class, "{'ring':'EPIC'}"))
         .hasMessageContaining("ring");
   }

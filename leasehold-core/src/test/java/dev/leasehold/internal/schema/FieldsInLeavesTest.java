@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonMerge;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -24,6 +25,8 @@ import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import com.fasterxml.jackson.databind.util.StdConverter;
 import dev.leasehold.Codec;
+import dev.leasehold.Codecs;
+import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.Value;
 import java.io.IOException;
@@ -239,6 +242,42 @@ class FieldsInLeavesTest {
     builds.open(codecOf(Closed.class, Graded.class));
     assertThatThrownBy(() -> builds.open(codecOf(Closed.class, Regraded.class)))
         .hasMessageContaining("=1 is RARE");
+  }
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Single(int id) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Triple(int id, int wear, int rune) {}
+
+  @Test
+  void aPlaceAtTheEndOfAnArrayIsAddedAndRetiredLikeAField() {
+    Builds builds = Builds.of(Single.class, Triple.class);
+    assertThat(builds.entry.rollout().held()).containsExactly("$[1]", "$[2]");
+    assertThat(builds.rewrite(Single.class, "[1,0,0]")).isEqualTo("[1]");
+    assertThatThrownBy(() -> builds.read(Single.class, "[1,0,9]")).hasMessageContaining("[2]");
+    StoredFields set = new StoredFields(builds.entry, json("[1,77,9]"));
+    assertThat(text(set.without("$[1]"))).isEqualTo("[1,0,9]");
+    assertThat(text(set.without("$[2]"))).isEqualTo("[1,77]");
+    assertThat(
+            JsonSettings.in(
+                (JsonCodec<?>) Codecs.json(Triple.class), json("[1,0,9]"), List.of("1", "2")))
+        .extracting(Setting::field)
+        .containsExactly("2");
+  }
+
+  record Paired<T>(Map.Entry<String, T> held) {}
+
+  @Test
+  void aHoldFindsAFieldWhosePlaceIsNotKnown() {
+    Builds builds = Builds.of();
+    builds.open(codecOf(Paired.class, Item.class));
+    builds.open(codecOf(Paired.class, Worn.class));
+    String path = builds.entry.rollout().held().get(0);
+    assertThat(new StoredFields(builds.entry, json("{'held':{'a':{'wear':7}}}")).maySet(path))
+        .isTrue();
+    assertThat(new StoredFields(builds.entry, json("{'held':{'a':{'wear':0}}}")).maySet(path))
+        .isFalse();
   }
 
   record Hero(AtomicReference<Worn> held) {}

@@ -67,7 +67,7 @@ final class Assembly {
       if (index < given.length) {
         read(shape.properties[index], token);
       } else {
-        extras().unknown.add(Node.read(in.json).named(Integer.toString(index)));
+        takeUnknown(Node.read(in.json).named(Integer.toString(index)));
       }
     }
     return finish();
@@ -154,7 +154,7 @@ final class Assembly {
     if (guest == null || !guest.isUnsetAs(field)) {
       extras().unknown.add(field);
     }
-    if (guest == null) {
+    if (guest == null && !shape.isRow) {
       extras().strangers.add(field);
     }
   }

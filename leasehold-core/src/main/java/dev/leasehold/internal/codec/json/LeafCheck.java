@@ -192,6 +192,7 @@ final class LeafCheck {
     BoundClass bound = in.binding.bound(seen.type());
     boolean entries = isContainer(seen.source);
     List<Node> strangers = new ArrayList<>(0);
+    List<Difference> leftOut = new ArrayList<>(0);
     Set<Node> others = new HashSet<>(seen.children);
     for (Node field : stored.children) {
       String name = bound.currentName(field.name);
@@ -206,15 +207,15 @@ final class LeafCheck {
         compare(inner, field, counterpart, twin == null ? counterpart : twin);
       } else if (entries || bound.readable.containsKey(name)) {
         // A class or a map may leave out what is empty, although it holds it.
-        if (!field.isEmpty()
-            || (entries && Snapshots.sizeOf(seen.source) < stored.children.size())) {
-          differences.add(new Difference(inner, field, null));
-        }
+        (field.isEmpty() ? leftOut : differences).add(new Difference(inner, field, null));
       } else if (isDerived(bound, field, stored, seen)) {
         DerivedGetters.keepWriting(seen.type(), name);
       } else if (!isUnsetGuest(seen.type(), field)) {
         strangers.add(field);
       }
+    }
+    if (entries && Snapshots.sizeOf(seen.source) < stored.children.size() + others.size()) {
+      differences.addAll(leftOut); // The map lacks them, or has them under other keys.
     }
     if (!strangers.isEmpty()) {
       unknown.add(new Unknown(stored, seen, strangers));
