@@ -1,19 +1,15 @@
-# A first leader's slow clock made a shard keep receipts
+# A first leader's slow clock makes a shard keep receipts
 
-**Found by** a model-run reading of the servers. The first leader is a year behind, and a receipt was still there after five retentions under a right clock.
+**Found by** a model-run reading of the servers. It is open. `KnownShardIssuesTest` shows it: the first leader is a year behind, and a receipt is still there after five retentions under a right clock.
 
-**Cause.** A shard's time [starts from its first leader's clock](../shard-identity.md#the-first-leaders-clock), and gained at most twice the real rate. So a lag of a year took a year to make up, and receipts filled the disk meanwhile. No answer was wrong.
+**Cause.** A shard's time [starts from its first leader's clock](../shard-identity.md#the-first-leaders-clock), and gains at most twice the real rate. So a lag of a year takes a year to make up, and receipts fill the disk meanwhile. No answer is wrong.
 
-That time never goes back, and a wrong leap makes every write end as unknown until the real time has caught up. No clock is a fact, so a leap needs strong evidence.
+**Not fixed.** The small fix lets a young shard's time jump forward. By reading, any leader whose clock is ahead for a moment could then move it for good, where today only the first can,
+and the shard would drop receipts early. That would trade disk space for retries that cannot be answered, so it was not built.
 
-| Option | Verdict |
-|---|---|
-| A young shard's time may leap to its leader's | Any leader that is ahead for a moment could move it. It does not help if the slow clock lasted a retention |
-| Leap to the newest receipt's time, if the leader agrees | A member on the leader's machine shares its wrong clock |
-| **Leap to the oldest receipt's time, once it and the leader's clock have been ahead for a retention** | Chosen, as `TimeLag`. One member with the right time holds the leap back, the wait is counted on the monotonic clock, and the leap itself drops no receipt |
+## A leap, built and taken back
 
-The log's steps are unchanged. Receipts are now gone within three retentions in the test, and the lag after a long stop of the whole shard is made up in the same way.
+[The patch](../shard-time-leap.patch) let the shard's time leap to its oldest receipt's, once that and the leader's clock had been ahead for a whole retention. We thought that one member with the right time would hold the leap back.
 
-**Limits.** Each new leader begins the wait again. If the leader and every member that writes under a request id are ahead for a whole retention, the shard now follows them.
-
-`ShardTimeTest` has both sides. Its two cases of a slow clock fail without the fix.
+A model-run test showed that it does not. One machine had the leader and a member that made one write, and its clock was a year ahead for two retentions. The doubled pace first expired every true receipt, so the one from the future became the oldest.
+The shard then refused all writes for a year, where 0.8.0 recovered in 30 s. The leap was a guess from evidence, and traded spare disk for an outage. A fact would be the median of the replicas' clocks, as the coordinator has it.

@@ -29,7 +29,6 @@ final class Upkeep {
   private long tickedNanos;
   private byte[] cursor = Records.KEYS;
   private boolean sweeping;
-  private final TimeLag lag;
 
   Upkeep(
       ShardState state, Proposals proposals, Env env, Duration retention, BooleanSupplier leading) {
@@ -39,13 +38,11 @@ final class Upkeep {
     this.retentionMillis = retention.toMillis();
     this.leading = leading;
     this.tickedNanos = env.clock().nanos();
-    this.lag = new TimeLag(state, env, retentionMillis);
   }
 
   void run(long now) {
     if (millisSinceTick(now) >= Math.min(retentionMillis / 10, LONGEST_TICK_MILLIS)) {
       proposals.propose(tick(now));
-      lag.measure();
     }
     // No key of a young shard has been idle for long enough.
     if (!sweeping && state.summary.horizonMillis >= retentionMillis) {
@@ -56,13 +53,11 @@ final class Upkeep {
   /**
    * The shard's time follows the wall clock at no more than twice the real rate. Otherwise a clock
    * that was set to next year for a moment would drop every receipt, and refuse retries until then.
-   * Only a {@link TimeLag} is made up at once.
    */
   Tick tick(long now) {
     long time = env.clock().wallMillis();
     if (state.summary.timeMillis != 0) {
-      long paced = state.summary.timeMillis + 2 * millisSinceTick(now);
-      time = Math.min(time, Math.max(paced, lag.provenTimeMillis()));
+      time = Math.min(time, state.summary.timeMillis + 2 * millisSinceTick(now));
     }
     long ageMillis = state.summary.horizonMillis + millisSinceTick(now);
     tickedNanos = now;
