@@ -286,7 +286,10 @@ class DataCommandsTest {
   void putMendsAValueThatDoesNotDecodeButOnlyAtTheVersionGiven() {
     Table<Purse> purses = game.table("purses", Codecs.json(Purse.class));
     purses.put("ada", new Purse(1));
-    assertThat(cluster.run("put", "purses/ada", "--base64=/wA=").status()).isZero();
+    assertThat(cluster.run("put", "purses/ada", "--base64=/wA=").err()).contains("not JSON");
+    try (Leasehold raw = cluster.member(builder -> builder.timeout(Duration.ofSeconds(30)))) {
+      raw.table("purses", Codecs.bytes()).put("ada", new byte[] {-1, 0});
+    }
     assertThatThrownBy(() -> purses.get("ada")).isInstanceOf(CodecException.class);
     long version = cluster.json("get", "purses/ada").get("version").asLong();
 
