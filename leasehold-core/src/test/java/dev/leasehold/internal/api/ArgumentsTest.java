@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -494,6 +495,18 @@ class ArgumentsTest {
   @Test
   void anAddedFieldMayBeRequired() {
     assertThat(Fingerprints.match(of(new Typed("buy")), of(new Counted("buy", 0)))).isTrue();
+  }
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Flat(int x, int y) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Solid(int x, int y, int z) {}
+
+  @Test
+  void aClassThatIsStoredAsAnArrayMayGainALastField() {
+    assertThat(Fingerprints.match(of(new Flat(1, 0)), of(new Solid(1, 0, 0)))).isTrue();
+    requireAllDiffer(of(new Flat(1, 0)), of(new Solid(0, 1, 0)), of(new Solid(1, 0, 1)));
   }
 
   record Odds(double value) {}

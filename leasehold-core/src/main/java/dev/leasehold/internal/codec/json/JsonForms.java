@@ -38,6 +38,9 @@ public final class JsonForms {
             (form != LastingForm.WITHOUT_ZEROS || isZero(codec.binding.bound(object.type()), field))
                 && isUnset(codec, object, field, form));
     digestTexts.run();
+    if (form == LastingForm.BY_NAME) {
+      Trimming.trimRows(codec.binding, tree);
+    }
     for (Node object : objectsIn(tree)) {
       BoundClass bound = codec.binding.bound(object.type());
       if (form == LastingForm.BY_NAME) {

@@ -47,6 +47,23 @@ final class Trimming {
         && (!required || field.kind == Node.Kind.TEXT || !field.isEmpty());
   }
 
+  /** Of an object that is stored as an array, only the last fields can be left out. */
+  static void trimRows(Binding binding, Node tree) {
+    for (Node row : tree.all().filter(node -> node.kind == Node.Kind.ARRAY).toList()) {
+      ObjectShape shape = binding.objects.get(row.type());
+      if (shape == null || !shape.isRow || row.children.size() != shape.properties.length) {
+        continue;
+      }
+      for (int i = shape.properties.length - 1; i >= 0; i--) {
+        DefaultValue unset = shape.properties[i].missing.initialValue();
+        if (unset == null || !unset.isHeldBy(row.children.get(i))) {
+          break;
+        }
+        row.children.remove(i);
+      }
+    }
+  }
+
   private static boolean cutIfHarmless(
       JsonCodec<?> codec, Object value, Node tree, Collection<Cut> cuts) {
     Runnable undo = undoFor(cuts.stream().map(Cut::object).distinct().toList());
