@@ -54,7 +54,7 @@ public final class Tuning {
   public static final long QUEUE_NANOS = 80 * MS;
 
   /** A lone call may queue this much longer. The extra falls with the root of the calls' number. */
-  public static final long LONE_QUEUE_NANOS = 400 * MS;
+  public static final long LONE_QUEUE_NANOS = 800 * MS;
 
   /**
    * A queue stands once every answer has shown it for this long. After a pause all come at once.
