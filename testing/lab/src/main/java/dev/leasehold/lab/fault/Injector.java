@@ -201,7 +201,9 @@ public final class Injector {
           }
         }
         case GATEWAYS -> GatewayFaults.inflict(fault, cluster(), say);
-        case SERVERS, DISKS -> servers(mixed, random).outage(fault);
+        case SERVERS, DISKS ->
+            servers(mixed, random)
+                .outage(fault, mixed ? (shard, shards) -> {} : members::expectOutageOf);
         case SHAPE -> new Resharding(cluster(), harmingServers, say).inflict(mixed, random);
         default -> {
           if (fault == Fault.KILL_ALL && cluster != null) {

@@ -1,5 +1,7 @@
 package dev.leasehold.lab.fault;
 
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.lab.cluster.Cluster;
 import dev.leasehold.lab.fleet.Fleet;
 import dev.leasehold.lab.fleet.Host;
@@ -9,6 +11,7 @@ import dev.leasehold.lab.measure.Owners;
 import dev.leasehold.lab.measure.Span;
 import dev.leasehold.lab.member.Visit;
 import dev.leasehold.lab.process.Cut;
+import dev.leasehold.store.Key;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -90,6 +93,14 @@ final class MemberFaults implements Members {
   @Override
   public int count() {
     return world.members();
+  }
+
+  @Override
+  public void expectOutageOf(int shard, int shards) {
+    RangeMap map = RangeMap.founding(Collections.nCopies(shards, List.of(new Address("any", 1))));
+    for (int key = 0; key < fleet.world().keys(); key++) {
+      owners.setOrphaned(key, map.groupOf(new Key("lab", Integer.toString(key))) == shard);
+    }
   }
 
   @Override

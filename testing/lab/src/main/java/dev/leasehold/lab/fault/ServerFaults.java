@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -78,7 +79,8 @@ final class ServerFaults {
   }
 
   /** Inflicts a fault of a whole group, or of PostgreSQL. */
-  void outage(Fault fault) throws IOException, InterruptedException {
+  void outage(Fault fault, BiConsumer<Integer, Integer> beforeShard)
+      throws IOException, InterruptedException {
     List<Group> shards = cluster.groups(Group.Kind.SHARD);
     if (fault == Fault.COORDINATOR_OUTAGE) {
       outage(cluster.coordinators());
@@ -87,7 +89,9 @@ final class ServerFaults {
     } else if (fault == Fault.HIDE_SHARD) {
       hide(shards.get(random.nextInt(shards.size())));
     } else {
-      outage(cluster.servers(shards.get(random.nextInt(shards.size()))));
+      int shard = random.nextInt(shards.size());
+      beforeShard.accept(shard, shards.size());
+      outage(cluster.servers(shards.get(shard)));
     }
   }
 

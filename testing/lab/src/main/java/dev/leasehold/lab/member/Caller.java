@@ -48,6 +48,7 @@ final class Caller {
   private final Recorder recorder;
   private final Meter meter;
   private final Owners owners;
+  private final boolean hasFaults;
   private final AtomicLong writeIds;
   private final AtomicInteger inFlight = new AtomicInteger();
   private final AtomicInteger failures = new AtomicInteger();
@@ -56,7 +57,6 @@ final class Caller {
   private final LongAdder catalogueReadsAtOnce = new LongAdder();
   private volatile long originNanos;
   private volatile boolean timing;
-  private volatile boolean orphansExist;
 
   Caller(
       World world,
@@ -64,7 +64,9 @@ final class Caller {
       Recorder recorder,
       Meter meter,
       Owners owners,
+      boolean hasFaults,
       int processNumber) {
+    this.hasFaults = hasFaults;
     this.world = world;
     this.backend = backend;
     this.recorder = recorder;
@@ -74,10 +76,9 @@ final class Caller {
   }
 
   /** Sets when the traffic began, and whether this member's players are here to wait for it. */
-  void time(long originNanos, boolean timing, boolean orphansExist) {
+  void time(long originNanos, boolean timing) {
     this.originNanos = originNanos;
     this.timing = timing;
-    this.orphansExist = this.orphansExist || orphansExist;
   }
 
   int inFlight() {
@@ -255,7 +256,7 @@ final class Caller {
       boolean write, boolean first, int key, int toKey, long dueNanos, long end, boolean answered) {
     if (dueNanos != UNTIMED && timing) {
       boolean affected =
-          orphansExist
+          hasFaults
               && key < world.keys()
               && (owners.orphaned(key) || (toKey != Recorder.NO_KEY && owners.orphaned(toKey)));
       meter.record(

@@ -61,7 +61,7 @@ final class Generator implements Runnable, Traffic.Sink {
     Set<Integer> away = new HashSet<>(failed);
     away.addAll(left);
     traffic.setAway(away);
-    caller.time(originNanos, !failed.contains(member), !failed.isEmpty());
+    caller.time(originNanos, !failed.contains(member));
     presence =
         left.contains(member)
             ? Presence.LEFT

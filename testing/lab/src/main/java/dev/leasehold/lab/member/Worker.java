@@ -83,7 +83,7 @@ public final class Worker {
             settings.helper ? key -> {} : key -> owners.claimed(key, member),
             tenures);
     backend = settings.connector.connect(member, world, watch);
-    caller = new Caller(world, backend, recorder, meter, owners, processNumber);
+    caller = new Caller(world, backend, recorder, meter, owners, settings.audit, processNumber);
   }
 
   /** Loads this member's share of the keys. */
