@@ -95,7 +95,7 @@ class StuckFunctionTest {
       var unused = banks(owner).withTimeout(Duration.ofMinutes(1)).async().apply(key, set, BAD);
     }
 
-    banks(owner).put("ada", 7L);
+    banks(owner).withTimeout(Duration.ofSeconds(3)).put("ada", 7L);
 
     assertThat(banks(other).get("ada")).isEqualTo(7);
   }

@@ -11,8 +11,10 @@ import dev.leasehold.Codecs;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.sim.world.Cores;
 import dev.leasehold.sim.world.World;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -124,6 +126,28 @@ class FullMachineTest {
 
     assertThat(reads.failed).isZero();
     assertThat(writes.failed).isZero();
+  }
+
+  /** The store can answer these reads, but not a claim for each of them as well. */
+  @Test
+  void coldKeysAreNotTakenAtTheCostOfTheirReads() {
+    int keys = 5000;
+    Iterator<Integer> written = IntStream.range(0, keys).iterator();
+    offer(keys, 1, () -> new Calls().add(tables.get(0).put("cold" + written.next(), 1L)));
+    cluster.services.get(0).close(() -> {});
+    world.runFor(3 * SECOND);
+    Cores core = new Cores(world, 1, 0, MILLISECOND);
+    cluster.servers.storeMachines.forEach(machine -> machine.runOn(core, FOREVER));
+
+    Calls reads = new Calls();
+    Iterator<Integer> read = IntStream.range(0, keys).iterator();
+    offer(
+        350,
+        14,
+        () -> reads.add(tables.get(world.random().nextInt(1, 5)).get("cold" + read.next())));
+
+    assertThat(reads.failed).isZero();
+    assertThat(reads.longestNanos).isLessThan(500 * MILLISECOND);
   }
 
   private Calls ownWrites(int rate, int seconds) {
