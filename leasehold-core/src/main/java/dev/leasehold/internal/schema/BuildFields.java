@@ -7,12 +7,12 @@ import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One codec's fields, as the entry of a table that only this build has opened. */
@@ -37,18 +37,8 @@ final class BuildFields {
     List<Line> top = new ArrayList<>();
     places.add(top);
     Outline root = codec.outline();
-    describeAll(root, Collections.newSetFromMap(new IdentityHashMap<>()));
     top.add(new Line(Step.VALUE, "", place(root), Set.of(root.kind()), Set.of(), null, Set.of()));
     entry = new SchemaEntry(places, Rollout.NONE);
-  }
-
-  /**
-   * A class inside a leaf is described when it is first asked for, and may fill any other's fields.
-   */
-  private static void describeAll(Outline outline, Set<Outline> met) {
-    if (met.add(outline)) {
-      outline.members().forEach(member -> describeAll(member.value(), met));
-    }
   }
 
   @Nullable Outline outline(int place) {
@@ -101,6 +91,7 @@ final class BuildFields {
     for (int i = 0; i < members.size(); i++) {
       add(place, step, step == Step.COLUMN ? "" + i : members.get(i).name(), members.get(i));
     }
+    Stream.ofNullable(outline.further()).forEach(further -> add(place, Step.FURTHER, "", further));
     for (EnumConstant each : constants) {
       lines.add(
           new Line(

@@ -88,6 +88,9 @@ final class EntryMerge {
     }
     for (Line own : build.entry.at(pair.own)) {
       boolean isNew = entry.find(pair.known, own.step(), own.name()) == null;
+      if (isNew && own.step() == Step.CONSTANT && !converts) {
+        names.requireFormerText(own, own.pathBelow(path));
+      }
       if (isNew && own.step() != Step.DEFAULT) {
         changed = true;
         add(pair, own, path, isRetired(pair, own, converts), lines);
@@ -159,7 +162,7 @@ final class EntryMerge {
   }
 
   private Line lacked(Pair pair, Line known, boolean retired) {
-    if (known.step() != Step.FIELD || pair.own == SchemaEntry.NOTHING) {
+    if (!known.isField() || pair.own == SchemaEntry.NOTHING) {
       return known;
     } else if (retired) {
       return known.with(Note.RETIRED);
@@ -233,7 +236,7 @@ final class EntryMerge {
                 path,
                 converts));
     BuildFields.Field field = build.field(pair.own, own);
-    if (former == null && own.step() == Step.FIELD && pair.known != SchemaEntry.NOTHING) {
+    if (former == null && own.isField() && pair.known != SchemaEntry.NOTHING) {
       requireNoRename(pair, own, above);
       if (field != null && field.missing().isOnlyCopied()) {
         // No stored value has had this field filled, so every build can be held to its default.

@@ -68,6 +68,7 @@ class ConstantsTest {
   @Test
   void anOrdinalKeepsItsConstant() {
     Builds.of(Two.class).refuses(Inserted.class, "$=1 is RARE in this build, and EPIC");
+    Builds.of(Split.class).refuses(Inserted.class, "has been stored as RARE");
     Builds.of(Inserted.class).refuses(Two.class, "$=1");
     Builds.of(Two.class).refuses(Replaced.class, "@JsonAlias");
     Builds.of(Two.class, Appended.class, Two.class, Declared.class, Replaced.class, Two.class);
@@ -116,13 +117,19 @@ class ConstantsTest {
     }
   }
 
-  record Both(Aliased helm, Lenient boots) {}
+  record Both(
+      Aliased helm, Lenient boots, Map<Lenient, Long> purse, AtomicReference<Lenient> ring) {}
 
   @Test
   void oneEnumsAliasDoesNotHideTheNewConstantOfAnother() {
-    assertThat(Builds.of().rewrite(Both.class, "{'helm':'EPIC'}")).contains("'helm':'RARE'");
+    assertThat(Builds.of().rewrite(Both.class, "{'helm':'EPIC','ring':'RARE'}"))
+        .contains("'helm':'RARE'");
     assertThatThrownBy(() -> Builds.of().read(Both.class, "{'boots':'EPIC'}"))
         .hasMessageContaining("boots");
+    assertThatThrownBy(() -> Builds.of().read(Both.class, "{'purse':{'EPIC':7}}"))
+        .hasMessageContainingAll("would change", "purse");
+    assertThatThrownBy(() -> Builds.of().read(Both.class, "{'ring':'EPIC'}"))
+        .hasMessageContaining("ring");
   }
 
   enum Coded {
@@ -146,9 +153,24 @@ class ConstantsTest {
     GRAND
   }
 
+  enum Renamed {
+    @JsonProperty("a")
+    RARE,
+    @JsonProperty("b")
+    @JsonAlias("EPIC")
+    GRAND
+  }
+
+  enum KeepsItsText {
+    @JsonProperty("EPIC")
+    GRAND
+  }
+
   @Test
-  void aCodeMayGetANewNameButNotAnotherConstant() {
-    Builds.of(Coded.class, Relabelled.class).refuses(Recoded.class, "$=a");
+  void aCodeGetsANewNameOnlyIfThatIsDeclared() {
+    Builds.of(Coded.class).refuses(Relabelled.class, "$=b", "@JsonAlias");
+    Builds.of(Coded.class, Renamed.class, Relabelled.class).refuses(Recoded.class, "$=a");
+    Builds.of(Original.class, KeepsItsText.class);
   }
 
   record Gear(Split helm, Split boots) {}

@@ -6,19 +6,33 @@ import static dev.leasehold.internal.schema.Builds.text;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonMerge;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.type.TypeFactory;
+import com.fasterxml.jackson.databind.util.StdConverter;
 import dev.leasehold.Codec;
+import dev.leasehold.Codecs;
+import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.Value;
+import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -53,9 +67,22 @@ class FieldsInLeavesTest {
       @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
           List<T> held) {}
 
+  static final class Open<T> {
+    @JsonAnyGetter @JsonAnySetter final Map<String, T> held = new LinkedHashMap<>();
+  }
+
+  @JsonDeserialize(as = Box.class)
+  interface Container<T> {
+    T held();
+  }
+
+  record Box<T>(T held) implements Container<T> {}
+
   static Stream<Arguments> holders() {
     return Stream.of(
         Arguments.of(Bag.class, "[%s]", "$[].wear"),
+        Arguments.of(Open.class, "{'left':%s}", "$.*.wear"),
+        Arguments.of(Container.class, "{'held':%s}", "$.held.wear"),
         Arguments.of(Hand.class, "{'held':%s}", "$.held.wear"),
         Arguments.of(Chain.class, "{'held':[%s]}", "$.held[].wear"),
         Arguments.of(Typed.class, "{'held':[{'Item':%s}]}", "$.held[]<Item>.wear"));
@@ -139,6 +166,118 @@ class FieldsInLeavesTest {
     Builds builds = Builds.of(Configured.class);
     setting = 5;
     builds.refuses(Reconfigured.class, "$.lives");
+  }
+
+  @JsonInclude(NON_DEFAULT)
+  static final class Wand {
+    public int charges = 3;
+
+    Wand with(int others) {
+      charges = others;
+      return this;
+    }
+  }
+
+  static final class Replacing {
+    public Wand wand = new Wand().with(5);
+  }
+
+  static final class Merging {
+    @JsonMerge public Wand wand = new Wand();
+  }
+
+  static final class MergingFive {
+    @JsonMerge public Wand wand = new Wand().with(5);
+  }
+
+  @Test
+  void aMergedObjectHasTheDefaultsThatItsHolderGivesIt() {
+    Builds.of(Replacing.class, Merging.class).refuses(MergingFive.class, "$.wand.charges");
+    Builds.of(Merging.class).refuses(MergingFive.class, "$.wand.charges");
+  }
+
+  static final class Naming extends StdConverter<String, Item> {
+    @Override
+    public Item convert(String name) {
+      return new Item(name);
+    }
+  }
+
+  record Converting(
+      @JsonSerialize(converter = Naming.class) String one,
+      @JsonSerialize(contentConverter = Naming.class) List<String> all) {}
+
+  @Test
+  void aFieldsConverterHasTheFieldsOfWhatItMakes() {
+    assertThat(
+            Stream.of("$.one.name", "$.all[].name").map(Builds.of(Converting.class).entry::field))
+        .doesNotContainNull();
+  }
+
+  static final class Passing extends JsonSerializer<Object> {
+    @Override
+    public void serialize(Object value, JsonGenerator json, SerializerProvider provider)
+        throws IOException {
+      provider.defaultSerializeValue(value, json);
+    }
+  }
+
+  record Closed<T>(@JsonSerialize(using = Passing.class) T held) {}
+
+  record Hiding(Closed<Wand> wand) {}
+
+  @Test
+  void behindASerializerNothingIsLeftOut() {
+    assertThat(Builds.of().write(Hiding.class, new Hiding(new Closed<>(new Wand()))))
+        .contains("'charges':3");
+  }
+
+  record Graded(List<ConstantsTest.Two> grades) {}
+
+  record Regraded(List<ConstantsTest.Inserted> grades) {}
+
+  @Test
+  void andOrdinalsKeepTheirConstants() {
+    Builds builds = Builds.of();
+    builds.open(codecOf(Closed.class, Graded.class));
+    assertThatThrownBy(() -> builds.open(codecOf(Closed.class, Regraded.class)))
+        .hasMessageContaining("=1 is RARE");
+  }
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Single(int id) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Triple(int id, int wear, int rune) {}
+
+  @Test
+  void aPlaceAtTheEndOfAnArrayIsAddedAndRetiredLikeAField() {
+    Builds builds = Builds.of(Single.class, Triple.class);
+    assertThat(builds.entry.rollout().held()).containsExactly("$[1]", "$[2]");
+    assertThat(builds.rewrite(Single.class, "[1,0,0]")).isEqualTo("[1]");
+    assertThatThrownBy(() -> builds.read(Single.class, "[1,0,9]")).hasMessageContaining("[2]");
+    StoredFields set = new StoredFields(builds.entry, json("[1,77,9]"));
+    assertThat(text(set.without("$[1]"))).isEqualTo("[1,0,9]");
+    assertThat(text(set.without("$[2]"))).isEqualTo("[1,77]");
+    assertThat(
+            JsonSettings.in(
+                (JsonCodec<?>) Codecs.json(Triple.class), json("[1,0,9]"), List.of("1", "2")))
+        .extracting(Setting::field)
+        .containsExactly("2");
+  }
+
+  record Paired<T>(Map.Entry<String, T> held) {}
+
+  @Test
+  void aHoldFindsAFieldWhosePlaceIsNotKnown() {
+    Builds builds = Builds.of();
+    builds.open(codecOf(Paired.class, Item.class));
+    builds.open(codecOf(Paired.class, Worn.class));
+    String path = builds.entry.rollout().held().get(0);
+    assertThat(new StoredFields(builds.entry, json("{'held':{'a':{'wear':7}}}")).maySet(path))
+        .isTrue();
+    assertThat(new StoredFields(builds.entry, json("{'held':{'a':{'wear':0}}}")).maySet(path))
+        .isFalse();
   }
 
   record Hero(AtomicReference<Worn> held) {}

@@ -47,6 +47,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +129,7 @@ final class BeanShapes {
     shape.isOnlyOutline = true;
     shapes.rules.apply(shape);
     shapes.later.addAll(later);
-    shapes.binding.outlined.putIfAbsent(raw, shape);
+    shapes.binding.outlined.computeIfAbsent(raw, unused -> new CopyOnWriteArrayList<>()).add(shape);
     return shape;
   }
 
@@ -162,6 +163,13 @@ final class BeanShapes {
     }
     inputs.values().forEach(this::addInput);
     ObjectShape shape = new ObjectShape(shapes.binding, raw, creator);
+    AnnotatedMember any = bean.findAnyGetter();
+    if (any != null && any.getType().isMapLikeType() && !any.hasAnnotation(JsonSerialize.class)) {
+      later.add(
+          () ->
+              shape.further =
+                  shapes.shapeOf(any.getType().getContentType(), MapperShapes.Site.NONE));
+    }
     shape.isRow = writer instanceof BeanAsArraySerializer;
     shape.ids = idsOf(fields);
     shape.isReachedByItsParts =
@@ -319,6 +327,10 @@ final class BeanShapes {
       shapes.binding.hasLeaves = true;
     } else {
       later.add(() -> property.shape = shapes.shapeOf(input.getType(), own));
+    }
+    property.merges = input.getMetadata().getMergeInfo() != null && property.parameter < 0;
+    if (property.merges && inner == null) {
+      later.add(() -> shapes.leaves.merge(property, input.getType(), own));
     }
   }
 
