@@ -110,8 +110,8 @@ class GameScenarioTest extends Stage {
   @Test
   void aFieldThatANewBuildAddedSurvivesAnOldBuildsWrites() {
     AsyncTable<NewHero> newer = a.leasehold().table("heroes", Codecs.json(NewHero.class)).async();
-    AsyncTable<OldHero> older = b.leasehold().table("heroes", Codecs.json(OldHero.class)).async();
     finished(newer.put("ada", new NewHero(1, "Countess"))).join();
+    AsyncTable<OldHero> older = b.leasehold().table("heroes", Codecs.json(OldHero.class)).async();
     assertThatThrownBy(finished(older.update("ada", hero -> new OldHero(hero.gold() + 1)))::join)
         .hasRootCauseInstanceOf(CodecException.class);
     assertThatThrownBy(finished(older.put("ada", new OldHero(3)))::join)
