@@ -23,12 +23,21 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [Watching a key](watches.md)
 - [One thread's writes keep their order](write-order.md)
 
+## History
+
+- [Checking every operation of a run](history-checker.md)
+- [How a shard keeps history](history-in-the-shard.md)
+- [History on PostgreSQL](history-on-postgres.md)
+- [Each key's history: the members' half](key-history.md)
+
 ## Values
 
 - [A new field stops only its own key](added-fields.md)
 - [Reading users' class files](class-files.md)
 - [A second look at the codec](codec-second-look.md)
 - [Checking the API, other libraries' versions and the manifests](compatibility.md)
+- [What a missing field and a stored constant mean](defaults.md)
+- [No guess about copies, and a hold on new fields](held-fields.md)
 - [Values that read back, in every build](json-codec.md)
 - [Code on large values](large-values.md)
 - [Reading back with the same behaviour](read-back.md)
@@ -131,7 +140,6 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [Why an audit that starts on 0.4.0 reports violations](audit-from-0.4.0.md)
 - [Trying to shrink the core](core-size.md)
 - [Saying what went wrong](diagnosis.md)
-- [Checking every operation of a run](history-checker.md)
 - [What the checks of 0.8.0 found](independent-check-0.8.0.md)
 - [The independent check](independent-check.md)
 - [Looking into a running cluster](inspection.md)
