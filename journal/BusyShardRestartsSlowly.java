@@ -10,6 +10,7 @@ import java.util.concurrent.locks.LockSupport;
  * A shard of three holds 625,000 values of 512 bytes, and takes 10,000 small changes a second. Then
  * all of its servers are killed and started. A write must succeed within 10 s of that start. The
  * argument is the seconds of steady writes, 150 by default. It also prints those writes' latency.
+ * With a second argument, replica N gets cores 4N to 4N+3; run the program itself on others.
  */
 public class BusyShardRestartsSlowly {
   static final int KEYS = 625_000, RATE = 10_000;
@@ -28,9 +29,11 @@ public class BusyShardRestartsSlowly {
             return seed;
           });
   static Path dir;
+  static boolean ownCores;
 
   public static void main(String[] args) throws Exception {
     int status = 2;
+    ownCores = args.length > 1;
     dir = Files.createTempDirectory("restart");
     try {
       status = run(args.length > 0 ? Integer.parseInt(args[0]) : 150) > 10_000 ? 1 : 0;
@@ -62,7 +65,7 @@ public class BusyShardRestartsSlowly {
       for (int i = 0; i < 25_000; i++, key++) batch.put("player-" + key, noise(key, 512));
       table.putAll(batch);
     }
-    write(table, 8);
+    write(table, 20);
     long[] micros = write(table, seconds);
     Arrays.sort(micros);
     int n = micros.length;
@@ -120,6 +123,10 @@ public class BusyShardRestartsSlowly {
 
   static Process start(String... words) throws Exception {
     List<String> command = new ArrayList<>();
+    int replica = SHARD.indexOf(words[2]);
+    if (ownCores && replica >= 0) {
+      command.addAll(List.of("taskset", "-c", 4 * replica + "-" + (4 * replica + 3)));
+    }
     command.addAll(List.of("java", "@leasehold-server/src/archive/conf/jvm.options"));
     if (List.of(words).contains(COORDINATOR)) command.addAll(List.of("-Xms1g", "-Xmx1g"));
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
