@@ -17,10 +17,10 @@ The timer of a job at the head of the queue fires again every 250 ms, and the ke
 
 If a borrowed key's shard is down, a transaction under an id can move its lead, as its commit would have. Two calls that expire during their look-ups, over 2 s apart and with no answer from that shard in between, can move a key needlessly.
 
-## What is left
+## A fourth kind, fixed later
 
-A caller that has not registered a procedure which the owner has wants the key only when it sends a call again, after 1 s. With a shorter timeout it never does. To want it from the start would draw keys to members
-that cannot run their procedures, with no fault. That was weighed and not built. `KnownCutOffIssuesTest` shows it.
+A caller that has not registered a procedure which the owner has wanted the key only when it sent a call again, after 1 s. With a shorter timeout it never did. To want it from the start would draw keys to members
+that cannot run their procedures, with no fault. So it wants it for 2 s after any of its calls has run out of time at that owner. `HurriedOldBuildTest` has the case.
 
 ## Tests
 
