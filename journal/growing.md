@@ -22,7 +22,8 @@ A restarted replica took its group from the cluster file until a peer that had c
 | The file lists six, the group is three, and all restart | Each waited for servers that may never start | The shorter list counts once all of it has answered, and no log has a longer one |
 | The same, at the coordinators | They waited for four answers about commit marks | They need three of six, which meet every majority. Shards still need four |
 | The file lists three, the group is six, and a new server leads | The first three asked only each other | Until it knows a leader, a replica asks everyone that a peer's log names |
-| The same, and a peer shows the six | The poll had begun without the 500 ms wait that more than three need | It begins again, with a new nonce. From reasoning; `RestartRuleTest` has it |
+| The file lists three, and the other two are lost | The third had nobody to ask. The seeds missed this, and a model-run test of real servers found it | It also asks those of its own log, if that has more |
+| A file of three, and a peer shows the six | The poll had begun without the 500 ms wait that more than three need | It begins again, with a new nonce. From reasoning; `RestartRuleTest` has it |
 
 Only a list of another size is taken from a peer that has not caught up. For a `replace` the same rule would let a retired server that came back empty stand in for its successor.
 
@@ -31,6 +32,10 @@ Only a list of another size is taken from a peer that has not caught up. For a `
 After that 3,600 seeds ran, with 864 growths drawn, and two failed. Both had started the coordinators on snapshots that lacked no entry. Those rightly served, which made the true folders the old ones, so that scenario now waits until the group has logged more.
 
 If all three new servers restart in the moment between being taken and catching up, and an old one is emptied too, four of six count as empty and the group may wait for `trust-disk`. No seed reached that.
+
+## Measured
+
+One run, with seven servers and the member on four cores: a shard of 400 MB grew from three to six in 14 s, under 500 writes a second. None failed. The longest took 698 ms, against 31 ms before. Three JVMs started meanwhile, and their part in that was not separated.
 
 ## A `replace` that is stuck
 

@@ -48,5 +48,35 @@ Twelve real servers on four cores, 20 writes a second, one run. Two of each six 
 | The shard's, on its own disk; on an empty one | 3.0 s; 2.3 s |
 | The lease group's, on its own disk; on an empty one | 2.5 s; 2.1 s |
 
-No write failed from 2 s after that, and the total was right. What six cost a write was not timed. By counting, it is a fifth more servers and a quarter more bytes from the
+No write failed from 2 s after that, and the total was right. Against five, by counting, six cost a fifth more servers and a quarter more bytes from the
 leader, and the second answer from another zone in place of the first.
+
+## What six cost a write
+
+`lab run tidewater --members 4 --keys 100000 --rate 100000 --seconds 12 --warm-up 18 --shards 1 --directories 1`, on 32 cores and one disk, in three alternating pairs. The host was short of CPU in the last pair.
+
+| Replicas | Writes' p50 | p99 | The store's cores | The coordinator's |
+|---|---|---|---|---|
+| 3 | 1.60, 1.69, 1.78 ms | 3.6, 3.7, 3.9 ms | 1.0, 1.1, 1.1 | 0.6, 0.7, 0.7 |
+| 6 | 1.93, 1.98, 3.68 ms | 4.8, 5.2, 15.7 ms | 2.0, 1.9, 2.2 | 1.2, 1.5, 1.6 |
+
+There is no distance between these zones, and five were not timed.
+
+## A zone among 96 members
+
+`lab run tidewater --members 96 --replicas 6 --server-weight`, with 18 servers, on one machine of 32 cores. There is one run of each size. The smaller was meant to leave CPU to spare, but its host was short: its cores waited for 708 s in all.
+In both, the writes' p99 was 60 to 70 ms before any fault. Neither had a wrong answer or a false expiry.
+
+| Stage | Goal | 500,000 keys, 50,000 calls/s | 200,000 keys, 20,000 calls/s |
+|---|---|---|---|
+| A zone's servers are killed | Writes back in 2 s | 1.9 s, no error | 1.1 s, no error |
+| They return | No call fails | **212 failed** | None |
+| Its members are killed too | Every key writable in 5 s | **7.3 s** for 166,000 keys | **6.1 s** for 67,000 |
+| They return | No call fails | **2,596 failed** | **4,295 failed** |
+| A zone is cut off, and returns | 5 s, and no call fails | 3.3 s, but for only 4,600 keys; none | Not run |
+| Each group's leader restarts meanwhile | It serves again | Yes | Calls failed for 5 s, and for 8 s |
+
+So two goals are missed. In the second run the return's errors lay between 2 and 15 s after 38 JVMs had started at once, which points at the CPU; that was not shown otherwise.
+With 6 members and 30,000 keys on four cores, all three goals were met: 1.2 s, 3.6 s, and no error at any return.
+
+`cut-zone-link` ran only at that small size. No read took a second, but 23 calls failed in the first 8 s. We take those for writes to owners across the cut, which wait for a recall.

@@ -28,8 +28,10 @@ class GrowCommandTest extends ServersOnFolders {
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
-  void aShardGrowsUnderWritesAndThenSurvivesAZoneAndARestart(int size) throws Exception {
+  void aShardGrowsUnderWritesAndThenSurvivesAZoneAndARestartWithTheOldFile(int size)
+      throws Exception {
     startCluster(size, 0);
+    ClusterFile before = cluster;
     try (Leasehold member =
         Leasehold.builder().coordinators(coordinator.toString()).timeout(PATIENCE).start()) {
       Table<Long> gold = member.table("gold", Codecs.int64());
@@ -41,6 +43,7 @@ class GrowCommandTest extends ServersOnFolders {
       assertThat(status.join()).as("%s", output).isZero();
 
       stop(shard.subList(0, 3));
+      cluster = before;
       start(shard.subList(2, 3));
 
       assertThat(gold.update("ada", old -> old + 1)).isEqualTo(deposits + 1);

@@ -54,14 +54,6 @@ public interface Env extends Executor {
   }
 
   /**
-   * Returns when part of a message last came from a peer, or its connection last got room again.
-   * That is {@link Long#MIN_VALUE} if no message has been so large.
-   */
-  default long progressNanos(Address peer) {
-    return Long.MIN_VALUE;
-  }
-
-  /**
    * Whether a request of this age, or its answer, may just be queued. Another copy would then only
    * make the queue longer. The age is limited, since a link may never be idle.
    */

@@ -1,7 +1,6 @@
 package dev.leasehold.internal.net;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.socket.Buffers;
 import dev.leasehold.internal.socket.Connection;
 import dev.leasehold.internal.socket.Poller;
@@ -39,9 +38,6 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
   final @Nullable Address via;
 
   final Connection connection;
-
-  /** When part of a message last arrived, or the socket last got room again. */
-  long progressNanos = Long.MIN_VALUE;
 
   private final LinkTable linkTable;
   private final SocketChannel channel;
@@ -139,9 +135,6 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
       }
       midFrame = in.isReadable();
       long heldBytes = (long) frames.pieceBytes() + in.readableBytes();
-      if (heldBytes > 0) {
-        progressNanos = Clock.SYSTEM.nanos();
-      }
       if (heldBytes > Intake.FREE_BYTES && !closed) {
         inLine = true;
         linkTable.intake.hold(this, heldBytes);
@@ -300,7 +293,6 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
 
   @Override
   public void drained() {
-    progressNanos = Clock.SYSTEM.nanos();
     linkTable.gotRoom(this);
     closeIfRetired();
   }

@@ -281,14 +281,6 @@ final class LinkTable {
     return peer != null && peer.isBackedUp();
   }
 
-  long progressNanos(Address address) {
-    return links.stream()
-        .filter(link -> address.equals(link.peer()))
-        .mapToLong(link -> link.progressNanos)
-        .max()
-        .orElse(Long.MIN_VALUE);
-  }
-
   Hello hello(String refusal) {
     return new Hello(clusterId, self, refusal);
   }

@@ -224,11 +224,6 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
-    public long progressNanos(Address peer) {
-      return linkTable.progressNanos(peer);
-    }
-
-    @Override
     public List<String> detours() {
       return linkTable.detours;
     }

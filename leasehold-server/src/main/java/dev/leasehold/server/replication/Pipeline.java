@@ -130,13 +130,19 @@ final class Pipeline implements Rounds {
   @Override
   public void propose(List<Task> entries) {
     long now = env.clock().nanos();
-    busyNanos = now - proposedNanos < BUSY_GAP_NANOS ? now : busyNanos;
+    if (now - proposedNanos < BUSY_GAP_NANOS || isLarge(entries)) {
+      busyNanos = now;
+    }
     proposedNanos = now;
     step(
         () -> {
           entries.forEach(raft::apply);
           appends.run();
         });
+  }
+
+  private static boolean isLarge(List<Task> round) {
+    return round.stream().mapToLong(entry -> entry.getData().remaining()).sum() > SMALL_ROUND_BYTES;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.leasehold.server.replication;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.Connection;
@@ -62,7 +61,6 @@ final class RaftLink implements Actor {
   private final RestartRule rule;
   private final CatchUp catchUp;
   private final RoleWatch role;
-  private final Contacts contacts;
   private final Installs installs = new Installs();
 
   private @Nullable Rounds pipeline;
@@ -95,7 +93,6 @@ final class RaftLink implements Actor {
     this.rule =
         new RestartRule(settings.self(), settings.replicas(), folder, env.random().nextLong(), now);
     this.role = new RoleWatch(settings.name(), roleThread, applier.entriesApplied::get);
-    this.contacts = new Contacts(env, settings.self());
     this.calls =
         new RaftCalls(env, settings.self(), rule, role, this::voters, () -> ReplicaLists.of(raft));
     this.catchUp = new CatchUp(env, settings, raft, folder, rule, memory, applier);
@@ -104,26 +101,19 @@ final class RaftLink implements Actor {
   /** The JRaft node has loaded its disk. */
   void start(Rounds started) {
     pipeline = started;
+    rule.loaded(ReplicaLists.of(raft).get(0));
   }
 
   /**
    * A busy group's followers answer nothing while they sync. So their leader waits longer for them
-   * than JRaft would, and a stall that their disks share does not cost an election as well.
+   * than JRaft would, and a stall that their disks share does not cost an election as well. The
+   * same holds after a large round, behind which heartbeats wait on a slow link.
    */
   boolean mayStepDown() {
-    if (ReplicaLists.of(raft).stream().allMatch(contacts::hasMajorityOf)) {
-      return false;
-    }
     long sinceNanos = env.clock().nanos() - SYNC_PATIENCE_NANOS;
     return pipeline == null
         || !pipeline.wasBusySince(sinceNanos)
         || !calls.lease.wasRenewedSince(sinceNanos);
-  }
-
-  /** A leader is not silent while its entry is arriving, though its heartbeats wait behind that. */
-  boolean mayMissLeader() {
-    PeerId leader = raft.getLeaderId();
-    return leader == null || !contacts.isTransferringWith(Peers.address(leader.getEndpoint()));
   }
 
   void propose(List<Task> entries) {
@@ -144,9 +134,6 @@ final class RaftLink implements Actor {
   @Override
   public void receive(Address from, Message message) {
     if (message instanceof RaftMessages.Result result) {
-      if (result.body() instanceof AppendEntriesResponse response && response.getSuccess()) {
-        contacts.accepted(from);
-      }
       calls.answered(result);
     } else if (message instanceof RaftMessages.RaftCall call) {
       handle(call.body(), new Answerer(from, call.id(), countsInFull(call.body())));

@@ -15,7 +15,7 @@ final class RaftSetup extends NodeOptions {
 
   static final int REPEAT_INSTALL_MILLIS = 1000;
 
-  static final int LEADER_SILENCE_MILLIS = 600;
+  private static final int LEADER_SILENCE_MILLIS = 600;
 
   final Executor raftThread;
   final RaftCalls calls;

@@ -27,16 +27,11 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
 
   private static final ThreadLocal<Owner> STARTING = new ThreadLocal<>();
 
-  private record Owner(
-      LoopTimers timers, BooleanSupplier mayStepDown, BooleanSupplier mayMissLeader) {}
+  private record Owner(LoopTimers timers, BooleanSupplier mayStepDown) {}
 
   /** Starts a node, which does not say who it is when it asks for its timers. */
-  static boolean start(
-      LoopTimers timers,
-      BooleanSupplier mayStepDown,
-      BooleanSupplier mayMissLeader,
-      BooleanSupplier init) {
-    STARTING.set(new Owner(timers, mayStepDown, mayMissLeader));
+  static boolean start(LoopTimers timers, BooleanSupplier mayStepDown, BooleanSupplier init) {
+    STARTING.set(new Owner(timers, mayStepDown));
     try {
       return init.getAsBoolean();
     } finally {
@@ -56,7 +51,7 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
 
   @Override
   public Timer getElectionTimer(boolean shared, String name) {
-    return new Watch(50, 150, Objects.requireNonNull(STARTING.get()).mayMissLeader);
+    return new Watch(50, 150, () -> true);
   }
 
   @Override

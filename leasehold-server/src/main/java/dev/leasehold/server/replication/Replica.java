@@ -179,9 +179,7 @@ public final class Replica<T> implements AutoCloseable {
     raftNode.start(link);
 
     NodeManager.getInstance().addAddress(raft.getServerId().getEndpoint());
-    running =
-        RaftTimers.start(
-            link.timers, link::mayStepDown, link::mayMissLeader, () -> raft.init(options));
+    running = RaftTimers.start(link.timers, link::mayStepDown, () -> raft.init(options));
     Throwable cause = failure.get();
     if (cause != null) {
       throw cause instanceof IOException io ? io : new IOException(cause.toString(), cause);

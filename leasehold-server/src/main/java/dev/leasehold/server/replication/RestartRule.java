@@ -114,6 +114,13 @@ final class RestartRule {
     }
   }
 
+  /** Takes the replicas of this one's own log, which may have grown since the cluster file. */
+  void loaded(List<Address> logged) {
+    if (logged.size() > replicas.size()) {
+      name(logged);
+    }
+  }
+
   RaftMessages.Poll poll() {
     return new RaftMessages.Poll(nonce);
   }
