@@ -47,6 +47,14 @@ public interface Clock {
     return expiryMillis();
   }
 
+  /**
+   * Returns the time by which the library dates its own request ids. By a clock that is far behind,
+   * the store would take a new request for one that it has forgotten, so it is the later one's.
+   */
+  default long issueMillis() {
+    return birthMillis() - advancedMillis();
+  }
+
   /** Returns the present readings, for code that runs on another thread than its actor's. */
   default Clock stopped() {
     record Stopped(long nanos, long wallMillis, long expiryMillis, long birthMillis)

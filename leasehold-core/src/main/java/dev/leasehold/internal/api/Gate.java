@@ -130,14 +130,12 @@ public final class Gate {
   }
 
   Stamp stamp(@Nullable RequestId id, Arguments arguments) {
-    // By a clock that is far behind, the store would take a new request for one that it has
-    // forgotten.
-    long nowMillis = clock.birthMillis() - clock.advancedMillis();
     if (id == null) {
       return new Stamp(
-          new RequestId("", entrance.member(), calls.nextNumber(), nowMillis), false, 0);
+          new RequestId("", entrance.member(), calls.nextNumber(), clock.issueMillis()), false, 0);
     }
-    if (id.issuedAtMillis() > clock.wallMillis() + FUTURE_ID_MILLIS) {
+    long nowMillis = id.generated() ? clock.issueMillis() : clock.wallMillis();
+    if (id.issuedAtMillis() > nowMillis + FUTURE_ID_MILLIS) {
       throw new IllegalArgumentException(
           "Request id " + id + " is dated more than an hour ahead of this machine's clock");
     }

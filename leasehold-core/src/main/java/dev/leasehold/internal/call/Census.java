@@ -148,7 +148,7 @@ final class Census extends Timer implements FleetList.Asker {
           return Value.ABSENT;
         };
     String name = "allow-" + router.host.member() + "-" + context.nextNumber();
-    Stamp stamp = new Stamp(new RequestId(name, 0, 0, context.env.clock().wallMillis()), true, 0);
+    Stamp stamp = new Stamp(new RequestId(name, 0, 0, context.env.clock().issueMillis()), true, 0);
     WriteCall write =
         new WriteCall(
             router,

@@ -6,9 +6,6 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.net.LinkFilter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,7 +31,8 @@ class LargeRoundTest {
       }
 
       // A slow machine can only make this longer.
-      assertThat(Duration.ofNanos(System.nanoTime() - beganNanos)).isGreaterThan(Duration.ofMillis(1500));
+      assertThat(Duration.ofNanos(System.nanoTime() - beganNanos))
+          .isGreaterThan(Duration.ofMillis(1500));
     } finally {
       LinkFilter.set(null);
     }
