@@ -83,6 +83,11 @@ An entry for Protocol Buffers would mend that. What the checks add to an ordinar
 | A procedure was refused for an added `Set.copyOf`, which each JVM writes in another order | Contents are compared without the order of a hashed set or map |
 | A last place in an object that is stored as an array was not held, could not be unset or retired, and was not kept for a caller that had missed it | It is treated as a field. Retiring one that is not the last stores its default |
 | A hold missed a field under an external type id, or in a map entry | Where a field's place is not known, any field of its name counts |
+| The new build had another name for the message, found no missed field, and removed the original | A name that it lacks stands for that number in every message. It also looks inside an `Any`, where it had compared the whole value |
+| A caller on 0.8.0 sends no terms, which was taken for "missed nothing" | Its call is returned to it if it removes a value or an added field. Returning every change of one would move hot keys all through an upgrade, so a procedure that overwrites one still runs. So does one that removes a nested field which no entry lists as added |
+| An old member read an unset field before its watch had shown the entry, and its puts were refused: for good, if two classes had the name | Such a write goes to the engine, which reads the entry first. A missed field is noted with its class |
+| Beside a member of 0.8.0, each held write waited a second for its answer | Only the first does |
+| A retry after `--retire` gets its first result, which counts as a read in part again (`RetryUndoesRetirement`) | Open. A response does not say whether it comes from a receipt that is older than the retirement. Retiring again ends it |
 | A result was booked as a read of the first table with its class, so retiring the field in the second ended nothing | The number of spaces after a result says which key keeps it |
 
 ## Wrong guesses

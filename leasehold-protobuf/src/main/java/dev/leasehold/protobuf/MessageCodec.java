@@ -8,6 +8,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import com.google.protobuf.TextFormat;
+import com.google.protobuf.UnknownFieldSet;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.Setting;
@@ -77,21 +78,58 @@ final class MessageCodec<M extends Message> implements Schema<M> {
 
   @Override
   public List<Setting> settings(byte[] bytes, Collection<String> fields) {
-    if (packed != null) {
-      return Schema.super.settings(bytes, fields);
-    }
-    List<Setting> settings = new ArrayList<>();
-    for (Message message : UnknownNumbers.all(parse(parser, bytes)).toList()) {
-      for (Map.Entry<FieldDescriptor, Object> field : message.getAllFields().entrySet()) {
-        String name = UnknownNumbers.nameOf(message, field.getKey().getNumber());
-        if (fields.contains(name)) {
-          String content =
-              TextFormat.printer().printFieldToString(field.getKey(), field.getValue());
-          settings.add(new Setting(name, content));
-        }
+    // A message's name is not stored. One that this build lacks may be that of any of its messages.
+    Set<String> inAny = new HashSet<>();
+    for (String field : fields) {
+      int dot = Math.max(0, field.lastIndexOf('.'));
+      if (types.stream().noneMatch(type -> type.getFullName().equals(field.substring(0, dot)))) {
+        inAny.add(field.substring(dot));
       }
     }
+    List<Setting> settings = new ArrayList<>();
+    List<Message> messages = new ArrayList<>(UnknownNumbers.all(parseAll(bytes)).toList());
+    for (int i = 0; i < messages.size(); i++) {
+      Message message = messages.get(i);
+      boolean isClosed =
+          packed != null
+              && PackedTypes.isAny(message.getDescriptorForType())
+              && !packed.open(message, messages);
+      contentsOf(message)
+          .forEach(
+              (number, content) -> {
+                String name = UnknownNumbers.nameOf(message, number);
+                if (isClosed || fields.contains(name) || inAny.contains("." + number)) {
+                  settings.add(new Setting(name, content));
+                }
+              });
+    }
     return settings;
+  }
+
+  /** Returns each field that is set as a text, by its number. This build too may lack some. */
+  private static Map<Integer, String> contentsOf(Message message) {
+    TextFormat.Printer printer = TextFormat.printer();
+    Map<Integer, String> contents = new HashMap<>();
+    message
+        .getAllFields()
+        .forEach(
+            (field, value) ->
+                contents.put(field.getNumber(), printer.printFieldToString(field, value)));
+    message
+        .getUnknownFields()
+        .asMap()
+        .forEach(
+            (number, field) ->
+                contents.merge(
+                    number,
+                    printer.printToString(
+                        UnknownFieldSet.newBuilder().addField(number, field).build()),
+                    String::concat));
+    return contents;
+  }
+
+  Message parseAll(byte[] bytes) {
+    return parse(parser, bytes);
   }
 
   /** Map entries are sorted, so that equal messages have equal bytes in every process. */

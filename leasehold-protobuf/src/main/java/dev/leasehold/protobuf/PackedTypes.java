@@ -30,11 +30,32 @@ final class PackedTypes {
   @Nullable UnknownFields unknownIn(Reading<? extends Message> reading) {
     List<UnknownFields> found = new ArrayList<>();
     collect(reading, found);
-    if (found.isEmpty()) {
-      return null;
+    return found.stream().reduce(UnknownFields::and).orElse(null);
+  }
+
+  /**
+   * Adds the messages that are packed in an {@code Any}, or returns false if its type is not
+   * listed.
+   */
+  boolean open(Message any, List<Message> to) {
+    MessageCodec<?> codec = byName.get(nameIn(any));
+    if (codec != null) {
+      UnknownNumbers.all(codec.parseAll(bytesIn(any))).forEach(to::add);
     }
-    List<?> types = found.stream().flatMap(each -> each.types().stream()).distinct().toList();
-    return new UnknownFields(types, found.get(0).example(), found.get(0).removal());
+    return codec != null;
+  }
+
+  private static String nameIn(Message any) {
+    String url =
+        (String)
+            any.getField(any.getDescriptorForType().findFieldByNumber(Any.TYPE_URL_FIELD_NUMBER));
+    return url.substring(url.lastIndexOf('/') + 1);
+  }
+
+  private static byte[] bytesIn(Message any) {
+    return ((ByteString)
+            any.getField(any.getDescriptorForType().findFieldByNumber(Any.VALUE_FIELD_NUMBER)))
+        .toByteArray();
   }
 
   private void collect(Reading<? extends Message> reading, List<UnknownFields> found) {
@@ -49,13 +70,11 @@ final class PackedTypes {
 
   private void unpack(Message any, List<UnknownFields> found) {
     Descriptor type = any.getDescriptorForType();
-    String url = (String) any.getField(type.findFieldByNumber(Any.TYPE_URL_FIELD_NUMBER));
-    ByteString bytes = (ByteString) any.getField(type.findFieldByNumber(Any.VALUE_FIELD_NUMBER));
-    String name = url.substring(url.lastIndexOf('/') + 1);
+    String name = nameIn(any);
     MessageCodec<?> codec = byName.get(name);
     if (codec != null) {
-      collect(codec.readOuter(bytes.toByteArray(), false), found);
-    } else if (!url.isEmpty() || !bytes.isEmpty()) {
+      collect(codec.readOuter(bytesIn(any), false), found);
+    } else if (!any.getAllFields().isEmpty()) {
       found.add(
           new UnknownFields(
               List.of(type),

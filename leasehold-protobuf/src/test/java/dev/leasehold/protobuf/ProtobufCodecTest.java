@@ -27,6 +27,7 @@ import dev.leasehold.Table;
 import dev.leasehold.Transfer;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.codec.Schema;
+import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.testkit.EmbeddedCluster;
 import java.time.Duration;
 import java.time.Instant;
@@ -271,6 +272,20 @@ class ProtobufCodecTest {
       older.players.apply("ada", older.setGold, 5L);
     }
     assertThat(newer.players.get("ada")).isEqualTo(NEW.player(ADA.replace("gold: 1", "gold: 5")));
+  }
+
+  @Test
+  void aMissedFieldIsFoundUnderAnotherMessagesNameAndInsideAnAny() {
+    DynamicMessage ada = NEW.player(ADA);
+    Schema<?> players = (Schema<?>) NEW.codec("Player");
+    assertThat(players.settings(ada.toByteArray(), List.of("Hero.3")))
+        .extracting(Setting::field)
+        .containsExactly("Player.3");
+    Schema<?> mail =
+        (Schema<?>) ProtobufCodec.of(Any.getDefaultInstance(), List.of(NEW.player("")));
+    assertThat(mail.settings(Any.pack(ada).toByteArray(), List.of("Player.3")))
+        .extracting(Setting::field)
+        .containsExactly("Player.3");
   }
 
   @Test

@@ -377,6 +377,20 @@ class AddedFieldTest {
   }
 
   @Test
+  void aReadThatComesBeforeTheNewsOfAnUnsetFieldStopsNoWrite() {
+    Leasehold holder = oldBuild().member;
+    var old = oldBuild();
+    old.players.put("cy", new Old("cy", 0, List.of()));
+    Leasehold canary = cluster.member(builder -> builder.timeout(PATIENCE));
+    // The old member's watch of the entry waits at an owner that will not ring it.
+    cluster.kill(holder);
+    canary.table("players", Codecs.json(New.class)).put("bo", new New("bo", 0, List.of(), 0));
+    Old bo = old.players.get("bo");
+    old.players.put("cy", bo);
+    assertThat(old.players.update("cy", cy -> cy.earn(1))).isEqualTo(bo.earn(1));
+  }
+
+  @Test
   void aCopyIsRefusedAndTheKeyAtFaultIsNamed() {
     var old = oldBuild();
     var canary = canary();

@@ -129,7 +129,10 @@ final class TableCalls<V> {
           try {
             return making.get();
           } catch (CodecException refusal) {
-            if (id == null || !OutdatedTypes.mayBeAny()) {
+            TableSchema schema = table.schema;
+            if (schema != null && OutdatedTypes.mayBeAny() && schema.mayBeBehind()) {
+              return ifCurrent(OutdatedTypes.excusing(Excuse.ALL, making));
+            } else if (id == null || !OutdatedTypes.mayBeAny()) {
               throw refusal;
             }
             Request request = OutdatedTypes.excusing(Excuse.ALL, making);
@@ -144,6 +147,41 @@ final class TableCalls<V> {
                 request.arguments);
           }
         });
+  }
+
+  /** Leaves a refusal to the engine, which first reads the table's entry. */
+  private Request ifCurrent(Request request) {
+    Change meant = request.change;
+    Arguments arguments = request.arguments;
+    Logic code = meant.logic();
+    Logic checking =
+        cells -> {
+          cells.requireCurrent(0);
+          arguments.values().forEach(value -> encodeAgain(arguments.codec(), value));
+          if (code != null) {
+            return code.run(cells);
+          }
+          cells.put(0, meant.argument());
+          return Value.ABSENT;
+        };
+    return new Request(
+        new Change(
+            meant.keys(),
+            codec,
+            meant.stamp(),
+            null,
+            null,
+            meant.argument(),
+            checking,
+            meant.ifApplied(),
+            meant.ifRefused(),
+            meant.livesMillis(),
+            meant.cause()),
+        arguments);
+  }
+
+  private static <T> void encodeAgain(Codec<T> codec, Value value) {
+    var unused = Value.encode(codec, value.decode(codec));
   }
 
   Key key(String name) {

@@ -14,6 +14,7 @@ import dev.leasehold.internal.schema.Rollout;
 import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -60,6 +61,7 @@ final class Census extends Timer implements FleetList.Asker {
   private List<Consumer<Verdict>> waiting = new ArrayList<>();
   private Stage stage = Stage.IDLE;
   private @Nullable Address suspect;
+  private boolean wasSilent;
   private int wave;
 
   Census(Router router, TableSchema schema, DoYouLack question) {
@@ -72,7 +74,7 @@ final class Census extends Timer implements FleetList.Asker {
   void await(Consumer<Verdict> then) {
     waiting.add(then);
     Address first = suspect;
-    if (stage == Stage.IDLE && first == null) {
+    if (stage == Stage.IDLE && (first == null || cannotAnswer(first))) {
       list();
     } else if (stage == Stage.IDLE && first != null) {
       enter(Stage.ASKING_SUSPECT, Tuning.PING_NANOS);
@@ -88,6 +90,14 @@ final class Census extends Timer implements FleetList.Asker {
   @Override
   public void listed(List<Member> members) {
     unanswered.clear();
+    Address first = suspect;
+    if (first != null
+        && cannotAnswer(first)
+        && members.stream().anyMatch(each -> each.address().equals(first))) {
+      ask(first); // If it has only lost its connection, this makes a new one.
+      holdForSilence(first);
+      return;
+    }
     members.stream().map(Member::address).filter(at -> !context.isSelf(at)).forEach(unasked::add);
     wave = FIRST_WAVE;
     askWave();
@@ -116,6 +126,7 @@ final class Census extends Timer implements FleetList.Asker {
     }
     if (lacks) {
       suspect = from;
+      wasSilent = false;
       hold("the member at " + from + " lacks it");
     } else if (stage == Stage.ASKING_SUSPECT) {
       list();
@@ -131,9 +142,19 @@ final class Census extends Timer implements FleetList.Asker {
     } else if (stage == Stage.LISTING) {
       hold("the coordinator has not listed the members");
     } else {
-      suspect = unanswered.iterator().next();
-      hold("the member at " + suspect + " is silent, or runs a release before 0.9.0");
+      holdForSilence(unanswered.iterator().next());
     }
+  }
+
+  /** Whether the suspect was silent last time, and has no connection of this level now. */
+  private boolean cannotAnswer(Address member) {
+    return wasSilent && !context.env.level(member).has(Level.V0_9);
+  }
+
+  private void holdForSilence(Address member) {
+    suspect = member;
+    wasSilent = true;
+    hold("the member at " + member + " is silent, or runs a release before 0.9.0");
   }
 
   /** The write passes this member's lines, which the writes that wait for it may fill. */

@@ -8,6 +8,7 @@ import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Terms;
 import dev.leasehold.internal.value.Logic;
+import dev.leasehold.internal.wire.Level;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -59,7 +60,7 @@ final class Procedures {
   }
 
   /** Returns the code for a call that this process {@linkplain #canRun can run}. */
-  Logic logic(Ask.Run run, boolean isOwnCall) {
+  Logic logic(Ask.Run run, boolean isOwnCall, Level caller) {
     if (run.logic() != null) {
       return run.logic();
     }
@@ -75,6 +76,10 @@ final class Procedures {
     Terms terms = run.procedure().terms();
     if (!isOwnCall && !terms.unseen().isEmpty()) {
       logic = logic.checkedBy(cells -> terms.requireUnseenKept(cells, tables.codecs()));
+    } else if (!isOwnCall && registered != null && !caller.has(Level.V0_9)) {
+      logic =
+          logic.checkedBy(
+              cells -> Terms.requireNoneRemoved(cells, tables.codecs(), tables::addedFields));
     }
     return tables.settingNoHeldField(logic).living(run.livesMillis());
   }

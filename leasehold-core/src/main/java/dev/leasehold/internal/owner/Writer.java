@@ -179,7 +179,7 @@ final class Writer {
     }
     Effect effect = job.effectOn(values);
     if (effect == null) {
-      Logic logic = procedures.logic(run, context.isSelf(job.from));
+      Logic logic = procedures.logic(run, context.isSelf(job.from), context.env.level(job.from));
       Invocation call =
           new Invocation(logic.function(), run.keys(), run.argument(), run.stamp().id());
       if (sideThread.bars(call)) {

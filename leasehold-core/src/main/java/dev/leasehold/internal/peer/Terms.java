@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,29 +86,57 @@ public record Terms(long argument, List<String> unseen) {
    * it expire sooner.
    */
   public void requireUnseenKept(ScratchCells cells, List<Codec<?>> tables) {
+    requireKept(cells, (i, value) -> setIn(tables.get(i), value, unseen));
+  }
+
+  /**
+   * The same for a caller of an earlier release, which does not say what it has missed. It must
+   * itself run a call that removes a value, or a field that some build lacks.
+   *
+   * @param added gives the names of those fields for each key
+   */
+  public static void requireNoneRemoved(
+      ScratchCells cells, List<Codec<?>> tables, IntFunction<List<String>> added) {
+    requireKept(
+        cells,
+        (i, value) -> {
+          List<Setting> present = new ArrayList<>();
+          if (value.bytes() != null && tables.get(i).keepsUnknownFields()) {
+            present.add(Setting.UNNAMED);
+            setIn(tables.get(i), value, added.apply(i))
+                .forEach(set -> present.add(new Setting(set.field(), "")));
+          }
+          return present;
+        });
+  }
+
+  private static void requireKept(
+      ScratchCells cells, BiFunction<Integer, Value, List<Setting>> settings) {
     Map<Setting, List<Long>> expiries = new HashMap<>();
-    for (int i = 0; i < tables.size(); i++) {
+    for (int i = 0; i < cells.size(); i++) {
       Value value = cells.value(i);
-      for (Setting set : setIn(tables.get(i), value)) {
+      for (Setting set : settings.apply(i, value)) {
         expiries.computeIfAbsent(set, unused -> new ArrayList<>()).add(value.expiresMillis());
       }
     }
     expiries.values().forEach(Collections::sort);
-    for (int i = 0; i < tables.size(); i++) {
+    for (int i = 0; i < cells.size(); i++) {
       long beforeMillis = cells.originalExpiresMillis(i);
-      for (Setting set : setIn(tables.get(i), cells.original(i))) {
+      for (Setting set : settings.apply(i, cells.original(i))) {
         List<Long> left = expiries.getOrDefault(set, List.of());
         Optional<Long> kept = left.stream().filter(millis -> millis >= beforeMillis).findFirst();
         left.remove(
             kept.orElseThrow(
-                () -> new CodecException("The caller has not seen the fields " + unseen, null)));
+                () ->
+                    new CodecException(
+                        "The caller may not have seen all that this call removes", null)));
       }
     }
   }
 
-  private List<Setting> setIn(Codec<?> codec, Value value) {
+  private static List<Setting> setIn(Codec<?> codec, Value value, List<String> unseen) {
     byte[] bytes = value.bare().bytes();
-    if (bytes == null || !(codec instanceof Schema<?> schema)) {
+    if (bytes == null || unseen.isEmpty() || !(codec instanceof Schema<?> schema)) {
       return List.of();
     }
     return codec instanceof JsonCodec<?> json

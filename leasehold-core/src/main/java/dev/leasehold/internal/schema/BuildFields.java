@@ -7,6 +7,7 @@ import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -63,6 +64,10 @@ final class BuildFields {
                         && !line.name().equalsIgnoreCase(String.join("", line.kinds()))));
   }
 
+  Collection<Outline> outlines() {
+    return outlines.values();
+  }
+
   Set<String> retired(int place) {
     Outline outline = outlines.get(place);
     return outline == null ? Set.of() : outline.retired();
@@ -90,6 +95,10 @@ final class BuildFields {
     Step step = stepInto(outline);
     for (int i = 0; i < members.size(); i++) {
       add(place, step, step == Step.COLUMN ? "" + i : members.get(i).name(), members.get(i));
+      Class<?> type = members.get(i).value().type();
+      if (step == Step.SUBTYPE && type != null) {
+        lines.add(Line.remark(Step.CLASS, members.get(i).name(), type.getSimpleName()));
+      }
     }
     Stream.ofNullable(outline.further()).forEach(further -> add(place, Step.FURTHER, "", further));
     for (EnumConstant each : constants) {
@@ -108,6 +117,8 @@ final class BuildFields {
         .filter(name -> members.stream().noneMatch(member -> member.name().equals(name)))
         .sorted()
         .forEach(name -> lines.add(Line.bare(Step.DROPPED, name)));
+    Stream.ofNullable(outline.outerTypeProperty())
+        .forEach(name -> lines.add(Line.remark(Step.OUTER_ID, name, "text")));
     String typeProperty = outline.typeProperty();
     if (typeProperty != null) {
       lines.add(Line.bare(Step.TYPE_ID, typeProperty));

@@ -178,6 +178,8 @@ final class EntryMerge {
   private Line shared(Names names, Line known, Line own, String path, boolean converts) {
     if (!converts && own.step() == Step.CONSTANT) {
       names.requireSameConstant(known, own, path);
+    } else if (!converts && own.step() == Step.CLASS) {
+      names.requireNoSwap(known, own, path);
     } else if (!converts && !isKindOfSamples(names.pair(), known, own)) {
       requireSameKind(known, own, path);
     }

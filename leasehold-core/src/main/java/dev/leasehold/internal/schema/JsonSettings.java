@@ -38,11 +38,16 @@ public final class JsonSettings {
             .filter(field -> !stored.isSet(field))
             .map(field -> field.span().start())
             .collect(Collectors.toSet());
-    Map<Integer, String> columns = new HashMap<>();
-    stored.fields.stream()
-        .filter(StoredFields.Field::isColumn)
-        .forEach(field -> columns.put(field.span().start(), "" + field.index()));
-    Function<Span, String> nameOf = span -> columns.getOrDefault(span.start(), span.name());
+    Map<Integer, String> named = new HashMap<>();
+    for (StoredFields.Field field : stored.fields) {
+      // The caller may have met it under a former name.
+      Stream.ofNullable(field.line())
+          .flatMap(line -> Stream.concat(Stream.of(line.name()), line.aliases().stream().sorted()))
+          .filter(names::contains)
+          .findFirst()
+          .ifPresent(name -> named.put(field.span().start(), name));
+    }
+    Function<Span, String> nameOf = span -> named.getOrDefault(span.start(), span.name());
     return value
         .all()
         .filter(span -> names.contains(nameOf.apply(span)) && !unset.contains(span.start()))

@@ -57,7 +57,11 @@ public record Line(
     /** A type that is somewhere inside a converted leaf. */
     PART,
     /** What each of an object's further names holds, which {@code JsonAnyGetter} writes. */
-    FURTHER;
+    FURTHER,
+    /** The field of its holder that names a subtype. */
+    OUTER_ID,
+    /** Has the names in the code of the subtype with this id, as its kinds. */
+    CLASS;
 
     boolean isNewerThan08() {
       return compareTo(ANY) > 0;
@@ -124,13 +128,17 @@ public record Line(
   String pathBelow(String above) {
     return switch (step) {
       case VALUE -> "$";
-      case FIELD, TYPE_ID, IGNORED, DROPPED, DEFAULT, RENAMED -> above + "." + name;
+      case FIELD, TYPE_ID, IGNORED, DROPPED, DEFAULT, RENAMED, OUTER_ID -> above + "." + name;
       case CONSTANT -> above + "=" + name;
       case COLUMN, ELEMENT -> above + "[" + name + "]";
       case MAP_VALUE -> above + "{}";
-      case SUBTYPE, PART -> above + "<" + name + ">";
+      case SUBTYPE, PART, CLASS -> above + "<" + name + ">";
       case ANY, FURTHER -> above + ".*";
     };
+  }
+
+  static Line remark(Step step, String name, String kind) {
+    return new Line(step, name, SchemaEntry.NOTHING, Set.of(kind), Set.of(), null, Set.of());
   }
 
   static Line bare(Step step, String name) {

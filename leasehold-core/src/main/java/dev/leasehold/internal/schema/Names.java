@@ -124,6 +124,24 @@ record Names(SchemaEntry entry, SchemaEntry build, Pair pair) {
   }
 
   /**
+   * A class may take the name of one that is renamed in turn. But two that swap names have more
+   * likely swapped ids.
+   */
+  void requireNoSwap(Line known, Line own, String path) {
+    for (Line other : others(build.at(pair.own()), own).toList()) {
+      Line listed = listed(other);
+      if (listed != null
+          && !known.kinds().containsAll(own.kinds())
+          && listed.kinds().containsAll(own.kinds())
+          && known.kinds().containsAll(other.kinds())) {
+        throw EntryMerge.refusal(
+            "%s and <%s> have swapped their classes. If that is meant, list the field in its class's @Retired",
+            path, other.name());
+      }
+    }
+  }
+
+  /**
    * Throws if what is stored for one constant has been stored for another. A code that has passed
    * to a new constant looks like one whose constant has a new name, so that must be declared.
    */

@@ -244,7 +244,14 @@ public final class StoredFields {
       Line line = named(place, Step.FIELD, part.name());
       if (line != null || !(typeIds.contains(part.name()) || isIgnored(place, part.name()))) {
         fields.add(new Field(place, path, line, object, i));
-        enter(line, path, part, List.of());
+        Line outerId = line == null ? null : first(line.holds(), Step.OUTER_ID);
+        Span id = outerId == null ? null : object.get(outerId.name());
+        if (line != null && id != null) {
+          enter(
+              named(line.holds(), Step.SUBTYPE, id.text()), line.pathBelow(path), part, List.of());
+        } else {
+          enter(line, path, part, List.of());
+        }
       } else if (!typeIds.contains(part.name())
           && entry.at(place).stream().noneMatch(each -> each.name().equals(part.name()))) {
         enter(first(place, Step.FURTHER), path, part, List.of());

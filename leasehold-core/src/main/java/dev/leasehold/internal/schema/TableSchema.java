@@ -9,6 +9,7 @@ import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.store.Key;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,8 @@ public final class TableSchema {
   private SchemaEntry known;
   private Set<Line> lacked = Set.of();
   private int entriesLearnt;
+  private volatile Set<String> lackedNames = Set.of();
+  private volatile List<String> added = List.of();
   private volatile IdentityHashMap<Outline, Map<String, Guest>> guests = new IdentityHashMap<>();
 
   /** It may run the constructors of the codec's classes. */
@@ -94,22 +97,45 @@ public final class TableSchema {
     codec.assume(Guests.keepDefaults(known, build));
     held.learn(known);
     if (!lacked.isEmpty()) {
-      OutdatedTypes.unset(key.name(), unsetInEveryClass());
+      OutdatedTypes.unset(key.name(), unsetGuests());
     }
+    lackedNames = lacked.stream().map(Line::name).collect(Collectors.toSet());
+    added =
+        known.places().stream()
+            .flatMap(List::stream)
+            .filter(line -> line.notes().contains(Line.Note.ADDED))
+            .map(Line::name)
+            .toList();
     learnRetired(entry.rollout().retired());
   }
 
-  /** A read notes only a field's name, which two classes may have with different defaults. */
-  private Set<Setting> unsetInEveryClass() {
-    Map<String, Guest> byName = new HashMap<>();
-    for (Line line : lacked) {
-      byName.merge(
-          line.name(), line.asGuest(), (one, other) -> one.equals(other) ? one : Guest.NEVER_UNSET);
+  /** A class may have several outlines, which must agree. */
+  private Set<Setting> unsetGuests() {
+    Map<Class<?>, Set<Setting>> byClass = new HashMap<>();
+    for (Outline outline : build.outlines()) {
+      Class<?> type = outline.type();
+      if (type != null) {
+        Set<Setting> unset = new HashSet<>();
+        guests
+            .getOrDefault(outline, Map.of())
+            .forEach((name, guest) -> unset.add(guest.in(type, name)));
+        byClass.computeIfAbsent(type, unused -> unset).retainAll(unset);
+      }
     }
-    return byName.entrySet().stream()
-        .filter(each -> !each.getValue().equals(Guest.NEVER_UNSET))
-        .map(each -> new Setting(each.getKey(), each.getValue().json()))
-        .collect(Collectors.toSet());
+    return byClass.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
+  }
+
+  /**
+   * Whether this process has missed a field that is newer than what it has heard of the entry. It
+   * may be unset.
+   */
+  public boolean mayBeBehind() {
+    return !lackedNames.containsAll(OutdatedTypes.unseenIn(codec));
+  }
+
+  /** Returns the names of the fields that the table's first build lacked. */
+  public List<String> added() {
+    return added;
   }
 
   /** This build may write as soon as it has added them, and before its watch has shown them. */

@@ -104,6 +104,19 @@ public final class ScratchCells implements Cells {
     cells[index].requireWhole();
   }
 
+  /**
+   * Throws if this process may store nothing of a key's type. A fresh look at the entry may end
+   * that.
+   */
+  public void requireCurrent(int index) {
+    Codec<?> codec = cells[index].codec;
+    try {
+      OutdatedTypes.requireNoneIn(codec);
+    } catch (CodecException outdated) {
+      throw refusal(outdated, OutdatedTypes.unseenIn(codec).toString(), index, Remedy.NONE);
+    }
+  }
+
   /** Runs a procedure on these keys, and returns its encoded result. */
   @SuppressWarnings("NullAway") // An argument is null only if the caller passed null.
   public <A, R> Value call(Procedure<A, R> procedure, Value argument) {
@@ -301,6 +314,9 @@ public final class ScratchCells implements Cells {
         requireWholeOrUnreadable();
       } else if (read == null) {
         requireWhole();
+      }
+      if (replacement != null && codec instanceof JsonCodec) {
+        requireCurrent(index);
       }
       become(Value.encode(codec, replacement));
     }

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -294,6 +295,27 @@ class ConstantsTest {
   @Test
   void aSubtypesSecondNameNeverBecomesAnotherSubtype() {
     Builds.of(OldItem.class).refuses(NewItem.class, "$<Blade>", "$<Sword>");
+  }
+
+  sealed interface Pet {
+    @JsonTypeName("a")
+    record Cat(int age) implements Pet {}
+
+    @JsonTypeName("b")
+    record Dog(int age) implements Pet {}
+  }
+
+  sealed interface Swapped {
+    @JsonTypeName("b")
+    record Cat(int age) implements Swapped {}
+
+    @JsonTypeName("a")
+    record Dog(int age) implements Swapped {}
+  }
+
+  @Test
+  void twoSubtypesDoNotSwapTheirIds() {
+    Builds.of(Pet.class).refuses(Swapped.class, "$<a> and <b>");
   }
 
   record Coins(long coins) {}

@@ -78,11 +78,20 @@ class FieldsInLeavesTest {
 
   record Box<T>(T held) implements Container<T> {}
 
+  static final class Beside<T> {
+    @JsonTypeInfo(
+        use = JsonTypeInfo.Id.NAME,
+        include = JsonTypeInfo.As.EXTERNAL_PROPERTY,
+        property = "kind")
+    public T held;
+  }
+
   static Stream<Arguments> holders() {
     return Stream.of(
         Arguments.of(Bag.class, "[%s]", "$[].wear"),
         Arguments.of(Open.class, "{'left':%s}", "$.*.wear"),
         Arguments.of(Container.class, "{'held':%s}", "$.held.wear"),
+        Arguments.of(Beside.class, "{'held':%s,'kind':'Item'}", "$.held<Item>.wear"),
         Arguments.of(Hand.class, "{'held':%s}", "$.held.wear"),
         Arguments.of(Chain.class, "{'held':[%s]}", "$.held[].wear"),
         Arguments.of(Typed.class, "{'held':[{'Item':%s}]}", "$.held[]<Item>.wear"));

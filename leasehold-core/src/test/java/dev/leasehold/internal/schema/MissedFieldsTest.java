@@ -46,8 +46,9 @@ class MissedFieldsTest {
 
   @Test
   void aReadThatCameBeforeTheEntryHasMissedNoUnsetField() {
-    read("{'pet':null,'famous':false}");
-    assertThat(missed()).containsOnly("famous");
+    read("{'pet':{'kind':1,'level':null},'level':0,'famous':false}");
+    assertThat(missed()).containsOnly("famous", "level");
+    assertThat(old.mayBeBehind()).isTrue();
     old.learn(entry);
     assertThat(missed()).isEmpty();
   }

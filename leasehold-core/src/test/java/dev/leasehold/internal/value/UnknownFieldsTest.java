@@ -27,7 +27,7 @@ import dev.leasehold.RefusedException;
 import dev.leasehold.Retired;
 import dev.leasehold.Transfer;
 import dev.leasehold.internal.codec.OutdatedTypes;
-import dev.leasehold.internal.codec.Setting;
+import dev.leasehold.internal.codec.json.Guest;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -211,7 +211,8 @@ class UnknownFieldsTest {
     json("{'gold':1,'xxx':9}").decode(codec);
     OutdatedTypes.readFrom("pages", "bo");
 
-    OutdatedTypes.unset("pages", Set.of(new Setting("x", "0"), new Setting("xx", "0")));
+    OutdatedTypes.unset(
+        "pages", Set.of(new Guest("0").in(Page.class, "x"), new Guest("0").in(Page.class, "xx")));
     OutdatedTypes.retired("others", field -> true);
     assertThat(write.get().cause()).hasMessageContaining("pages/ada");
     OutdatedTypes.retired("pages", "xx"::equals);

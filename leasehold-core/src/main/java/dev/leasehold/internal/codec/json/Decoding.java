@@ -1,7 +1,5 @@
 package dev.leasehold.internal.codec.json;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
@@ -153,7 +151,7 @@ final class Decoding implements Snapshots.Knowledge {
             "a " + holder.getName() + " with the fields " + names,
             "run `leasehold schema TABLE --retire`, or list them in the class's @Retired",
             fields.stream()
-                .map(field -> new Setting(field.name, new String(field.toBytes(), UTF_8)))
+                .map(field -> new Guest(field.toJson()).in(holder, field.name))
                 .collect(Collectors.toSet())));
   }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.codec.json;
 
+import dev.leasehold.internal.codec.Setting;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -10,6 +11,11 @@ import java.nio.charset.StandardCharsets;
 public record Guest(String json) {
   /** One whose default is no constant. All that is known is that it is no renamed field. */
   public static final Guest NEVER_UNSET = new Guest("");
+
+  /** Returns it as a read notes it. Two classes may have one name with different defaults. */
+  public Setting in(Class<?> holder, String name) {
+    return new Setting(name, json + " in " + holder.getName());
+  }
 
   /** Whether some JSON is that, however its mapper has spaced and escaped it. */
   public boolean isUnsetAs(String stored) {

@@ -127,6 +127,11 @@ final class OneOfShape extends Shape {
   }
 
   @Override
+  public @Nullable String outerTypeProperty() {
+    return typeProperty() == null ? ids.getPropertyName() : null;
+  }
+
+  @Override
   public @Nullable String typeProperty() {
     return ids.getTypeInclusion() == JsonTypeInfo.As.EXTERNAL_PROPERTY
         ? null

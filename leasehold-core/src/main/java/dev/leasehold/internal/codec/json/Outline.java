@@ -84,6 +84,11 @@ public interface Outline {
     return false;
   }
 
+  /** Returns the field beside a one-of that holds its type id, if one does. */
+  default @Nullable String outerTypeProperty() {
+    return null;
+  }
+
   /** Returns the field that holds a one-of's type id, or null if the id is stored otherwise. */
   default @Nullable String typeProperty() {
     return null;

@@ -13,6 +13,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * gives back what is stored if it holds that, so nothing has to be encoded again to see.
  */
 final class WrapperShape extends Shape {
+  /** An array can change, and Jackson gives no creator a fraction that is stored as "NaN". */
+  private static final Set<Class<?>> LEFT_TO_JACKSON =
+      Set.of(byte[].class, Double.class, Float.class);
+
   private final Field field;
   private final Creator creator;
   private final ScalarShape content;
@@ -63,7 +68,7 @@ final class WrapperShape extends Shape {
         || (value.getMember() instanceof Method getter && !shapes.rules.returns(raw, getter, field))
         || !(code.getMember() instanceof Executable executable && executable.trySetAccessible())
         || !ScalarShape.takes(field.getType())
-        || field.getType().isArray()
+        || LEFT_TO_JACKSON.contains(ScalarShape.boxed(field.getType()))
         || !(shapes.shapeOf(value.getType(), MapperShapes.Site.NONE)
             instanceof ScalarShape content)) {
       return null;
