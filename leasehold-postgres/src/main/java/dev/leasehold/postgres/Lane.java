@@ -1,6 +1,7 @@
 package dev.leasehold.postgres;
 
 import dev.leasehold.internal.log.Logs;
+import dev.leasehold.internal.protocol.QueueTime;
 import dev.leasehold.store.Call;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
@@ -44,6 +45,9 @@ final class Lane<R extends Request> {
   private static final Set<String> CONTENT_ERRORS = Set.of("22", "23", "54", "P0", "XX");
 
   final Kind kind;
+
+  /** That of the request whose reply is running, or 0. Only the thread of replies uses it. */
+  long queuedNanos;
 
   private final Work<R> work;
   private final Executor replies;
@@ -190,7 +194,12 @@ final class Lane<R extends Request> {
     try {
       take(room, batch);
       if (!batch.isEmpty()) {
+        long sentNanos = System.nanoTime();
         sendOrSplit(session, batch);
+        long tookNanos = System.nanoTime() - sentNanos;
+        for (R request : batch) {
+          request.queuedNanos = QueueTime.ofWait(sentNanos - request.madeNanos, tookNanos);
+        }
       }
     } finally {
       while (!settle(batch) && !closed) {
@@ -235,8 +244,10 @@ final class Lane<R extends Request> {
 
   private void deliver(List<R> answered) {
     for (int i = 0; i < answered.size() && !closed; i++) {
+      queuedNanos = answered.get(i).queuedNanos;
       answered.get(i).deliver();
     }
+    queuedNanos = 0;
   }
 
   /** Halves a batch that was refused for its content, until the request at fault is alone. */

@@ -124,6 +124,11 @@ final class OpenStore implements Store {
   }
 
   @Override
+  public long queuedNanos() {
+    return commits.queuedNanos + reads.queuedNanos + loads.queuedNanos;
+  }
+
+  @Override
   public long silentNanos() {
     return connections.silentNanos();
   }

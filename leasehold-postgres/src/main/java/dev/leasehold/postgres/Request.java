@@ -6,6 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A call that waits for a batch. The engine thread makes it, cancels it and gets its reply. */
 abstract class Request implements Call {
+  final long madeNanos = System.nanoTime();
+
+  /** How long it had waited behind other requests, when the batch that answered it left. */
+  long queuedNanos;
+
   private volatile boolean cancelled;
   private boolean wasRefused;
   private boolean delivered;

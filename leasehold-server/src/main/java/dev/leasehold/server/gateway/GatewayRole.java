@@ -8,6 +8,7 @@ import dev.leasehold.internal.lease.GatewayMessages.Gateways;
 import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
 import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
 import dev.leasehold.internal.lease.MemoryClient;
+import dev.leasehold.internal.protocol.QueueTime;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Busy;
 import dev.leasehold.internal.rpc.GroupId;
@@ -215,7 +216,8 @@ public final class GatewayRole implements Actor {
     progressNanos = env.clock().nanos();
     answered++;
     forget(caller);
-    env.send(caller.address, new Reply(caller.call, answer));
+    long queuedNanos = env.queuedNanos() + (store == null ? 0 : store.queuedNanos());
+    env.send(caller.address, new Reply(caller.call, answer, null, QueueTime.toMillis(queuedNanos)));
   }
 
   private void refuse(Caller caller) {
