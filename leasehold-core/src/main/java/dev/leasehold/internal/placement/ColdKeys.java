@@ -25,9 +25,6 @@ public final class ColdKeys {
   /** Taking is optional, so it yields while this many keys are being taken. */
   private static final int MOST_UNDER_WAY = 1024;
 
-  /** No window counts these keys, so they would crowd out the calls that one does. */
-  private static final int MOST_BEHIND_A_QUEUE = 2;
-
   private final Context context;
   private final OwnedKeys keys;
 
@@ -91,7 +88,9 @@ public final class ColdKeys {
       rounds.joinAfter(Tuning.SLOW_SERVER_NANOS);
       return;
     }
-    int most = queuedNanos > Tuning.STARVED_NANOS ? MOST_BEHIND_A_QUEUE : MOST_UNDER_WAY;
+    // No window counts these keys, so behind a queue they would crowd out the calls that one does.
+    // With only one round's keys under way, the share that is taken falls as the queue grows.
+    int most = queuedNanos > Tuning.STARVED_NANOS ? wanted.size() : MOST_UNDER_WAY;
     for (Key key : wanted) {
       if (ownership.takes() < most && keys.get(key) == null && hints.uses(key) < 0) {
         ownership.take(key, null);
