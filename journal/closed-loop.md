@@ -64,11 +64,6 @@ It passed every test, and in the third row it was worse than 0.7.2.
 Both mends were guesses from reading, right in the model and too small in the run. Counting the timers showed the rest. The starved coordinators were not heard, and every member then woke 75 times a second to see whether `ColdKeys`
 could take a key. Each call of a member that had lost its lease polled as often. 0.7.2 has both polls too. We should have counted first.
 
-## What is left
+## What came next
 
-The runs of 400 and 1,000 members were not made. `Admission` still infers a queue from its calls' total times, so a store that slows by degrees is taken for one. There is no window for each owner, and the byte budgets are still many.
-A design for these, of which no code was written:
-
-1. A shard's or gateway's reply says how long the request waited to join a round, apart from the round's own time. `ReplicaGroup` adds its own queue's wait, and an owner adds the key's and passes the sum on in its response.
-2. A lane goes on credit while the least of those in a round is over 60 ms, as it does now for a late engine. `usualNanos`, the leaps and the window then go. A server does not see time in its socket or on the run queue, so it must add its own timers' lateness.
-3. A read or a forward says how many bytes are set aside for its answer, and a larger answer is replaced by its size. That bounds grown results, and a `getAll` after small reads.
+`Admission` still inferred a queue from its calls' total times, so a store that slowed by degrees was taken for one. [Queue times](queue-times.md) replaced it and `Credit`, and that page has the runs of 400 and 1,000 members.

@@ -10,7 +10,7 @@ So a call on small values ends by its deadline, and one on large values takes at
 
 **Test.** `GetAllTimeoutTest`.
 
-**Still open in part.** All the reads of the first round are still asked at once. On a machine with a load of 400, `GetAllAfterSmallReads` failed in two runs of three, since too little arrived within one timeout.
+**That was not all.** All the reads of the first round are still asked at once. On a machine with a load of 400, `GetAllAfterSmallReads` failed in two runs of three, since too little arrived within one timeout.
 
 ## How short of CPU it must be
 
@@ -24,3 +24,9 @@ The program was run again beside busy loops, once for each row.
 
 So it shows where the control too is at its limit of 16 MiB in a timeout. By the code, the shard then spends that time on replies which its link drops. No fix was built. Few enough reads at once to help, about 32, would make a `getAll` of 10,000 small values
 take 300 round trips. A shard that put off replies until its link has room would need a queue for each caller.
+
+## The second round queued behind the first
+
+A simulated link that carries one value after another showed the rest. The values of the reads that had timed out went on arriving, and were thrown away. The second round waited behind them, got nothing within its timeout, and ended the call.
+Those late bytes now count as the call's progress, up to what its own missed reads can bring. A read of the store is also no longer cancelled while its shard answers others, so it keeps its share of the bytes.
+`GetAllOnSlowLinkTest` fails without the first. Each late value still travels twice.

@@ -1,0 +1,73 @@
+# Answers say how long they queued
+
+## The problem
+
+A member must start fewer calls when a queue grows, and must not when the store is only slow. Its calls' times look the same in both cases. `Admission` guessed from a usual time, leaps and levels,
+and [`Credit`](closed-loop.md) from late timers. So a store that slowed by degrees failed calls. One owner's queue was not seen at all, since the others' quick answers hid it.
+
+## What was built
+
+| Part | Rule | Replaces |
+|---|---|---|
+| `TurnDelay` | A message has waited for the last turn, this one, and as long as wake-ups are late | `Lag` |
+| `QueueTime` | Servers add that and their reads' queues to each reply, `ReplicaGroup` the time of refusals, and owners the wait for the key beyond two commits | `usualNanos`, leaps, levels |
+| `CallWindow` | No limit until four answers in five have queued too long for 500 ms. Then each answer moves it, by Little's law | `Admission`'s window and `Credit` |
+| `OwnerLanes` | An owner that reports a queue gets a window, which its writes pass before their shard's | |
+| `BytesUnderWay` | One budget for a member's own calls, of which each lane in use is sure of an equal share | Six budgets |
+
+The allowed queue is 80 ms plus 800 ms over the root of the window. With a fixed one, a delay that fewer calls do not shorten would take a busy member down to two calls.
+One guess remains, for a store that reports nothing: timeouts narrow the window, but not below 256.
+
+The owning half still has its own budgets: for loads and commits, waiting jobs, transactions' keys and loans. So do direct reads. They were not merged. `rpc/Window` stays too, since it also holds claims and the directory's calls.
+
+## What failed on the way
+
+| Version | What showed it | Change |
+|---|---|---|
+| Close only if every answer is slow | With one call in 100 passing the queue, the model answered 1% of its capacity | A quick answer outweighs only four |
+| Take half of the excess off for each answer | At five times capacity the queue was still 687 ms long after 5 s | Go at once to twice what fits |
+| An owner's lane begins open | Each turn of the owner was longer than the last, and it lost its lease before the lane closed | It begins at the calls that are out |
+| A server reports only its turns | From cold, reads took 1,394 ms and reported 45. They waited for their rows | Those queues report too: 249 ms of 265 |
+| A starved engine starts one call more than it has out | Calls to a dead shard held up the others, and a pause of 1.5 s failed calls | 16 more, and a line that forms in a pause is a burst |
+| Reads wait longer before they ask a second party, by the known queue | 120,000 errors against 151,000 from cold, but 1,648 answered writes against about 2,800 on a full machine. One run each | Dropped |
+
+We blamed the last failures of a store that takes 2.5 s on keys that moved. A trace showed another cause. After a second the transfer was sent again, its copy asked for the loan that the first still had, and the lender fenced the key.
+A transaction is no longer sent again while its caller finds the shard late too.
+
+## Each change's own gain
+
+In the simulation, which is exact for a seed. `FullMachineTest` charges CPU for turns and messages.
+
+| Change | Without | With |
+|---|---|---|
+| A crowded owner's keys are read at the store | 40 of its writes failed | None |
+| Few cold keys are taken behind a queue | 1,900 of 4,900 reads failed | None |
+| No second copy of a transaction while the shard is late | 29 of 2,500 calls failed | None |
+| A write that waits for a lease gives its bytes back | A large write to a healthy owner waited over 500 ms | It does not |
+
+On four cores of a shared machine, with the servers' sessions at nice 4 to mimic their share at full size. **Each cell is one run.**
+
+    ./leasehold lab run tidewater --cold --members 16 --keys 80000 --rate 12000 --seconds 20 --member-jvm=-XX:ActiveProcessorCount=32
+
+| Errors of 240,000 | `-XX:TieredStopAtLevel=1` | Stock |
+|---|---|---|
+| 0.8.0 | 97,000 | |
+| The windows alone | 99,000 | |
+| And cold keys yield, and reads' queues report | 34,000 | 178,000 |
+| And a starved engine starts slowly, in its first form | | 151,000 |
+
+The windows alone gained nothing there. At full size that version claimed 8,000 keys a second and committed 1,000: taking keys was a second open loop, which no window counted.
+These runs took two keys at a time behind a queue. By arithmetic a busy member with 125,000 keys would then need ten minutes to get them, so it is now as many as are wanted in 10 ms.
+
+## On 32 cores
+
+ROWS
+
+## What is left
+
+- **`FullMachineStarvesServers` still shows, and may be worse.** 0.8.0 answered 6.7% of its writes in one run, and the new code 2.5 to 3.2% in five. No lease was lost in any. In the measured 15 s the members are still compiling, and
+  their own work waits 250 to 350 ms. The allowed queue's second term was raised from 400 to 800 ms because, once they were warm, a run with 1,000 ms answered about twice the writes at the same latency. 800 itself was not run there.
+- **Probes are an open loop.** In a simulation that left each server three messages a second for each member, and whose callers alone filled the cores, probes and their answers took all of it, and no write was answered. `FullMachineTest` is milder than that.
+  Fewer probes would find a new leader later, so nothing was changed.
+- **`BusyMemberLosesLease`.** Among 1,500 busy threads on one core, the keeper's thread waits longer for its turn than a lease lasts. Java on Linux cannot raise a thread's priority without flags and privileges.
+- **A dead shard still costs the other's calls under `trades`.** By the code, transfers that began before the outage was known keep their healthy keys locked, and a thread's later writes to those keys wait behind its held transfers, as P9 asks. That was not traced.
