@@ -57,7 +57,8 @@ On four cores of a shared machine, with the servers' sessions at nice 4 to mimic
 | And a starved engine starts slowly, in its first form | | 151,000 |
 
 The windows alone gained nothing there. At full size that version claimed 8,000 keys a second and committed 1,000: taking keys was a second open loop, which no window counted.
-These runs took two keys at a time behind a queue. By arithmetic a busy member with 125,000 keys would then need ten minutes to get them, so it is now as many as are wanted in 10 ms.
+These runs took two keys at a time behind a queue. By arithmetic a busy member with 125,000 keys would then need ten minutes to get them, so it is now a share: 20 ms over the queue's time.
+Taking as many as one round wants failed 247 reads in the simulation, since a full store answers in bursts.
 
 ## On 32 cores
 

@@ -1,6 +1,6 @@
 # Transfers went on failing after an outage had ended
 
-A model-run check of the lab's `twobanks` found it, and `TwoBanksFailAfterOutage` shows it. After a pause of the shard of 6 s, transfers that began up to 7 s later failed. Two causes are fixed. **A third is open.**
+A model-run check of the lab's `twobanks` found it, and `TwoBanksFailAfterOutage` shows it. After a pause of the shard of 6 s, transfers that began up to 7 s later failed. It had three causes.
 
 ## A backlog that expired for ever
 
@@ -14,7 +14,7 @@ A write that has been turned away so three times now gives up once it is in the 
 `Admission` knew a timeout by the time at which a call ended. But a call is also given up just before that time, when it is too late to send again. One such call made a round look answered and slow, which closed the window to 64.
 Members then refused calls for a second after the store was back: 251 to 1,334 calls in each of 16 simulated runs, and none after the fix. A call now says whether it ran out of time.
 
-## What is left
+## The third cause
 
 On a machine that is short of CPU, `Ration` takes the outage for an overload, since every call is overdue and the engine is late. Its limit starts at 2 and grows slowly. That fits a run at a load of 130 on 32 cores,
 in which one member sent about 60 forwards a second, and refused the rest for 7 s. It was not changed: a member cannot tell this from the collapse that `Ration` is there to end, and a quicker rise needs runs of a large fleet.
@@ -39,4 +39,5 @@ The fleet's runs shared their cores with other work and got unequal shares of th
 
 ## `Ration` is gone
 
-[Credit](../closed-loop.md) replaced it, and opens by one call for each answer. The program passed three times on four cores that it shared with other programs. It was not run beside busy loops, where it had failed, so it stays.
+[Credit](../closed-loop.md) replaced it, and opens by one call for each answer. The program passed three times on four cores that it shared with other programs. [Queue times](../queue-times.md) then replaced credit, and a line that forms in a pause counts as a burst. On two cores with five busy loops the program passed three times, and was deleted.
+`LaneTest.onABusyMachineAPauseOfTheStoreFailsNoCall` failed without that rule.

@@ -28,5 +28,7 @@ take 300 round trips. A shard that put off replies until its link has room would
 ## The second round queued behind the first
 
 A simulated link that carries one value after another showed the rest. The values of the reads that had timed out went on arriving, and were thrown away. The second round waited behind them, got nothing within its timeout, and ended the call.
-Those late bytes now count as the call's progress, up to what its own missed reads can bring. A read of the store is also no longer cancelled while its shard answers others, so it keeps its share of the bytes.
+Those late bytes now count as the call's progress, up to what its own missed reads can bring. A read of the store is also no longer cancelled while large values keep coming, so it keeps its share of the bytes.
 `GetAllOnSlowLinkTest` fails without the first. Each late value still travels twice.
+
+**The program still shows** on one core with nine loops, in 4 calls of 4. There the first round itself brings under 16 MiB in its 3 s.

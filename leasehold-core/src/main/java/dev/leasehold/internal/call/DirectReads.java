@@ -57,6 +57,9 @@ final class DirectReads {
       long nowNanos = context.now();
       long queuedNanos = context.storeQueuedNanos();
       shard.answeredRead(queuedNanos, nowNanos);
+      if (Budgets.isLarge(value.size())) {
+        largeCameNanos = nowNanos;
+      }
       boolean awaited = false;
       for (ReadCall each : calls) {
         awaited |= !each.hasEnded();
@@ -76,7 +79,7 @@ final class DirectReads {
       context.troubles.storeIsLate(key, sentNanos, nowNanos);
       calls.removeIf(each -> each.hasEnded());
       boolean mayBeNext =
-          shard.hasAnsweredSince(nowNanos - Tuning.RESEND_NANOS)
+          largeCameNanos >= nowNanos - Tuning.RESEND_NANOS
               && nowNanos - sentNanos < Tuning.ABANDON_NANOS;
       if (calls.isEmpty() && !mayBeNext) {
         Objects.requireNonNull(call).cancel();
@@ -94,6 +97,9 @@ final class DirectReads {
   private final FlowControl flow;
   private final Budgets budgets;
   private final Map<Key, Flight> flights = new HashMap<>();
+
+  /** While large values keep coming, any shard's answer may be behind them on the link. */
+  private long largeCameNanos = Long.MIN_VALUE;
 
   DirectReads(Context context, FlowControl flow) {
     this.flow = flow;

@@ -491,7 +491,7 @@ public final class Router {
     // fenced.
     if (call instanceof WriteCall write
         && write.keys.size() > 1
-        && flow.outageOf(call.key).isLate()) {
+        && flow.outageOf(call.key).wasLateSince(nowNanos - Tuning.SLOW_SERVER_NANOS)) {
       call.noResendUntilNanos = nowNanos + Tuning.SLOW_SERVER_NANOS;
       return;
     }

@@ -36,6 +36,7 @@ final class ShardOutage {
   private final List<WriteCall> trials = new ArrayList<>();
 
   private long answeredNanos = Long.MIN_VALUE;
+  private long lateUntilNanos = Long.MIN_VALUE;
   private long readQueuedNanos;
 
   /** When a call first needed the shard after its last answer, and when one last did. */
@@ -77,6 +78,9 @@ final class ShardOutage {
   private void end() {
     firstNeededNanos = NEVER;
     if (probe != null) {
+      if (probe.isLate) {
+        lateUntilNanos = context.now();
+      }
       probe.read.cancel();
       context.timers.cancel(probe);
       probe = null;
@@ -96,8 +100,8 @@ final class ShardOutage {
     return !isLate() && readQueuedNanos < nanos;
   }
 
-  boolean hasAnsweredSince(long nanos) {
-    return answeredNanos >= nanos;
+  boolean wasLateSince(long nanos) {
+    return isLate() || lateUntilNanos >= nanos;
   }
 
   /** Whether it owes an answer that a shard in health would have given. It may only be slow. */

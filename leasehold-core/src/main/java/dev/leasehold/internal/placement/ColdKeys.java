@@ -34,8 +34,8 @@ public final class ColdKeys {
   private final List<Key> wanted = new ArrayList<>();
   private long firstReads;
 
-  /** How long the last call at the store has queued. */
-  private long queuedNanos;
+  /** How much of the next key has been earned. */
+  private double earned;
 
   public ColdKeys(Context context, OwnedKeys keys, Ownership ownership, Hints hints) {
     this.context = context;
@@ -47,7 +47,6 @@ public final class ColdKeys {
 
   /** Hears that a key with no known owner was read or written at the store. */
   public void used(Key key, OwnedTable table, boolean present) {
-    queuedNanos = context.storeQueuedNanos() + context.env.queuedNanos();
     if (usedAgain(key, table)) {
       want(key);
       return;
@@ -77,7 +76,12 @@ public final class ColdKeys {
   }
 
   private void want(Key key) {
-    if (wanted.size() < MOST_UNDER_WAY) {
+    // No window counts these keys, so behind a queue they would crowd out the calls that one does.
+    // The share that is taken falls as the queue grows.
+    long queuedNanos = context.storeQueuedNanos() + context.env.queuedNanos();
+    earned += (double) Tuning.STARVED_NANOS / Math.max(Tuning.STARVED_NANOS, queuedNanos);
+    if (earned >= 1 && wanted.size() < MOST_UNDER_WAY) {
+      earned = 0;
       wanted.add(key);
       rounds.joinNext();
     }
@@ -88,11 +92,8 @@ public final class ColdKeys {
       rounds.joinAfter(Tuning.SLOW_SERVER_NANOS);
       return;
     }
-    // No window counts these keys, so behind a queue they would crowd out the calls that one does.
-    // With only one round's keys under way, the share that is taken falls as the queue grows.
-    int most = queuedNanos > Tuning.STARVED_NANOS ? wanted.size() : MOST_UNDER_WAY;
     for (Key key : wanted) {
-      if (ownership.takes() < most && keys.get(key) == null && hints.uses(key) < 0) {
+      if (ownership.takes() < MOST_UNDER_WAY && keys.get(key) == null && hints.uses(key) < 0) {
         ownership.take(key, null);
       }
     }
