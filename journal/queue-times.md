@@ -27,6 +27,7 @@ The owning half still has its own budgets: for loads and commits, waiting jobs, 
 | Close only if every answer is slow | With one call in 100 passing the queue, the model answered 1% of its capacity | A quick answer outweighs only four |
 | Take half of the excess off for each answer | At five times capacity the queue was still 687 ms long after 5 s | Go at once to twice what fits |
 | An owner's lane begins open | Each turn of the owner was longer than the last, and it lost its lease before the lane closed | It begins at the calls that are out |
+| A write leaves that lane when its owner is silent | One long turn passed for silence. The lines emptied, and with its next pong the owner got 1,500 writes, then 4,700, and lost its lease | Not while the lane has a line |
 | A server reports only its turns | From cold, reads took 1,394 ms and reported 45. They waited for their rows | Those queues report too: 249 ms of 265 |
 | A starved engine starts one call more than it has out | Calls to a dead shard held up the others, and a pause of 1.5 s failed calls | 16 more, and a line that forms in a pause is a burst |
 | Reads wait longer before they ask a second party, by the known queue | 120,000 errors against 151,000 from cold, but 1,648 answered writes against about 2,800 on a full machine. One run each | Dropped |

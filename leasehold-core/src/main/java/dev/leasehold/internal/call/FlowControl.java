@@ -221,7 +221,10 @@ final class FlowControl {
    * it holds up no call to another owner.
    */
   void waitsForLease(PendingCall call) {
-    leaveOwnersLane(call);
+    // An owner with a line may only be overrun, and would get the whole line with its next pong.
+    if (call.ownersTicket != null && call.ownersTicket.lane().isEmpty()) {
+      leaveOwnersLane(call);
+    }
     if (call.ticket != null) {
       call.ticket.giveBack();
     }
