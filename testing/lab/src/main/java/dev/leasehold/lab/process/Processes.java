@@ -12,9 +12,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
 /** The processes of one run. None of them outlives it, even if the lab is killed. */
 public final class Processes implements AutoCloseable {
+  private static final List<String> NEW_SESSION =
+      System.getProperty("os.name").equals("Linux") ? List.of("setsid") : List.of();
+
   private static final Path SESSIONS_HAVE_WEIGHTS =
       Path.of("/proc/sys/kernel/sched_autogroup_enabled");
 
@@ -35,6 +39,7 @@ public final class Processes implements AutoCloseable {
   private final PrintStream toReaper;
   private final List<Child> children = new CopyOnWriteArrayList<>();
   private volatile boolean marksZones;
+  private boolean ending;
 
   /**
    * Starts with no processes.
@@ -50,8 +55,15 @@ public final class Processes implements AutoCloseable {
             List.of("-Xmx32m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"),
             Reaper.class,
             disposable.stream().map(Path::toString).toList());
-    reaper = new ProcessBuilder(command).inheritIO().redirectInput(Redirect.PIPE).start();
+    // Ctrl-C must not reach it, or it would end before it has heard of every process.
+    reaper =
+        new ProcessBuilder(Stream.concat(NEW_SESSION.stream(), command.stream()).toList())
+            .inheritIO()
+            .redirectInput(Redirect.PIPE)
+            .start();
     toReaper = new PrintStream(reaper.getOutputStream(), true, StandardCharsets.US_ASCII);
+    // The ports must be free by the time that the command returns, or the next one is refused.
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
   /** Returns a folder for the servers' data, which does not outlast a lab run. */
@@ -86,9 +98,13 @@ public final class Processes implements AutoCloseable {
    * between sessions first, and PostgreSQL makes one for each of its processes. Without this, all
    * the members together get as much as one of those.
    */
-  public Child start(String kind, String name, ProcessBuilder builder) throws IOException {
-    if (System.getProperty("os.name").equals("Linux")) {
-      List<String> command = new ArrayList<>(List.of("setsid"));
+  public synchronized Child start(String kind, String name, ProcessBuilder builder)
+      throws IOException {
+    if (ending) {
+      throw new IOException(name + " was not started, since the run is ending");
+    }
+    if (!NEW_SESSION.isEmpty()) {
+      List<String> command = new ArrayList<>(NEW_SESSION);
       if (lightKinds.contains(kind)) {
         command.addAll(WITH_LEAST_WEIGHT);
       }
@@ -119,7 +135,10 @@ public final class Processes implements AutoCloseable {
   /** Ends every process, and waits for that. */
   @Override
   public void close() {
-    toReaper.close();
+    synchronized (this) {
+      ending = true;
+      toReaper.close();
+    }
     reaper.onExit().join();
   }
 }

@@ -25,7 +25,7 @@ final class Reaper {
   /** The arguments are folders to delete at the end. */
   public static void main(String[] folders) throws IOException {
     List<ProcessHandle> children = new CopyOnWriteArrayList<>();
-    // A hook, because Ctrl-C reaches this process at the same moment as the lab.
+    // A hook, because outside Linux Ctrl-C reaches this process too.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(children, folders)));
     new BufferedReader(new InputStreamReader(System.in, StandardCharsets.US_ASCII))
         .lines()

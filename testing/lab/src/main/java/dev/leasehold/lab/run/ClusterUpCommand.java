@@ -71,14 +71,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
           """,
           Cluster.coordinators(cluster.file()), cluster.path(), folder);
       CountDownLatch stopping = new CountDownLatch(1);
-      // The ports must be free by the time that the command returns, or the next one is refused.
-      Runtime.getRuntime()
-          .addShutdownHook(
-              new Thread(
-                  () -> {
-                    stopping.countDown();
-                    processes.close();
-                  }));
+      Runtime.getRuntime().addShutdownHook(new Thread(stopping::countDown));
       while (!stopping.await(CHECK_MILLIS, TimeUnit.MILLISECONDS)) {
         cluster.checkRunning();
       }
