@@ -549,6 +549,8 @@ class ArgumentsTest {
                       assertThat(argumentsOf(retry).earlierFingerprints())
                           .anyMatch(earlier -> Fingerprints.match(earlier, stored)));
           requireAllDiffer(stored, newOrder("ab"));
+          assertThat(argumentsOf(newer("ab")).earlierFingerprints())
+              .noneMatch(earlier -> Fingerprints.match(earlier, stored));
         });
   }
 
