@@ -72,8 +72,8 @@ public interface History<V> {
    *
    * @param version the {@link Listing#version} at which the caller looked at the key
    * @return false, with nothing changed, if the key is no longer at that version
-   * @throws IllegalArgumentException if the state is not one of this key, or its time to live has
-   *     run out
+   * @throws IllegalArgumentException if the state is not one of this key
+   * @throws UpdateFailedException if its time to live has run out
    */
   boolean restore(String key, State<V> state, long version, @Nullable RequestId id);
 

@@ -74,8 +74,9 @@ public interface Store extends AutoCloseable {
    *
    * <ul>
    *   <li>While a table's {@link HistorySetting} is on, it rejects a commit in which a write of
-   *       that table lacks {@link Attachment.Records}. An earlier copy that has landed still
-   *       counts.
+   *       that table lacks {@link Attachment.Records}. While any table's is on, it also rejects a
+   *       write that erases and lacks them, since that member would leave the key's arguments in
+   *       other histories. An earlier copy that has landed still counts.
    *   <li>It files a commit's records in the step in which that lands. Those of a table whose
    *       setting is off are dropped, and the commit lands.
    *   <li>A write that {@linkplain Commit.Write#erases erases} first removes all of its key's

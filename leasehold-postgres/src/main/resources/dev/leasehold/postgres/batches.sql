@@ -129,9 +129,11 @@ BEGIN
   -- The setting needs no lock. A key's next commit is sent after this one has ended, and so finds none older.
   IF leasehold.has_history() THEN
     unfit := unfit || ARRAY(
-      SELECT w.commit FROM (SELECT unnest(commits), unnest(keys), unnest(recorded)) AS w(commit, key, has_records)
-      WHERE w.has_records IS NOT TRUE AND leasehold.table_of(w.key) = ANY (ARRAY(
-        SELECT name FROM leasehold.history_tables WHERE name < '\xff' AND keep_millis > 0)));
+      SELECT w.commit FROM (SELECT unnest(commits), unnest(keys), unnest(recorded), unnest(erases))
+          AS w(commit, key, has_records, is_erasure),
+        (SELECT array_agg(name) AS names FROM leasehold.history_tables WHERE name < '\xff' AND keep_millis > 0) kept
+      WHERE w.has_records IS NOT TRUE AND kept.names IS NOT NULL
+        AND (w.is_erasure OR leasehold.table_of(w.key) = ANY (kept.names)));
   END IF;
   UPDATE leasehold.rows r SET
     epoch = w.epoch,

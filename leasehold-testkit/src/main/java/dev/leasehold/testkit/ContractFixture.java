@@ -3,6 +3,7 @@ package dev.leasehold.testkit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Commit.Write;
@@ -71,6 +72,13 @@ abstract class ContractFixture {
 
   static Write next(Write last, @Nullable String value) {
     return write(last.key(), last.epoch(), last.row().version() + 1, value);
+  }
+
+  /** Returns a write that erases, as a member of this release sends it to that store. */
+  static Write erasing(StoreClient store, Write write) {
+    return store.store().keepsHistory()
+        ? erasing(write).with(new Attachment.Records(List.of()))
+        : erasing(write);
   }
 
   static Write erasing(Write write) {

@@ -237,6 +237,16 @@ abstract class HistoryContract extends ScanContract {
   }
 
   @Test
+  void aMemberThatKnowsNoHistoryErasesNoKeyOfAnyTable() throws Exception {
+    StoreClient store = keeping();
+    assumeTrue(store.store().canErase());
+    Write first = firstWrite(store, elsewhere("ada"), "v");
+    assertThat(store.commit(commit(first))).isTrue();
+    assertThat(store.commit(commit(erasing(next(first, null))))).isFalse();
+    assertThat(store.commit(commit(erasing(store, next(first, null))))).isTrue();
+  }
+
+  @Test
   void anErasedKeysArgumentsLeaveItsPartnersRecordsThoughItsOwnTableKeepsNone() throws Exception {
     StoreClient store = keeping();
     Write own = firstWrite(store, elsewhere("ada"), "v");

@@ -79,7 +79,7 @@ abstract class ReceiptContract extends RowContract {
     Write neighbour = archiving(firstWrite(store, key("bo"), "shield"), before);
     assertThat(store.commit(commit(first, neighbour))).isTrue();
 
-    Write erase = erasing(archiving(next(first, null), alongside));
+    Write erase = erasing(store, archiving(next(first, null), alongside));
     Commit erasure = commit(erase);
     assertThat(store.commit(erasure)).isTrue();
     assertThat(store.commit(erasure)).isTrue();
@@ -91,7 +91,7 @@ abstract class ReceiptContract extends RowContract {
     assertArchived(store, neighbour.key(), before);
 
     // A key that is written again in the erasing commit has a value, and may share that commit.
-    assertThat(store.commit(commit(next(neighbour, "axe"), erasing(next(reborn, "club")))))
+    assertThat(store.commit(commit(next(neighbour, "axe"), erasing(store, next(reborn, "club")))))
         .isTrue();
     assertArchived(store, ada, before.erased(), alongside.erased(), datedBack.erased());
     assertArchived(store, neighbour.key(), before);
@@ -106,7 +106,7 @@ abstract class ReceiptContract extends RowContract {
     Write first = archiving(firstWrite(store, ada, "sword"), receipt);
     assertThat(store.commit(commit(first))).isTrue();
     Write unclaimed = write(key("unclaimed"), epoch, 1, "x");
-    assertThat(store.commit(commit(erasing(next(first, null)), unclaimed))).isFalse();
+    assertThat(store.commit(commit(erasing(store, next(first, null)), unclaimed))).isFalse();
     assertArchived(store, ada, receipt);
   }
 

@@ -211,7 +211,7 @@ class HistoryTest extends ClusterTest {
     assertThatThrownBy(() -> history.at("ada", start.minusSeconds(1)))
         .hasMessageContaining("reaches back to " + start);
     assertThatThrownBy(() -> history.restore("ada", brief, 0, null))
-        .hasMessageContaining("was to expire");
+        .hasMessageContaining("time to live has run out");
   }
 
   @Test
@@ -266,6 +266,35 @@ class HistoryTest extends ClusterTest {
             "deposit(ERASED)[inventory/ada] 3>7",
             "pay(3)[bank/ada] 7>4");
     assertThatThrownBy(() -> history.at("ada", before)).hasMessageContaining("was erased at");
+  }
+
+  @Test
+  void aTransferJustAfterAnErasureKeepsItsArgument() {
+    history.keepFor(MONTH);
+    for (int round = 0; round < 20; round++) {
+      TableKey<Long> ada = a.banks().key("ada" + round);
+      TableKey<Long> bo = a.banks().key("bo" + round);
+      a.banks().prefer(ada.key());
+      a.banks().prefer(bo.key());
+      CompletableFuture.allOf(
+              a.banks().async().put(ada.key(), 1L),
+              a.banks().async().erase(ada.key()),
+              a.leasehold().transactAsync(PAY, ada, bo, 0L))
+          .join();
+      assertThat(story(bo.key())).containsExactly("pay(0)[bank/" + ada.key() + "] null>0");
+    }
+  }
+
+  @Test
+  void theRetryOfARestoreGetsItsFirstOutcomeAfterTheValueHasExpired() {
+    history.keepFor(MONTH);
+    a.banks().expiringAfter(Duration.ofHours(1)).put("ada", 2L);
+    History.Listing<Long> shown = history.list("ada", null, 1);
+    History.State<Long> brief = shown.entries().get(0).after();
+    RequestId ticket = RequestId.of("ticket-5", Instant.now());
+    assertThat(history.restore("ada", brief, shown.version(), ticket)).isTrue();
+    cluster.advanceTime(Duration.ofHours(2));
+    assertThat(history.restore("ada", brief, shown.version(), ticket)).isTrue();
   }
 
   @Test

@@ -153,10 +153,6 @@ final class TableHistory<V> implements History<V> {
     Key key = calls.key(name);
     if (!(state instanceof PastState<V> past) || !past.key().equals(key)) {
       throw new IllegalArgumentException(state + " is not from the history of " + key);
-    } else if (past.stored().isDue(gate.clock)) {
-      throw new IllegalArgumentException(
-          "The value of %s was to expire at %s, so restoring it would only delete the key"
-              .formatted(past, past.expiresAt().orElseThrow()));
     }
     return gate.await(calls.restore(key, past.stored(), past.name(), version, id));
   }

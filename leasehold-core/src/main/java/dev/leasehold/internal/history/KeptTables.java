@@ -1,5 +1,6 @@
 package dev.leasehold.internal.history;
 
+import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.HistoryQuery;
@@ -27,6 +28,7 @@ final class KeptTables {
   private final Context context;
   private final Map<String, Told> tables = new HashMap<>();
   private boolean anyWasKept;
+  private long remindedAs;
 
   KeptTables(Context context) {
     this.context = context;
@@ -80,8 +82,18 @@ final class KeptTables {
     if (setting.isOn()) {
       told.keptIn = setting.era();
       anyWasKept = true;
+      remindCoordinator();
     } else if (setting.era() > told.keptIn) {
       told.keptIn = 0;
+    }
+  }
+
+  /** One that is rebuilt, or serves a restored store, would admit members that cannot record. */
+  private void remindCoordinator() {
+    Locator locator = context.locator();
+    if (locator != null && context.joined() && remindedAs != context.self().id()) {
+      remindedAs = context.self().id();
+      locator.useHistory(tooOld -> {});
     }
   }
 }

@@ -86,10 +86,10 @@ public final class KeyPast {
         next = walk.peek()) {
       later = walk.next();
     }
+    requireReaches(millis);
     if (later == null || walk.wasCutShort()) {
       return at(millis);
     }
-    requireReaches(millis);
     if (later.record.kind() == History.Kind.ERASE) {
       throw new IllegalArgumentException(
           "%s was erased at %s, with all of its history before that"

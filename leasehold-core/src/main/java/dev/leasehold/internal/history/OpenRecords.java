@@ -18,6 +18,9 @@ public final class OpenRecords {
   /** Whether one of its writes ran while this member knew of no history, so that it has a gap. */
   boolean lacksOne;
 
+  /** Whether the commit erases the key. It then has records whatever the table's setting. */
+  boolean erases;
+
   public OpenRecords(Key key, long storedVersion) {
     this.key = key;
     version = storedVersion + 1;
@@ -26,6 +29,13 @@ public final class OpenRecords {
   /** Returns the version that the commit will give the key. */
   public long version() {
     return version;
+  }
+
+  /** Drops the records so far, for a write that erases the key. */
+  public void erase() {
+    records = List.of();
+    lacksOne = false;
+    erases = true;
   }
 
   void add(HistoryRecord record) {
@@ -38,6 +48,7 @@ public final class OpenRecords {
   /** Starts on the commit after this one. */
   void advance() {
     version++;
+    erases = false;
     records = List.of();
     lacksOne = false;
   }

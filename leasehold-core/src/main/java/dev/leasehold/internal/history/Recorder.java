@@ -47,7 +47,7 @@ public final class Recorder {
 
   /** Returns whether a write that has just run must be given to {@link #record} for this key. */
   public boolean wants(OpenRecords open) {
-    open.lacksOne |= !tables.isKept(open.key);
+    open.lacksOne |= !open.erases && !tables.isKept(open.key);
     return !open.lacksOne;
   }
 
@@ -68,7 +68,6 @@ public final class Recorder {
       boolean expired = before.bytes() != null && after.bytes() == null;
       return expired ? add(open, Cause.EXPIRE, null, List.of(), before, after) : 0;
     } else if (cause.kind() == History.Kind.ERASE) {
-      open.records = List.of();
       return add(open, cause, receipt.id(), List.of(), Value.ABSENT, after);
     }
     return add(open, cause, receipt.id(), partners(open, all), before, after);

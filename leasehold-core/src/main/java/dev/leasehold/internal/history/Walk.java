@@ -36,7 +36,15 @@ final class Walk {
       passed = 0;
       cutShort = page.records().isEmpty();
     }
-    return passed < page.records().size() ? page.records().get(passed) : null;
+    HistoryRecord next = passed < page.records().size() ? page.records().get(passed) : null;
+    return next == null || isLeftOver(next) ? null : next;
+  }
+
+  /** Beyond the horizon a gap is no damage: a move may show some of what was being dropped. */
+  private boolean isLeftOver(HistoryRecord record) {
+    return record.timeMillis() <= page.horizonMillis()
+        && value != null
+        && !Undo.left(record.undo(), value.bytes());
   }
 
   /** Whether there was another record when the store was last asked. */

@@ -40,6 +40,12 @@ public final class Batch {
   /** The earliest of its loans' {@linkplain Loan#promisedMillis promises}. */
   long promisedMillis = Long.MAX_VALUE;
 
+  /**
+   * Whether it ends with an erasure, which takes the arguments of all transactions up to its
+   * commit.
+   */
+  private boolean erases;
+
   private boolean hasVacantLoan;
 
   private @Nullable ByteBudget budget;
@@ -64,6 +70,7 @@ public final class Batch {
   /** Takes over a job's loans, and counts all that it now holds against the store's budget. */
   void grow(Job job, long resultBytes, int ownValueBytes, Budgets budgets) {
     bytes += resultBytes;
+    erases |= job.ask() instanceof Ask.Erase;
     Stamp stamp = ((Ask.Write) job.ask()).stamp();
     if (stamp.supplied()) {
       // Its receipt is on each key. The limit on jobs bounds those on the owned one.
@@ -122,7 +129,7 @@ public final class Batch {
   }
 
   public boolean isFull() {
-    return jobs.size() >= MAX_JOBS || bytes >= MAX_BYTES;
+    return erases || jobs.size() >= MAX_JOBS || bytes >= MAX_BYTES;
   }
 
   public long sentNanos() {

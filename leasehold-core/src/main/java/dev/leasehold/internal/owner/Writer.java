@@ -300,8 +300,18 @@ final class Writer {
     boolean asShown = state.isAt(restore.version());
     Value result = asShown ? Puts.YES : Puts.NO;
     List<Value> values = List.of(asShown ? restore.value() : draft.value);
-    Effect effect = new Effect(Receipt.Outcome.APPLIED, values, result, null);
-    record(job, List.of(draft), effect, state, new Result.Done(effect.outcome(), result, null));
+    Effect effect =
+        restore.value().isDue(context.env.clock())
+            ? Effect.failed(
+                "The value's time to live has run out, so restoring it would only delete the key",
+                List.of(draft.value))
+            : new Effect(Receipt.Outcome.APPLIED, values, result, null);
+    record(
+        job,
+        List.of(draft),
+        effect,
+        state,
+        new Result.Done(effect.outcome(), effect.result(), null));
   }
 
   private void erase(Job job, KeyState state) {
@@ -310,6 +320,9 @@ final class Writer {
       return;
     }
     state.draft().ledger.erase();
+    if (context.store().keepsHistory()) {
+      state.draft().records.erase();
+    }
     // By this its caller, and any retry, tells the key's earlier transactions from its later ones.
     Value version = Value.of(Codecs.int64().encode(state.draft().records.version()));
     Effect effect = new Effect(Receipt.Outcome.APPLIED, List.of(Value.ABSENT), version, null);

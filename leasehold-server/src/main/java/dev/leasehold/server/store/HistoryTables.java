@@ -23,6 +23,10 @@ final class HistoryTables {
     return !tables.isEmpty();
   }
 
+  boolean keepsAny() {
+    return tables.values().stream().anyMatch(table -> table.setting().isOn());
+  }
+
   TableHistory of(String table) {
     TableHistory known = tables.get(table);
     return known == null ? TableHistory.starting(HistorySetting.none(table)) : known;

@@ -29,7 +29,8 @@ final class HistoryUpkeep {
     if (!state.summary.history.inUse() || state.summary.loading) {
       return;
     }
-    Age age = new Age(env.clock().wallMillis());
+    // A slow clock must not date the end of a period before the records in it.
+    Age age = new Age(Math.max(env.clock().wallMillis(), state.history.lastRecordMillis));
     if (!aging && state.history.isDue(age)) {
       aging = true;
       proposals.propose(age, outcome -> aging = false);

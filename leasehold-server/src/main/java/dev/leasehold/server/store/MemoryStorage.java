@@ -39,6 +39,11 @@ public final class MemoryStorage implements Storage {
   }
 
   @Override
+  public void deleteRange(byte[] from, byte[] to) {
+    expire(from, to);
+  }
+
+  @Override
   public void expire(byte[] from, byte[] to) {
     records.subMap(from, to).clear();
   }

@@ -163,6 +163,12 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
+  public void deleteRange(byte[] from, byte[] to) {
+    expire(from, to);
+    freeze(false);
+  }
+
+  @Override
   public void expire(byte[] from, byte[] to) {
     expired.removeIf(range -> Arrays.equals(range.from(), from));
     expired.add(new Database.Range(from, to));

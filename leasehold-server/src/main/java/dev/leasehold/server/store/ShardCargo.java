@@ -96,6 +96,7 @@ final class ShardCargo implements Cargo {
   @Override
   public void watch(@Nullable Consumer<Item> watcher) {
     storage.watcher = watcher;
+    state.history.isBeingCopied = watcher != null;
   }
 
   @Override

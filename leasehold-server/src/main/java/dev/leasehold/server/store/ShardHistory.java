@@ -31,6 +31,12 @@ final class ShardHistory {
    */
   boolean mayHaveMarks = true;
 
+  /** Whether this replica is sending keys to another shard. It is not replicated. */
+  boolean isBeingCopied;
+
+  /** The time of the last record that this replica has filed. It is not replicated. */
+  long lastRecordMillis;
+
   private long filedRecords;
   private long filedBytes;
 
@@ -52,9 +58,10 @@ final class ShardHistory {
             storage.bytesIn(Records.HISTORY, Records.HISTORY_END)));
   }
 
-  /** Whether a write would go around its table's history. */
+  /** Whether a write would go around its table's history, or erase a key and not its arguments. */
   boolean bars(Commit.Write write) {
-    return tables.kept(write.key().table()) != null && write.records() == null;
+    return (write.erases() ? tables.keepsAny() : tables.kept(write.key().table()) != null)
+        && write.records() == null;
   }
 
   /**
@@ -87,6 +94,7 @@ final class ShardHistory {
                 HistoryLayout.mentionKey(setting, period, partner.key(), name, version),
                 HistoryLayout.versionValue(partner.version())));
     filedRecords += records.size();
+    lastRecordMillis = records.get(records.size() - 1).timeMillis();
   }
 
   private void add(byte[] key, byte[] value) {
@@ -98,13 +106,18 @@ final class ShardHistory {
     replace(tables.of(setting.table()).given(setting));
   }
 
-  /** Whether this step would change anything. */
+  /** Whether this step would change anything, and would leave no move with a part of a period. */
   boolean isDue(Age step) {
-    return tables.all().stream().anyMatch(table -> !aged(table, step).equals(table));
+    return !isBeingCopied
+        && !holdings.holdsOthers()
+        && tables.all().stream().anyMatch(table -> !aged(table, step).equals(table));
   }
 
   void age(Age step) {
-    tables.all().forEach(table -> replace(aged(table, step)));
+    // A period that is due here may hold young records of keys that are on their way in.
+    if (!holdings.holdsOthers()) {
+      tables.all().forEach(table -> replace(aged(table, step)));
+    }
   }
 
   private TableHistory aged(TableHistory table, Age step) {
@@ -127,7 +140,7 @@ final class ShardHistory {
   }
 
   private void expire(TableHistory table) {
-    storage.expire(
+    storage.deleteRange(
         HistoryLayout.startOf(table.setting().table()),
         HistoryLayout.startOf(table.setting(), table.floor()));
   }

@@ -58,6 +58,9 @@ public interface Storage extends AutoCloseable {
   /** Lets the storage drop a range when it suits. It contains all earlier ones that start alike. */
   void expire(byte[] from, byte[] to);
 
+  /** As {@link #expire}, but a record that is put into the range afterwards stays. */
+  void deleteRange(byte[] from, byte[] to);
+
   /** Reads the first page of a range, which may miss recent changes. It excludes {@code to}. */
   CompletableFuture<List<Entry>> scan(byte[] from, byte[] to);
 

@@ -21,7 +21,7 @@ import java.util.TreeMap;
  */
 record TableHistory(
     HistorySetting setting, long floor, long horizonMillis, NavigableMap<Long, Long> periods) {
-  /** A read seeks in every period, and a record outlives its time by up to one and a half. */
+  /** A read seeks in every period, and a record outlives its time by up to one. */
   private static final int PERIODS_KEPT = 16;
 
   /** The end of a period that has not been closed. */
@@ -46,7 +46,10 @@ record TableHistory(
     return starting(newer);
   }
 
-  /** Returns the state of a shard that has the records of both. */
+  /**
+   * Returns the state of a shard that has the records of both. A period that only one has dropped
+   * lives on, since the other may have filed in it much later.
+   */
   TableHistory merge(TableHistory other) {
     HistorySetting newer = setting.newer(other.setting);
     if (!isInEraOf(other.setting)) {
@@ -55,7 +58,7 @@ record TableHistory(
     NavigableMap<Long, Long> all = new TreeMap<>(periods);
     other.periods.forEach((id, endMillis) -> all.merge(id, endMillis, Math::max));
     return new TableHistory(
-        newer, Math.max(floor, other.floor), Math.max(horizonMillis, other.horizonMillis), all);
+        newer, Math.min(floor, other.floor), Math.max(horizonMillis, other.horizonMillis), all);
   }
 
   private boolean isInEraOf(HistorySetting other) {
@@ -80,8 +83,7 @@ record TableHistory(
     for (Map.Entry<Long, Long> period : periods.headMap(last).entrySet()) {
       // This also mends an end that a wrong clock has put in the future.
       long endMillis = Math.min(period.getValue(), later);
-      // The half period is for records that may yet move here, from a shard that closed it later.
-      boolean due = earlier - endMillis - lengthMillis / 2 >= setting.keepMillis();
+      boolean due = earlier - endMillis >= setting.keepMillis();
       if (period.getKey() < floor || (due && left.isEmpty())) {
         nextFloor = Math.max(nextFloor, period.getKey() + 1);
         nextHorizon = Math.max(nextHorizon, endMillis);
@@ -98,7 +100,7 @@ record TableHistory(
     return periods.tailMap(floor, true).descendingKeySet();
   }
 
-  /** Returns the horizon, counting the periods that a merge has just put below the floor. */
+  /** Returns the horizon, counting a period that is still below the floor. */
   long horizonAt(long nowMillis) {
     return periods.headMap(floor).values().stream()
         .map(endMillis -> Math.min(endMillis, nowMillis))

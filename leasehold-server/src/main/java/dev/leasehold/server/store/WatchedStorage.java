@@ -64,6 +64,11 @@ final class WatchedStorage implements Storage {
   }
 
   @Override
+  public void deleteRange(byte[] from, byte[] to) {
+    storage.deleteRange(from, to);
+  }
+
+  @Override
   public void expire(byte[] from, byte[] to) {
     storage.expire(from, to);
   }

@@ -96,11 +96,23 @@ class HistoryAgeTest extends ThreeShards {
   }
 
   @Test
-  void aPeriodThatOneOfTwoShardsHasDroppedCountsAsDroppedOnceTheyMerge() {
+  void aPeriodThatOnlyOneOfTwoShardsHasDroppedLivesOnOnceTheyMerge() {
     TableHistory stalled = TableHistory.starting(setting(1, 1, 16)).aged(100, 100);
     TableHistory merged = stalled.merge(stalled.aged(110, 110).aged(200, 200));
-    assertThat(merged.whole()).containsExactly(200L, 110L);
-    assertThat(merged.horizonAt(201)).isEqualTo(201);
-    assertThat(merged.aged(202, 202).horizonAt(300)).isEqualTo(202);
+    assertThat(merged.horizonAt(201)).isEqualTo(110);
+    assertThat(merged.aged(202, 202).aged(217, 217).whole()).contains(100L);
+    assertThat(merged.aged(202, 202).aged(218, 218).whole()).doesNotContain(100L);
+  }
+
+  @Test
+  void aClockThatWasSlowWhileARecordWasFiledDoesNotShortenItsTime() {
+    long aheadMillis = 3 * KEEP_MILLIS;
+    cluster
+        .commit(HistoryCluster.tradeAt(TestShards.START_MILLIS + aheadMillis, 1, "w", false, a))
+        .join();
+    cluster.pass(20_000);
+    cluster.wallSkewMillis = aheadMillis;
+    cluster.pass(KEEP_MILLIS - 25_000);
+    assertThat(history.words(a)).containsExactly("w");
   }
 }

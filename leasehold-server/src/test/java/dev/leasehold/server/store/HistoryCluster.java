@@ -31,12 +31,16 @@ record HistoryCluster(TestShards shards) {
    * Returns a transaction whose argument is "argument" and whose undo is "undo", each plus a word.
    */
   static Commit trade(long version, String word, boolean erases, Key... keys) {
+    return tradeAt(TestShards.START_MILLIS, version, word, erases, keys);
+  }
+
+  static Commit tradeAt(long millis, long version, String word, boolean erases, Key... keys) {
     List<Commit.Write> writes = new ArrayList<>();
     for (Key key : keys) {
       HistoryRecord record =
           new HistoryRecord(
               new History.Id(version, 0),
-              TestShards.START_MILLIS,
+              millis,
               History.Kind.PROCEDURE,
               new RequestId("order-9", 0, 0, TestShards.START_MILLIS),
               "trade",
