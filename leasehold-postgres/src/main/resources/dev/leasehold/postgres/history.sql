@@ -53,14 +53,18 @@ BEGIN
   PERFORM leasehold.enter_3(ticket, known_lineage, declared);
   -- The purge holds this too, so none goes on by a shorter time once a longer one has been confirmed.
   PERFORM pg_advisory_xact_lock(1818583411, 6);
-  PERFORM leasehold.begin_history();
-  INSERT INTO leasehold.history_tables (name, id)
-    SELECT wanted, max(id) + 1 FROM leasehold.history_tables ON CONFLICT DO NOTHING;
+  -- A member first sends no setting at all, to see that it could. That must shut no old release out.
+  IF new_revision > 0 THEN
+    PERFORM leasehold.begin_history();
+    INSERT INTO leasehold.history_tables (name, id)
+      SELECT wanted, max(id) + 1 FROM leasehold.history_tables ON CONFLICT DO NOTHING;
+  END IF;
   UPDATE leasehold.history_tables SET
     revision = new_revision, era = new_era, keep_millis = keep, since_millis = since
     WHERE name = wanted AND (era, revision, keep_millis, since_millis) < (new_era, new_revision, keep, since);
   SELECT leasehold.setting_bytes(revision, era, keep_millis, since_millis) INTO answer
     FROM leasehold.history_tables WHERE name = wanted;
+  answer := coalesce(answer, leasehold.setting_bytes(0, 0, 0, 0));
   COMMIT;
 END $$;
 
