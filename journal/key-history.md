@@ -77,12 +77,25 @@ Splitting each argument into one share for each key would have made that atomic,
 | The coordinator's bar keeps old members out | Real processes: after a rebuild, 0.8.0's `erase` succeeded and left the arguments | Both stores reject an erasure without records while any history is on, and members renew the bar |
 | A version tells the transactions before an erasure from those after | Real processes: one that followed it in the same commit lost its argument | An erasure ends its batch |
 | A restore can be checked for expiry at its caller | Real processes: the retry of an applied one was refused | The owner checks, after the receipts |
+| Asking the store first changes nothing | Real processes: on PostgreSQL it raised the format, and so shut 0.8.0 out | Only a real setting does |
+| The reader's clock is enough against a slow store | Real processes: not once the time has been lengthened | A change of the time also moves the history's start |
 
 ## What it costs
 
-[The docs](../docs/history.md#cost) have the runs, which were made before the last five of those fixes. Writes' p99 stayed within 25 ms at 1.6 million calls a second in three runs of three without history, and at 2 million in one.
+[The docs](../docs/history.md#cost) have the runs, which were made before the last eight of those fixes. Writes' p99 stayed within 25 ms at 1.6 million calls a second in three runs of three without history, and at 2 million in one.
 With history it did at 1.6 million in one run of three, and never at 2 million. So **80% of the sustained rate is not shown**: 1.6 million with history looks like 2 million without (p99 24 to 43 against 21 to 40), which is just at the line, and the steps are coarse and short.
 The highest step with no failed call was 2.0, 2.0 and 2.5 million against 2.5, 3.0 and 3.0. The first run without history had a noisy host. Nothing was tuned. Each run's 11 million records agreed with its callers.
+
+A table without history, on the build before history and the one with it, by the same command in three runs of each, in turn. The first run had a noisy host:
+
+| | Median write | Write p99 | Cores |
+|---|---|---|---|
+| 750,000 a second, before | 5.98, 2.73, 2.69 | 49, 8.9, 10 | 25.9, 24.2, 24.4 |
+| after | 2.81, 2.80, 2.81 | 8.2, 8.5, 8.8 | 24.0, 24.2, 24.6 |
+| 2 million, before | 7.13, 6.69, 5.86 | 62, 124, 38 | 25.9, 26.1, 25.9 |
+| after | 5.92, 7.23, 5.95 | 74, 504, 44 | 25.9, 26.5, 26.0 |
+
+CPU is the same. The median at the lower rate is 0.1 ms above that of the two quiet runs before. In the run with 504 ms, 4,335 calls failed; the cause was not looked for.
 
 ## Checks
 

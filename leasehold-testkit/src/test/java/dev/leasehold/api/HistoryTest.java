@@ -298,6 +298,15 @@ class HistoryTest extends ClusterTest {
   }
 
   @Test
+  void aLongerTimeReachesNoFurtherBackWhileTheStoresClockIsBehind() {
+    history.keepFor(Duration.ofHours(1));
+    Instant start = history.list("ada", null, 1).since();
+    cluster.advanceTime(Duration.ofHours(3));
+    history.keepFor(MONTH);
+    assertThat(history.list("ada", null, 1).since()).isAfter(start.plus(Duration.ofHours(1)));
+  }
+
+  @Test
   void aDiscardedHistoryDoesNotComeBack() {
     assertThat(history.keptFor()).isEmpty();
     assertThatThrownBy(() -> history.keepFor(Duration.ZERO)).hasMessageContaining("1 second to");

@@ -31,6 +31,10 @@ public final class OpenRecords {
     return version;
   }
 
+  public boolean isEmpty() {
+    return records.isEmpty();
+  }
+
   /** Drops the records so far, for a write that erases the key. */
   public void erase() {
     records = List.of();

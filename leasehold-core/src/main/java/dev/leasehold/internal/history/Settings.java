@@ -33,7 +33,9 @@ public final class Settings {
     if (!begins && present.keepMillis() == keepMillis) {
       return present;
     }
-    long sinceMillis = begins ? nowMillis : present.sinceMillis();
+    // A longer time brings back nothing that the shorter one has let go.
+    long sinceMillis =
+        begins ? nowMillis : Math.max(present.sinceMillis(), nowMillis - present.keepMillis());
     return new HistorySetting(
         table, present.revision() + 1, present.era(), keepMillis, sinceMillis);
   }

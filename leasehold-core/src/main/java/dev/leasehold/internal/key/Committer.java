@@ -66,8 +66,14 @@ public final class Committer {
         state == null
             ? openOnLoans.computeIfAbsent(job.key(), lead -> new Batch())
             : state.openBatch();
-    batch.grow(job, resultBytes, state == null ? 0 : state.draft().value.size(), budgets);
+    batch.grow(job, resultBytes, state == null ? 0 : valueBytes(state), budgets);
     jobs.answerAfter(batch, job, result);
+  }
+
+  /** A record may hold the old value, so the deletion of a large one counts as large work. */
+  private static int valueBytes(KeyState state) {
+    Draft draft = state.draft();
+    return Math.max(draft.value.size(), draft.records.isEmpty() ? 0 : state.entry.size());
   }
 
   /** Whether another transaction that has borrowed every key may run on this lead. */
