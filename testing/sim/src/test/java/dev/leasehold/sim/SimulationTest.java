@@ -31,7 +31,7 @@ class SimulationTest {
 
   @Test
   void nothingIsLostOrServedFromOldOrEmptyDisks() throws ReflectiveOperationException {
-    assertThat(Main.run("--seeds", "300", "--recovery")).isZero();
+    assertThat(Main.run("--seeds", "480", "--recovery")).isZero();
   }
 
   @Test

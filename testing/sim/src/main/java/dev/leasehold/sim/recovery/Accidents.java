@@ -116,7 +116,9 @@ final class Accidents {
     site.requireService();
     // Snapshots that lack nothing would rightly serve, and so make the true folders the old ones.
     long held = others.values().stream().mapToLong(Folder::entries).max().orElseThrow();
+    long endNanos = world.now() + 120 * SECOND;
     while (group.stream().anyMatch(host -> host.folder.entries() <= held)) {
+      world.require(world.now() < endNanos, "recovery", () -> group + " log nothing");
       site.requireService();
     }
     // A witness that is not heard in time is beyond the promises.
