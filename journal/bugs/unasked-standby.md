@@ -33,4 +33,7 @@ Those two refusals now commit locally, and a session that has failed goes on fro
 which the slow one had turned into retries. So a start tries every host that calls itself a primary.
 In three runs of five restarts each, the first write then took 1.8 to 2.1 s, of which 1.5 s is the anchor's quiet time. The two changes were not measured apart.
 
+A model-run test then showed the price of always moving on. With a frozen third host in the URL, one dropped connection to a healthy primary cost 5 to 11 s, against 47 ms before.
+A session now stays with a host that has only closed its connection (`PrimaryTest`).
+
 Both other programs passed three times, with exactly 32 server processes. `StandbysTest`, `DurabilityTest` and `DeposedPrimaryTest` each fail with their fix taken out.

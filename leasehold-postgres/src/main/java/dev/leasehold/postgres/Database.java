@@ -55,6 +55,9 @@ final class Database {
       return this;
     }
 
+    /** Hears that the other end has closed a connection, which says nothing against its host. */
+    default void dropped() {}
+
     /** Returns which of the hosts a session's connector chose last. */
     default int host() {
       return 0;

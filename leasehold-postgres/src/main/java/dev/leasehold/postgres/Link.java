@@ -1,12 +1,14 @@
 package dev.leasehold.postgres;
 
 import dev.leasehold.internal.log.Logs;
+import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -44,6 +46,9 @@ class Link implements AutoCloseable {
 
   private static final long WARNING_GAP_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int PROBE_MILLIS = 500;
+
+  /** The socket was closed, an operator ended the server's process, or another one crashed. */
+  private static final Set<String> DROPPED = Set.of("08006", "57P01", "57P02");
 
   private static final Logger LOG = Logs.of(Link.class);
 
@@ -118,6 +123,9 @@ class Link implements AutoCloseable {
         result.next();
         return result.getObject(1);
       }
+    } catch (SQLException e) {
+      noteIfDropped(e);
+      throw e;
     } finally {
       cancellation.cancel(false);
     }
@@ -143,6 +151,9 @@ class Link implements AutoCloseable {
     try (Statement statement = open.createStatement()) {
       statement.execute(sql);
       checkWarnings(statement.getWarnings());
+    } catch (SQLException e) {
+      noteIfDropped(e);
+      throw e;
     } finally {
       cancellation.cancel(false);
     }
@@ -207,16 +218,24 @@ class Link implements AutoCloseable {
     return open;
   }
 
-  private static boolean answers(Connection open) {
+  private void noteIfDropped(SQLException failure) {
+    if (DROPPED.contains(String.valueOf(failure.getSQLState()))
+        && !(failure.getCause() instanceof SocketTimeoutException)) {
+      connector.dropped();
+    }
+  }
+
+  private boolean answers(Connection open) {
     try {
       waitAtMost(open, PROBE_MILLIS);
-      if (!open.isValid(0)) {
-        return false;
+      try (Statement empty = open.createStatement()) {
+        empty.execute("");
       }
       waitAtMost(open, PATIENCE_SECONDS * 1000);
       return true;
     } catch (SQLException e) {
       LOG.debug("An idle connection is broken", e);
+      noteIfDropped(e);
       return false;
     }
   }

@@ -59,15 +59,22 @@ final class Primary implements Database.Connector {
   }
 
   /**
-   * One session's search. It connects anew only after a failure, so it goes on from the next host.
-   * A deposed primary that still runs can then not keep it from the true one.
+   * One session's search. After a refusal or silence it goes on from the next host. A deposed
+   * primary that still runs can then not keep it from the true one.
    */
   private final class Search implements Database.Connector {
     private int host = -1;
+    private boolean wasDropped;
+
+    @Override
+    public void dropped() {
+      wasDropped = true;
+    }
 
     @Override
     public Connection connect() throws SQLException {
-      int first = host < 0 ? Math.max(0, lastFound) : host + 1;
+      int first = host < 0 ? Math.max(0, lastFound) : wasDropped ? host : host + 1;
+      wasDropped = false;
       SQLException failure = new SQLException("None of the store's hosts is a primary.", "08001");
       for (int i = 0; i < hosts.size(); i++) {
         int next = (first + i) % hosts.size();
