@@ -35,11 +35,15 @@ class DeposedPrimaryTest {
         .hasMessageContaining("lacks what the cluster wrote");
     // The deposed one is the URL's first host, and the next after the true one.
     TestMember running = member(memory, SERVER.postgres.url());
+    // While the true one takes no writes, every connection finds the deposed one.
+    TestServer.configure(SERVER.postgres.standbyPort(), "default_transaction_read_only", "on");
     TestServer.run(promoted, "select pg_terminate_backend(pid)" + processes);
-
-    assertThat(running.commit(write("ada", 1, 3, "3")).get()).isTrue();
+    var commit = running.commit(write("ada", 1, 3, "3"));
     TestServer.await(
         () -> TestServer.run(deposed, "select halted from leasehold.store").contains("t"));
+    TestServer.configure(SERVER.postgres.standbyPort(), "default_transaction_read_only", "off");
+
+    assertThat(commit.get()).isTrue();
     assertThat(TestServer.run(deposed, "select wait_event" + processes)).doesNotContain("SyncRep");
     assertThat(SERVER.log()).doesNotContain("canceling wait for synchronous replication");
   }

@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class LaneQueueTimeTest {
   private final List<Long> told = new ArrayList<>();
   private final Lane<Request> lane = new Lane<>(this::answer, Runnable::run, Lane.Kind.CHORES);
-  private final Consumer<Boolean> reply = unused -> told.add(lane.queuedNanos);
 
   @Test
   void aReplyIsToldHowLongItsRequestWaitedForABatch() throws Exception {
@@ -35,6 +33,6 @@ class LaneQueueTimeTest {
   }
 
   private void answer(Session session, List<Request> batch) {
-    batch.forEach(request -> request.answer(reply, true));
+    batch.forEach(request -> request.answer(unused -> told.add(lane.queuedNanos), true));
   }
 }
