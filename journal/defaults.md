@@ -95,6 +95,8 @@ Holding every read would have been the least code, but one shard's outage would 
 | A field came back after `--retire` with another default, and its stored zeros counted as set | Retiring let the entry forget the default, but removes only what is set | The default stays. Removing unset fields too would rewrite every key, and a running canary would put them back |
 | Changed defaults passed behind an interface with `@JsonDeserialize(as)`, a field's converter, and `@JsonMerge` | The outline followed the declared type | It follows what is read. A merged object has the defaults of the one that its holder has made |
 | Another enum's alias still excused a map's key | Only a leaf that was an enum had been mended | No alias counts if the leaf holds another constant with that text |
+| That mend made an alias unreadable beside a namesake, and none had ever read behind an interface | Any namesake counted. Aliases came from declared types only | Only a namesake that may be a fallback counts. Each enum that gets a shape gives its aliases |
+| A new field took a retired place of an array, and any `@Retired` excused all its places. A converter of elements hid ordinals | Names of places were not compared | A place's new name needs `@JsonAlias`, and `@Retired` excuses only the field that it names. The converter is run on each constant |
 | An enum went from names to ordinals, and its values became unreadable | A conversion fits any kind | A constant's former text must still read |
 | A default of `2e23` counted as set on another JDK | Its digits were compared | Its number is |
 

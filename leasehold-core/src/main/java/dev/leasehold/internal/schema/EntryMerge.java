@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -156,9 +157,28 @@ final class EntryMerge {
     Set<String> retired = build.retired(pair.own);
     return switch (line.step()) {
       case FIELD -> retired.contains(line.name());
-      case COLUMN -> !retired.isEmpty();
+      case COLUMN -> column(pair, line).filter(own -> retired.contains(own.name())).isPresent();
       default -> above;
     };
+  }
+
+  private Optional<Outline.Member> column(Pair pair, Line line) {
+    return Stream.ofNullable(build.outline(pair.own))
+        .flatMap(row -> row.members().stream())
+        .skip(Integer.parseInt(line.name()))
+        .findFirst();
+  }
+
+  /**
+   * A field that takes another's place looks like one with a new name, so that must be declared.
+   */
+  private static void requireSameColumn(Line known, Outline.Member own, String path) {
+    if (!known.aliases().contains(own.name())
+        && Collections.disjoint(known.aliases(), own.aliases())) {
+      throw refusal(
+          "%s is %s in this build, and %s in an earlier one. Give a new field a new last place. If it only has a new name, put the former in @JsonAlias",
+          path, own.name(), String.join(" or ", new TreeSet<>(known.aliases())));
+    }
   }
 
   private Line lacked(Pair pair, Line known, boolean retired) {
@@ -176,6 +196,9 @@ final class EntryMerge {
   }
 
   private Line shared(Names names, Line known, Line own, String path, boolean converts) {
+    if (!converts && own.step() == Step.COLUMN) {
+      column(names.pair(), own).ifPresent(member -> requireSameColumn(known, member, path));
+    }
     if (!converts && own.step() == Step.CONSTANT) {
       names.requireSameConstant(known, own, path);
     } else if (!converts && own.step() == Step.CLASS) {

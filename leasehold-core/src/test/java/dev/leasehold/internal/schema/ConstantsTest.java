@@ -17,6 +17,8 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import com.fasterxml.jackson.databind.util.StdConverter;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.json.JsonCodec;
@@ -316,6 +318,58 @@ class ConstantsTest {
   @Test
   void twoSubtypesDoNotSwapTheirIds() {
     Builds.of(Pet.class).refuses(Swapped.class, "$<a> and <b>");
+  }
+
+  record Prize(Aliased helm, Split boots) {}
+
+  record Prizes(
+      @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY) List<Prize> all) {}
+
+  @JsonDeserialize(as = Helm.class)
+  interface Reward {}
+
+  record Helm(Aliased grade) implements Reward {}
+
+  @Test
+  void anAliasReadsBesideANamesakeAndBehindAnInterface() {
+    assertThat(Builds.of().read(Prizes.class, "{'all':[{'helm':'EPIC','boots':'RARE'}]}").all())
+        .containsExactly(new Prize(Aliased.RARE, Split.RARE));
+    assertThat(Builds.of().read(Reward.class, "{'grade':'EPIC'}"))
+        .isEqualTo(new Helm(Aliased.RARE));
+  }
+
+  static final class Ordinal extends StdConverter<Enum<?>, Integer> {
+    @Override
+    @SuppressWarnings("EnumOrdinal")
+    public Integer convert(Enum<?> constant) {
+      return constant.ordinal();
+    }
+  }
+
+  record Cards(@JsonSerialize(contentConverter = Ordinal.class) List<Original> all) {}
+
+  record MoreCards(@JsonSerialize(contentConverter = Ordinal.class) List<Split> all) {}
+
+  @Test
+  void aConverterOfElementsHidesNoOrdinal() {
+    Builds.of(Cards.class).refuses(MoreCards.class, "$.all[]=0");
+  }
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Row(Two grade, int wear) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  @Retired("wear")
+  record ReusedRow(Two grade, int gems) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  @Retired("wear")
+  record RegradedRow(Inserted grade) {}
+
+  @Test
+  void retiringAPlaceOfAnArrayNeitherFreesItNorExcusesAnother() {
+    Builds.of(Row.class).refuses(ReusedRow.class, "$[1] is gems");
+    Builds.of(Row.class).refuses(RegradedRow.class, "$[0]=1");
   }
 
   record Coins(long coins) {}

@@ -172,7 +172,7 @@ class SchemaEntryTest {
   record Shifted(int id, int level, int count) {}
 
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  record Longer(int id, int amount, int level) {}
+  record Longer(int id, @JsonAlias("count") int amount, int level) {}
 
   @Test
   void aNewFieldTakesNoNameOrPlaceThatAnotherBuildUses() {

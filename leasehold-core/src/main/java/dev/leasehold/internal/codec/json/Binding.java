@@ -10,7 +10,6 @@ import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -39,7 +38,7 @@ abstract class Binding {
   volatile boolean hasObjectIds;
 
   /** For each enum constant and subtype, the texts that may stand for it. */
-  final Map<Object, Set<String>> synonyms = new HashMap<>();
+  final Map<Object, Set<String>> synonyms = new ConcurrentHashMap<>();
 
   /** The application's classes that a value can hold. */
   final Set<Class<?>> classes = new HashSet<>();

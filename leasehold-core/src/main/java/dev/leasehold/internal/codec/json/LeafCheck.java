@@ -1,6 +1,8 @@
 package dev.leasehold.internal.codec.json;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.leasehold.internal.codec.Comparison;
 import dev.leasehold.internal.codec.Contents;
 import dev.leasehold.internal.codec.Snapshots;
@@ -185,7 +187,25 @@ final class LeafCheck {
     Map<Object, Set<String>> named = new HashMap<>(in.binding.synonyms);
     named.values().removeIf(texts -> !texts.contains(seen));
     return named.values().removeIf(texts -> texts.contains(stored))
-        && named.keySet().stream().noneMatch(other -> Contents.holds(leaf, other));
+        && named.keySet().stream()
+            .noneMatch(other -> Contents.holds(leaf, other) && mayBeFallback(other, stored));
+  }
+
+  private boolean mayBeFallback(Object held, String text) {
+    try {
+      return held instanceof Enum<?> constant
+          && (constant
+                  .getDeclaringClass()
+                  .getField(constant.name())
+                  .isAnnotationPresent(JsonEnumDefaultValue.class)
+              || constant.equals(
+                  in.binding
+                      .mapped()
+                      .mapper
+                      .treeToValue(new TextNode(text), constant.getDeclaringClass())));
+    } catch (IOException | NoSuchFieldException | IllegalArgumentException readsNoSuchText) {
+      return false;
+    }
   }
 
   private void compareFields(String place, Node stored, Node seen, Node again) {

@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,14 @@ final class LeafOutlines {
     Object ofElements = config.getAnnotationIntrospector().findSerializationContentConverter(field);
     if (converter != null) {
       return outputOf(converter, field);
+    } else if (ofElements != null && type.isContainerType() && type.getContentType().isEnumType()) {
+      Converter<Object, Object> coding = shapes.provider.converterInstance(field, ofElements);
+      Shape coded = outputOf(ofElements, field);
+      Outline each = constants(type.getContentType().getRawClass(), coded, coding::convert);
+      return new ContainerOutline(
+          ContainerOutline.kindOf(type.isMapLikeType(), true),
+          () -> List.of(new Outline.Member("", Set.of(), each.kind(), each, null, false)),
+          List::of);
     } else if (ofElements != null && type.isContainerType()) {
       return container(type, true, outputOf(ofElements, field));
     } else if (FieldConversions.hasOwnSerializer(shapes, output, site)) {
@@ -242,13 +251,16 @@ final class LeafOutlines {
   }
 
   private Outline constants(ConvertedShape leaf) {
+    return constants(leaf.declared.getRawClass(), leaf, UnaryOperator.identity());
+  }
+
+  private Outline constants(Class<?> type, Shape written, UnaryOperator<Object> coding) {
     EnumConstant.Printer printer =
         constant -> {
-          Node json = binding.trace(leaf, constant, Map.of());
+          Node json = binding.trace(written, coding.apply(constant), Map.of());
           return json.isScalar() ? json.text : json.toJson();
         };
-    return new ContainerOutline(
-        leaf.kind(), List::of, () -> EnumConstant.allOf(leaf.declared.getRawClass(), printer));
+    return new ContainerOutline("converted", List::of, () -> EnumConstant.allOf(type, printer));
   }
 
   private Shape subtypes(

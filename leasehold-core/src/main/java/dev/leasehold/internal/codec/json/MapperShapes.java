@@ -204,6 +204,7 @@ final class MapperShapes {
   /** Returns whether each constant has one text that reads as it, alone or as a map's key. */
   private boolean nameConstants(
       ScalarShape scalar, Class<?> type, Shape leaf, UnaryOperator<Object> holding) {
+    TypeSurvey.addNames(type, binding); // The survey follows only declared types.
     try {
       for (Object constant : type.getEnumConstants()) {
         Object value = holding.apply(constant);

@@ -88,7 +88,7 @@ final class TypeSurvey {
     } else if (raw.isEnum()) {
       Annotations.refuseForeign(raw, ownMapper);
       note(ScalarShape.namesIn(raw).toString());
-      Arrays.stream(raw.getFields()).filter(Field::isEnumConstant).forEach(this::addNames);
+      addNames(raw, found);
     } else if (!isOfApplication(raw)) {
       note(raw.getName());
       custom |= raw == Iterable.class;
@@ -230,8 +230,15 @@ final class TypeSurvey {
         .anyMatch(c -> c.getParameterCount() == 1 && c.hasAnnotation(JsonCreator.class));
   }
 
+  /** Notes the texts that stand for each of an enum's constants. */
+  static void addNames(Class<?> type, Binding found) {
+    Arrays.stream(type.getFields())
+        .filter(Field::isEnumConstant)
+        .forEach(constant -> addNames(constant, found));
+  }
+
   @SuppressWarnings({"unchecked", "rawtypes"}) // Its type is an enum.
-  private void addNames(Field constant) {
+  private static void addNames(Field constant, Binding found) {
     JsonAlias aliases = constant.getAnnotation(JsonAlias.class);
     JsonProperty renamed = constant.getAnnotation(JsonProperty.class);
     Set<String> names = new HashSet<>(aliases == null ? List.of() : List.of(aliases.value()));
