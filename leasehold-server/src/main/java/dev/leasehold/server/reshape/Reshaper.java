@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -129,6 +130,9 @@ public final class Reshaper {
       nextTellNanos = now + TELL_GAP_NANOS;
       tell(plan.map());
     }
+    if (plan.isDone() && !logging) {
+      finishRemovals(plan.map());
+    }
     if (plan.isDone() || logging || !calls.isEmpty()) {
       return nextTellNanos;
     }
@@ -160,7 +164,7 @@ public final class Reshaper {
         move != null
             ? List.of(move.from())
             : IntStream.range(0, map.groups().size())
-                .filter(group -> !map.removed(group))
+                .filter(group -> !map.removed(group) && !hasLeft(group, map))
                 .boxed()
                 .toList();
     for (int group : groups) {
@@ -181,6 +185,23 @@ public final class Reshaper {
     }
   }
 
+  /**
+   * A rebuilt coordinator's map may lack the last step of a removal that the file shows as done.
+   */
+  private boolean hasLeft(int group, RangeMap map) {
+    return group < listed.groups().size()
+        && listed.replicas(group).isEmpty()
+        && !map.owners().contains(group);
+  }
+
+  private void finishRemovals(RangeMap map) {
+    for (int group = 0; group < map.groups().size() && !logging; group++) {
+      if (map.version() > 0 && !map.removed(group) && hasLeft(group, map)) {
+        change(new TreeMap<>(Map.of(group, List.of())), progress -> {});
+      }
+    }
+  }
+
   private void surveyed(Plan plan, Report last) {
     copied = last.copied();
     boolean quiet =
@@ -189,7 +210,10 @@ public final class Reshaper {
     Plan now = current();
     Plan next =
         plan.move() == null && quiet
-            ? now.next(group -> Objects.requireNonNull(reports.get(group)).needed())
+            ? now.next(
+                group ->
+                    !hasLeft(group, plan.map())
+                        && Objects.requireNonNull(reports.get(group)).needed())
             : now;
     endSurvey();
     Move move = next.move();

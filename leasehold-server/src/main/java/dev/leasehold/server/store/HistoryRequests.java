@@ -114,6 +114,11 @@ final class HistoryRequests {
 
   /** Logs one step after another, and answers when a search finds no mention. */
   void eraseArguments(Caller caller, EraseArguments request) {
+    eraseFrom(new byte[0], caller, request);
+  }
+
+  /** Each search goes on from the last, or it would pass over all that has been deleted so far. */
+  private void eraseFrom(byte[] mention, Caller caller, EraseArguments request) {
     reads.add(
         caller,
         write -> hasArgumentOf(write, request),
@@ -128,8 +133,8 @@ final class HistoryRequests {
               cursor -> {
                 Blank step =
                     new HistorySearch(cursor)
-                        .nextBlank(all, request.erased(), request.upToVersion(), own);
-                return () -> blank(caller, request, step);
+                        .nextBlank(all, request.erased(), request.upToVersion(), own, mention);
+                return () -> blank(caller, request, step, mention.length == 0);
               });
         });
   }
@@ -142,11 +147,14 @@ final class HistoryRequests {
             .toList());
   }
 
-  private void blank(Caller caller, EraseArguments request, Blank step) {
-    if (step.mentions().isEmpty()) {
+  private void blank(Caller caller, EraseArguments request, Blank step, boolean searchedAll) {
+    if (step.mentions().isEmpty() && searchedAll) {
       caller.verdict(true);
+    } else if (step.mentions().isEmpty()) {
+      eraseArguments(caller, request);
     } else if (leading.getAsBoolean()) {
-      proposals.propose(step, outcome -> eraseArguments(caller, request));
+      byte[] last = step.mentions().get(step.mentions().size() - 1);
+      proposals.propose(step, outcome -> eraseFrom(last, caller, request));
     }
   }
 

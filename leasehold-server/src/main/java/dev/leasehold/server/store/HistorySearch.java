@@ -12,6 +12,7 @@ import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -73,12 +74,13 @@ final class HistorySearch {
   }
 
   /** Returns the next step in erasing a key's arguments. It has no mention if none is left. */
-  Blank nextBlank(List<TableHistory> tables, Key erased, long upToVersion, Predicate<Key> own) {
+  Blank nextBlank(
+      List<TableHistory> tables, Key erased, long upToVersion, Predicate<Key> own, byte[] from) {
     Blank step = new Blank(erased, upToVersion, new ArrayList<>());
     for (TableHistory table : tables) {
       for (long period : table.whole()) {
         byte[] prefix = HistoryLayout.mentionsOf(table.setting(), period, erased);
-        cursor.seek(prefix);
+        cursor.seek(Arrays.mismatch(from, prefix) == prefix.length ? from : prefix);
         for (byte[] key = keyIn(prefix); key != null; key = nextIn(prefix)) {
           if (HistoryLayout.versionIn(cursor.value()) <= upToVersion
               && own.test(Place.of(key).key())) {

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.HistoryQuery;
+import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Row;
 import java.nio.file.Files;
@@ -39,6 +40,10 @@ class HistoryTest {
             SERVER.sql(
                 "select 1 from leasehold.records union select 1 from leasehold.history_tables"))
         .isEmpty();
+
+    HistorySetting none = HistorySetting.none(ON.table());
+    assertThat(member.client().setHistory(none)).isEqualTo(none);
+    assertThat(SERVER.sql("select format from leasehold.store")).containsExactly("3");
 
     member.client().setHistory(ON);
 
