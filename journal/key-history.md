@@ -73,16 +73,18 @@ Splitting each argument into one share for each key would have made that atomic,
 | Old members can be shut out first | A `keepFor` that an old shard held up had shut them out for nothing | The store is asked first |
 | Every shard keeps the setting | Not one that has lost all its disks. It recorded nothing, and its histories said that they were whole | `trust-disk` has the others give it back. A shard that first hears of an era which had already begun puts its horizon there |
 | When two shards' periods merge, one that either has dropped can go | Real processes: after a shard's outage of 70 s, a move or a restored backup lost records that were 2 s old, for 11 of 20 keys | The lower floor counts. A drop is in order with later puts, and waits for a move's end |
-| A shard's own clock can date the end of a period | Real processes: an hour behind and then put right, it dropped records early, and `at` gave a later value | The last record's time is a lower bound |
+| A shard's own clock can date the end of a period | Real processes: an hour behind and then put right, it dropped records early, and `at` gave a later value | The last record's time is a lower bound. PostgreSQL had the same fault, and files a record no earlier than its own time |
 | The coordinator's bar keeps old members out | Real processes: after a rebuild, 0.8.0's `erase` succeeded and left the arguments | Both stores reject an erasure without records while any history is on, and members renew the bar |
 | A version tells the transactions before an erasure from those after | Real processes: one that followed it in the same commit lost its argument | An erasure ends its batch |
 | A restore can be checked for expiry at its caller | Real processes: the retry of an applied one was refused | The owner checks, after the receipts |
 | Asking the store first changes nothing | Real processes: on PostgreSQL it raised the format, and so shut 0.8.0 out | Only a real setting does |
 | The reader's clock is enough against a slow store | Real processes: not once the time has been lengthened | A change of the time also moves the history's start |
+| A commit's budget can go by the new value's size | Real processes: 19 to 34% of 1,000 deletes of 400 KB ended as unknown | The old value counts too. None then failed in the embedded cluster; the first run was not repeated |
+| The search for arguments can start anew for each 128 | Real processes: 15 s for 100,000 transactions, and over 100 s for 400,000 | It goes on from the last. That was not timed |
 
 ## What it costs
 
-[The docs](../docs/history.md#cost) have the runs, which were made before the last eight of those fixes. Writes' p99 stayed within 25 ms at 1.6 million calls a second in three runs of three without history, and at 2 million in one.
+[The docs](../docs/history.md#cost) have the runs, which were made before most of those fixes. Writes' p99 stayed within 25 ms at 1.6 million calls a second in three runs of three without history, and at 2 million in one.
 With history it did at 1.6 million in one run of three, and never at 2 million. So **80% of the sustained rate is not shown**: 1.6 million with history looks like 2 million without (p99 24 to 43 against 21 to 40), which is just at the line, and the steps are coarse and short.
 The highest step with no failed call was 2.0, 2.0 and 2.5 million against 2.5, 3.0 and 3.0. The first run without history had a noisy host. Nothing was tuned. Each run's 11 million records agreed with its callers.
 

@@ -172,7 +172,7 @@ BEGIN
     INSERT INTO leasehold.records (version, era, filed_millis, time_millis, table_id, place, procedure_version, kind,
                                    argument_status, key, request, procedure, argument, undo, partners, partner_versions)
       SELECT r.version, t.era,
-             greatest((SELECT leasehold.now_millis()), t.horizon_millis + 1, t.sealed_millis + 1, (
+             greatest((SELECT leasehold.now_millis()), r.time, t.horizon_millis + 1, t.sealed_millis + 1, (
                SELECT filed_millis FROM leasehold.records last
                WHERE key = leasehold.record_key(r.name) AND table_id = t.id AND last.version < r.version
                ORDER BY last.version DESC, last.place DESC LIMIT 1)),
