@@ -63,7 +63,28 @@ Taking as many as one round wants failed 247 reads in the simulation, since a fu
 
 ## On 32 cores
 
-ROWS
+**Each cell is one run,** on a quiet virtual machine, and the columns had different machines. 0.7.2 was not run again: it collapses in the first, and cannot load the second.
+
+    ./leasehold lab run tidewater --tuned --members 400 --keys 2000000 --rate 20000 --warm-up 45 --seconds 100 --faults mixed --seed 9201
+    ./leasehold lab run tidewater --tuned --server-weight --members 1000 --keys 2000000 --rate 40000 --seconds 40 --faults mixed --seed 9201
+    ./leasehold lab run tidewater --tuned --server-weight --members 400 --keys 400000 --rate 60000 --warm-up 20 --steady 2 --faults long-overload --seed 9201
+
+| | 0.8.0 | New |
+|---|---|---|
+| 400 members: errors; false expiries | About 32,000; stopped at a time limit before its check | 30,100; 0 |
+| Of those, around the killed shard | 20,000 | 31,000 |
+| 1,000 members: errors; false expiries | 76,500; 0 | 66,800; 0 |
+| Overload: the best calls and writes a second | 579,000 and 75,000, from `--rate 30000` | 803,000 and 80,000 |
+| The same in the worst 5 s at three times that | 1,059,000 and 41,000 | 1,754,000 and 46,000 |
+| False expiries in it | 10 | 1, and 1 with an earlier version |
+
+No checked run had a violation or an unserved key. So 0.8.0 had already ended the collapse, and the first two rows show no gain. Their faults also differ, since `mixed` draws them as time goes by.
+Both had their last errors 5 to 20 s after the shard was back, by reports that lag up to 5 s and with a member killed meanwhile. So the goal of 5 s is not shown.
+Under overload, reads from the heap carry the total. Writes fell to 58% of their best in the worst 5 s, and kept 80% over the minute. Why one lease was lost was not found.
+
+The fleet shape from cold, `--members 128 --keys 640000 --rate 96000 --seconds 40`, failed 2.28 million calls of 3.84 on 0.7.2. The windows alone failed 2.67 million, and 1.22 million with `-XX:TieredStopAtLevel=1`.
+
+The healthy shard's calls under `trades` were run only small: 8 members at 3,000 a second on four cores, with one of two shards paused for 5 s. Their read p99 rose from 5.9 to 117 ms, and over 1% of their writes failed. That misses the goal.
 
 ## What is left
 
