@@ -34,10 +34,20 @@ final class OwnerLanes extends Timer {
     context = router.context;
   }
 
-  /** Hears that a write has ended. */
+  /**
+   * Hears that a write has ended. One that a later write has passed waited for its keys, and not
+   * for their owner.
+   */
   void ended(WriteCall write) {
     Peer owner = write.peer();
-    if (write.queuedNanos > Tuning.QUEUE_NANOS && owner != null) {
+    if (owner == null) {
+      return;
+    }
+    if (write.queuedNanos <= Tuning.QUEUE_NANOS) {
+      if (!write.ranOutOfTime) {
+        owner.servedAtOnce(write.admittedNanos);
+      }
+    } else if (!owner.hasServedAtOnceAfter(write.admittedNanos)) {
       // Each turn of an overrun owner is longer than the last, so more news would come too late.
       lanes
           .computeIfAbsent(

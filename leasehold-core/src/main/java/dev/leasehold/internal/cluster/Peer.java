@@ -37,6 +37,8 @@ public final class Peer extends Timer {
   /** When a call last ran out of time while it waited for this peer. */
   private long timedOutNanos = Long.MIN_VALUE;
 
+  private long servedAtOnceNanos = Long.MIN_VALUE;
+
   boolean hungUp;
   long sequence;
 
@@ -56,6 +58,15 @@ public final class Peer extends Timer {
 
   public boolean isAwaited() {
     return awaited > 0;
+  }
+
+  /** Notes that a write which began then has met no queue at this peer. */
+  public void servedAtOnce(long beganNanos) {
+    servedAtOnceNanos = Math.max(servedAtOnceNanos, beganNanos);
+  }
+
+  public boolean hasServedAtOnceAfter(long nanos) {
+    return servedAtOnceNanos > nanos;
   }
 
   public void timedOut(long nowNanos) {
