@@ -43,9 +43,10 @@ We take it for the retry, since that is a correct program and the other reuses a
 
 A member of an earlier release matches a new receipt only by the canonical sum. So an argument's class must not change in the deploy that upgrades the library.
 A receipt that an earlier release made keeps that release's faults, since its sums cannot be made anew. It also differs after an added field if the argument has a type id in a field, or a null whose default is a time.
+A constant that is renamed with aliases has no first name, as a field has (`RetryAfterRenamedConstantSaysReused`).
 A fraction that is a map's key, or that a user's serializer prints, still has its JDK's digits.
 
 ## Tests
 
-Nine cases of `ArgumentsTest` each failed without their fix. `ReleasedReceiptsTest` has members of 0.7.2 and 0.8.0 make the receipts, and both cases failed without `EarlierReceipt`.
+Ten cases of `ArgumentsTest` each failed without their fix. `ReleasedReceiptsTest` has members of 0.7.2 and 0.8.0 make the receipts, and both cases failed without `EarlierReceipt`.
 `storedFingerprintsMatchTheirRetries` now compares its four stored numbers with the earlier forms, as the product does.

@@ -65,7 +65,10 @@ public final class Crowd {
       }
       case "problems" -> {
         return Leasehold.class.getMethod("problems").invoke(member)
-            + " live=" + member.isLive() + " ready=" + member.isReady();
+            + " live="
+            + member.isLive()
+            + " ready="
+            + member.isReady();
       }
       case "close" -> member.close();
       default -> throw new IllegalArgumentException(w[0]);

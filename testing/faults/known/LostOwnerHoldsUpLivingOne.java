@@ -1,9 +1,9 @@
 /**
- * A member makes 500 transfers a second between the keys of two owners, and one of those is frozen,
- * or with "kill" killed. From another thread it makes quick commands on other keys of the living
- * owner, which no transfer uses. Those then wait for over a second, or fail. In the control no
- * owner is lost. With "old" the members run JARS_0_8_0, which passes. Keys never move, except with
- * "adaptive", where the owners keep theirs by using them most.
+ * A member makes 2,000 transfers a second between the keys of two owners, and one of those is
+ * frozen, or with "kill" killed. From another thread it makes quick commands on other keys of the
+ * living owner, which no transfer uses. Those then wait for over a second, or fail. In the control
+ * no owner is lost. With "old" the members run JARS_0_8_0, which passes. Keys never move, except
+ * with "adaptive", where the owners keep theirs by using them most.
  */
 public class LostOwnerHoldsUpLivingOne {
   public static void main(String[] args) {
@@ -27,7 +27,7 @@ public class LostOwnerHoldsUpLivingOne {
               living.must("start own even " + prefix + " 50 1500 0");
               lost.must("start own odd " + prefix + " 50 1500 0");
             }
-            int rate = f.args.contains("busy") ? 2000 : 500;
+            int rate = f.args.contains("calm") ? 500 : 2000;
             caller.must("start pay pay " + prefix + " 100 " + rate + " 0");
             Rig.sleep(4000);
             caller.must("tally quick");

@@ -255,6 +255,9 @@ final class Connections {
 
   /** Returns how many connections an urgent lane may use, or all the others together. */
   private int limit(Lane.Kind kind) {
+    if (kind == Lane.Kind.ERASURES) {
+      return Math.max(1, connected / 4);
+    }
     return Math.max(1, kind.isUrgent ? connected - 1 : connected / 2);
   }
 

@@ -65,6 +65,8 @@ final class Lane<R extends Request> {
   /** What a lane carries. */
   enum Kind {
     COMMITS(true, 1000),
+    /** They take turns in the database, so more connections would only wait. */
+    ERASURES(true, 1000),
     QUICK_READS(true, 400),
     LOADS(false, 3000),
     CHORES(false, 0);

@@ -41,7 +41,7 @@ final class OpenStore implements Store {
     retention = admission::retention;
     alterations = new Alterations(database, sessions.get(0));
     commits = connections.lane(new Commits(database.ages), engine, Lane.Kind.COMMITS);
-    erasures = connections.lane(new Commits(database.ages), engine, Lane.Kind.COMMITS);
+    erasures = connections.lane(new Commits(database.ages), engine, Lane.Kind.ERASURES);
     loads = connections.lane(new Loads(database.ages, retention), engine, Lane.Kind.LOADS);
     reads =
         connections.lane(

@@ -310,7 +310,9 @@ public final class Router {
 
   /** A write may queue here too: behind its thread's earlier ones, or for room at its owner. */
   private static long queuedBeforeSending(PendingCall call, long nowNanos) {
-    return call instanceof WriteCall && !call.hasLostCopy
+    Peer owner = call.peer();
+    boolean wasPassed = owner != null && owner.hasServedAtOnceAfter(call.admittedNanos);
+    return call instanceof WriteCall && !call.hasLostCopy && !wasPassed
         ? QueueTime.ofWait(call.sentNanos() - call.admittedNanos, nowNanos - call.sentNanos())
         : 0;
   }

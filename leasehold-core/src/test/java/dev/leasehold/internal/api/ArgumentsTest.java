@@ -509,6 +509,20 @@ class ArgumentsTest {
     requireAllDiffer(of(new Flat(1, 0)), of(new Solid(0, 1, 0)), of(new Solid(1, 0, 1)));
   }
 
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  static final class Marked {
+    public int x;
+    public int y;
+    public Gem z = new Gem();
+  }
+
+  @Test
+  void thatLastFieldMayDefaultToAnObject() {
+    Marked marked = new Marked();
+    marked.x = 1;
+    assertThat(Fingerprints.match(of(new Flat(1, 0)), of(marked))).isTrue();
+  }
+
   record Odds(double value) {}
 
   record Digits(@JsonSerialize(using = AsNumber.class) String value) {}

@@ -30,6 +30,8 @@ public final class JsonForms {
     Node tree = form == LastingForm.BY_NAME ? codec.traceState(value) : codec.trace(value);
     Runnable digestTexts =
         form == LastingForm.BY_NAME ? ShownSets.dropOrders(codec, value, tree) : () -> {};
+    Runnable trimRows =
+        form == LastingForm.BY_NAME ? Trimming.ofRows(codec.binding, tree) : () -> {};
     Trimming.trim(
         codec,
         value,
@@ -38,9 +40,7 @@ public final class JsonForms {
             (form != LastingForm.WITHOUT_ZEROS || isZero(codec.binding.bound(object.type()), field))
                 && isUnset(codec, object, field, form));
     digestTexts.run();
-    if (form == LastingForm.BY_NAME) {
-      Trimming.trimRows(codec.binding, tree);
-    }
+    trimRows.run();
     for (Node object : objectsIn(tree)) {
       BoundClass bound = codec.binding.bound(object.type());
       if (form == LastingForm.BY_NAME) {

@@ -47,8 +47,9 @@ final class Trimming {
         && (!required || field.kind == Node.Kind.TEXT || !field.isEmpty());
   }
 
-  /** Of an object that is stored as an array, only the last fields can be left out. */
-  static void trimRows(Binding binding, Node tree) {
+  /** Returns what takes the last unset fields out of each object that is stored as an array. */
+  static Runnable ofRows(Binding binding, Node tree) {
+    List<Cut> cuts = new ArrayList<>();
     for (Node row : tree.all().filter(node -> node.kind == Node.Kind.ARRAY).toList()) {
       ObjectShape shape = binding.objects.get(row.type());
       if (shape == null || !shape.isRow || row.children.size() != shape.properties.length) {
@@ -59,9 +60,10 @@ final class Trimming {
         if (unset == null || !unset.isHeldBy(row.children.get(i))) {
           break;
         }
-        row.children.remove(i);
+        cuts.add(new Cut(row, row.children.get(i)));
       }
     }
+    return () -> cuts.forEach(cut -> cut.object.children.remove(cut.field));
   }
 
   private static boolean cutIfHarmless(
