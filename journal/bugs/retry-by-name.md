@@ -48,5 +48,5 @@ A fraction that is a map's key, or that a user's serializer prints, still has it
 
 ## Tests
 
-Ten cases of `ArgumentsTest` each failed without their fix. `ReleasedReceiptsTest` has members of 0.7.2 and 0.8.0 make the receipts, and both cases failed without `EarlierReceipt`.
+Eleven cases of `ArgumentsTest` each failed without their fix. `ReleasedReceiptsTest` has members of 0.7.2 and 0.8.0 make the receipts, and both cases failed without `EarlierReceipt`.
 `storedFingerprintsMatchTheirRetries` now compares its four stored numbers with the earlier forms, as the product does.

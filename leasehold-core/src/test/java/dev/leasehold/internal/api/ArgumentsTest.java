@@ -523,6 +523,15 @@ class ArgumentsTest {
     assertThat(Fingerprints.match(of(new Flat(1, 0)), of(marked))).isTrue();
   }
 
+  static final class TaggedGem extends Gem {
+    public Set<String> tags = new HashSet<>(List.of("wave", "bow", "dance", "cheer", "sit"));
+  }
+
+  @Test
+  void anAddedFieldMayDefaultToAHashSet() {
+    assertThat(Fingerprints.match(of(new Gem()), of(new TaggedGem()))).isTrue();
+  }
+
   record Odds(double value) {}
 
   record Digits(@JsonSerialize(using = AsNumber.class) String value) {}

@@ -91,7 +91,8 @@ final class Trimming {
   static boolean readsAs(JsonCodec<?> codec, Node tree, Object value) {
     try {
       Object read = codec.read(tree.toBytes(), true).value();
-      return Comparison.differenceInAnyOrder(value, read, codec.keptFields) == null;
+      // A set that has an order differs from one that has none, but not the other way round.
+      return Comparison.differenceInAnyOrder(read, value, codec.keptFields) == null;
     } catch (CodecException needsThem) {
       return false;
     }
