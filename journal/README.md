@@ -15,6 +15,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [Leases, and what fences an old owner](lease-fencing.md)
 - [Reading a key while a transaction commits on it](loan-promises.md)
 - [Outcomes: never telling a caller what is not so](outcomes.md)
+- [Showing that a process cannot work](problems.md)
 - [Copies of keys that everyone reads](read-copies.md)
 - [Receipts: where a write's outcome is kept](receipts.md)
 - [Shared loans: two hot keys, and many keys at once](shared-loans.md)
@@ -25,7 +26,6 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 
 ## History
 
-- [Checking every operation of a run](history-checker.md)
 - [How a shard keeps history](history-in-the-shard.md)
 - [History on PostgreSQL](history-on-postgres.md)
 - [Each key's history: the members' half](key-history.md)
@@ -63,6 +63,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [Only an order begins a group](beginning.md)
 - [Naming groups, and following `replace`](following-replace.md)
 - [Which coordinator is the cluster's](generations.md)
+- [Growing a group to six while it serves](growing.md)
 - [Reads with no quorum round](leader-lease.md)
 - [PostgreSQL under a long snapshot, and the age of a row](long-snapshots.md)
 - [A lost shard takes a few transfers' parts on healthy shards with it](lost-home.md)
@@ -103,6 +104,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [A fleet that starts cold at full rate](cold-fleet.md)
 - [Many owners at once, and a rolling restart](mass-takeover.md)
 - [Overload](overload.md)
+- [Answers say how long they queued](queue-times.md)
 - [A fleet that is short of CPU](starved-fleet.md)
 - [A hot key that starved in a slow fleet](starved-keys.md)
 
@@ -140,6 +142,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [Why an audit that starts on 0.4.0 reports violations](audit-from-0.4.0.md)
 - [Trying to shrink the core](core-size.md)
 - [Saying what went wrong](diagnosis.md)
+- [Checking every operation of a run](history-checker.md)
 - [What the checks of 0.8.0 found](independent-check-0.8.0.md)
 - [The independent check](independent-check.md)
 - [Looking into a running cluster](inspection.md)
