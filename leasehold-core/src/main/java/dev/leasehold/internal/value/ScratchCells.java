@@ -136,7 +136,7 @@ public final class ScratchCells implements Cells {
     int keeper = -1;
     for (Scratch<?> cell : cells) {
       cell.requireSetIfChanged();
-      keeper = cell.holds(result) ? cell.index : keeper;
+      keeper = cell.holds(result) && !cell.expiresSooner() ? cell.index : keeper;
     }
     Value encoded = Value.encode(procedure.result(), result);
     return keeper >= 0 && procedure.result() instanceof JsonCodec
@@ -221,10 +221,20 @@ public final class ScratchCells implements Cells {
 
     Value whole(Clock clock) {
       if (whole == null) {
-        whole =
-            stored.expiringAt(lifeMillis == 0 ? expiresMillis : clock.birthMillis() + lifeMillis);
+        whole = stored.expiringAt(expiresMillisIfChanged(clock));
       }
       return whole;
+    }
+
+    private long expiresMillisIfChanged(Clock clock) {
+      return lifeMillis == 0 ? expiresMillis : clock.birthMillis() + lifeMillis;
+    }
+
+    /** Whether this write shortens the key's life, which is a delete that comes later. */
+    boolean expiresSooner() {
+      long millis =
+          replaced || whole == null ? expiresMillisIfChanged(clock) : whole.expiresMillis();
+      return millis < originalExpiresMillis;
     }
 
     @Override
