@@ -122,7 +122,8 @@ final class EntryMerge {
     Line remark = remarkOn(pair, known);
     BuildFields.Field field = build.field(pair.own, known);
     if (field != null) {
-      Defaults both = field.lines().addedTo(line, remark, field.missing(), converts, path);
+      boolean isMeant = converts || (remark == null && wasHiddenFrom08(pair, field));
+      Defaults both = field.lines().addedTo(line, remark, field.missing(), isMeant, path);
       changed |= !both.remark().equals(remark);
       line = both.field();
       remark = both.remark();
@@ -137,6 +138,14 @@ final class EntryMerge {
     }
     lines.add(line.holding(place(below(known, own), path, converts)));
     Stream.ofNullable(remark).forEach(lines::add);
+  }
+
+  /**
+   * Release 0.8.0 saw no fields in a class that Jackson writes. It admitted such a build with any
+   * defaults, as one that takes any name and leaves out all the fields of the other builds.
+   */
+  private boolean wasHiddenFrom08(Pair pair, BuildFields.Field field) {
+    return !field.missing().canKeepStoring() && entry.find(pair.known, Step.ANY, "") != null;
   }
 
   private @Nullable Line remarkOn(Pair pair, Line known) {

@@ -8,6 +8,8 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.leasehold.Codecs;
 import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.json.JsonCodec;
@@ -333,6 +335,26 @@ class DefaultsTest {
         .as("which 0.8.0 compares with its own")
         .isNull();
     builds.refuses(Starter.class, "$.tags");
+  }
+
+  static final class SkipsNulls {
+    @JsonSetter(nulls = Nulls.SKIP)
+    public String weapon = "axe";
+  }
+
+  static final class SkipsNullsForBow {
+    @JsonSetter(nulls = Nulls.SKIP)
+    public String weapon = "bow";
+  }
+
+  @Test
+  void aClassWhoseFieldsRelease08CouldNotSeeKeepsItsDefaultAtTheUpgrade() {
+    String weapon =
+        "{'step':'FIELD','name':'weapon','kinds':['text'],'unset':'null','notes':['LEFT_OUT']}";
+    Builds builds = Builds.after08(weapon + ",{'step':'ANY','name':''}");
+    assertThat(builds.read(SkipsNulls.class, "{}").weapon).isEqualTo("axe");
+    builds.refuses(SkipsNullsForBow.class, "$.weapon");
+    Builds.after08(weapon).refuses(SkipsNulls.class, "$.weapon");
   }
 
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
