@@ -38,6 +38,9 @@ public final class StoredFields {
 
   final List<Field> fields = new ArrayList<>();
 
+  /** The arrays that are lists or sets. */
+  final List<Span> collections = new ArrayList<>();
+
   /** The lines of the fields that some object lacks, by the object's place. */
   final List<Lack> lacks = new ArrayList<>();
 
@@ -160,6 +163,11 @@ public final class StoredFields {
     return left.toByteArray();
   }
 
+  /** Whether {@link #without} would make two elements equal in what may be a set. */
+  public boolean mergesElementsWithout(String path) {
+    return ElementForms.merge(this, fieldsSetAt(path).toList(), bytes);
+  }
+
   /** Returns the JSON of what {@link #without} would remove. */
   public List<String> setAt(String path) {
     return fieldsSetAt(path).map(this::json).toList();
@@ -202,6 +210,9 @@ public final class StoredFields {
     Line each =
         first(place, value.token() == JsonToken.START_ARRAY ? Step.ELEMENT : Step.MAP_VALUE);
     if (each != null) {
+      if (each.step() == Step.ELEMENT) {
+        collections.add(value);
+      }
       value.parts().forEach(part -> enter(each, path, part, List.of()));
     } else if (typeId == null && first(place, Step.SUBTYPE) != null) {
       enterWrapper(place, path, value);

@@ -42,19 +42,27 @@ final class Retirement {
   private final Table<byte[]> table;
   private final SchemaEntry entry;
   private final String path;
+  private final boolean isInLists;
+  private final List<String> skipped = new ArrayList<>();
 
-  Retirement(Leasehold member, String table, SchemaEntry entry, String path) {
+  Retirement(Leasehold member, String table, SchemaEntry entry, String path, boolean isInLists) {
     this.member = member;
     this.table = member.table(table, Codecs.bytes());
     this.entry = entry;
     this.path = path;
+    this.isInLists = isInLists;
+  }
+
+  /** Returns the keys that keep the field, since a set of theirs might lose an element. */
+  List<String> skipped() {
+    return skipped;
   }
 
   long count() throws IOException {
     return scan(batch -> {});
   }
 
-  /** Returns how many keys had the field set. */
+  /** Returns from how many keys it has removed the field. */
   long run(Path file) throws IOException {
     try (FileChannel saved =
         FileChannel.open(
@@ -63,11 +71,14 @@ final class Retirement {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
       Folders.sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
       long keys = scan(batch -> remove(batch, saved));
-      member
-          .table(SchemaEntry.TABLE, Codecs.bytes())
-          .update(
-              table.name(),
-              now -> now == null ? null : SchemaEntry.of(now).retiring(path).toBytes());
+      // While a key keeps the field, those who have read it in part must stay careful.
+      if (skipped.isEmpty()) {
+        member
+            .table(SchemaEntry.TABLE, Codecs.bytes())
+            .update(
+                table.name(),
+                now -> now == null ? null : SchemaEntry.of(now).retiring(path).toBytes());
+      }
       if (keys == 0) {
         Files.delete(file);
       }
@@ -87,13 +98,30 @@ final class Retirement {
               .map(item -> new Found(item.key(), item.value(), item.expiresAt().orElse(null)))
               .filter(each -> !setIn(each.value).isEmpty())
               .toList();
+      keys += found.size();
+      found = skipMerging(found);
       for (int i = 0; i < found.size(); i += KEYS_AT_ONCE) {
         step.take(found.subList(i, Math.min(found.size(), i + KEYS_AT_ONCE)));
       }
-      keys += found.size();
       after = page.next();
     } while (after != null);
-    return keys;
+    return keys - skipped.size();
+  }
+
+  private List<Found> skipMerging(List<Found> all) {
+    List<Found> rest = new ArrayList<>();
+    for (Found each : all) {
+      if (mergesElements(each.value)) {
+        skipped.add(each.key);
+      } else {
+        rest.add(each);
+      }
+    }
+    return rest;
+  }
+
+  private boolean mergesElements(byte[] value) {
+    return !isInLists && new StoredFields(entry, value).mergesElementsWithout(path);
   }
 
   /** A value whose field has changed since it was saved is saved again. */
@@ -113,7 +141,7 @@ final class Retirement {
           changed.add(new Found(left.get(i).key, now, left.get(i).expires));
         }
       }
-      left = changed;
+      left = skipMerging(changed);
     }
   }
 
@@ -124,7 +152,7 @@ final class Retirement {
         .update(
             found.key,
             now ->
-                now != null && setIn(now).equals(saved)
+                now != null && setIn(now).equals(saved) && !mergesElements(now)
                     ? new StoredFields(entry, now).without(path)
                     : now);
   }

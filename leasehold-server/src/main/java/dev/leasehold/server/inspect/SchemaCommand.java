@@ -26,6 +26,8 @@ import picocli.CommandLine.Parameters;
     description = "Shows the fields that the builds of a JSON table have, or retires one.")
 @SuppressWarnings("NullAway.Init") // picocli sets the options
 public final class SchemaCommand extends MemberCommand {
+  private static final int KEYS_NAMED = 100;
+
   @Parameters(paramLabel = "TABLE", description = "Such as inventory.")
   String tableName;
 
@@ -53,6 +55,12 @@ public final class SchemaCommand extends MemberCommand {
 
   @Option(names = "--dry-run", description = "Counts the keys that --retire would change.")
   boolean dryRun;
+
+  @Option(
+      names = "--in-lists",
+      description =
+          "Says that no set holds the field, so --retire may leave equal elements. No build could read a set that had them.")
+  boolean isInLists;
 
   record Field(String path, List<String> kinds, @Nullable String unset, List<String> notes) {}
 
@@ -90,6 +98,8 @@ public final class SchemaCommand extends MemberCommand {
       throw new IllegalArgumentException("Give either --retire or --allow");
     } else if (retired == null && (dryRun || file != null)) {
       throw new IllegalArgumentException("--save and --dry-run go with --retire");
+    } else if (retired == null && isInLists) {
+      throw new IllegalArgumentException("--in-lists goes with --retire");
     } else if (retired != null && !dryRun && file == null) {
       throw new IllegalArgumentException(
           "--retire removes data. Give --save FILE to keep the old values, or --dry-run to count them");
@@ -159,11 +169,25 @@ public final class SchemaCommand extends MemberCommand {
               .formatted(path, table));
     }
     long keys;
+    List<String> skipped;
     try {
-      Retirement retirement = new Retirement(member, table, entry, path);
+      Retirement retirement = new Retirement(member, table, entry, path, isInLists);
       keys = dryRun ? retirement.count() : retirement.run(Objects.requireNonNull(file));
+      skipped = retirement.skipped();
     } catch (LeaseholdException e) {
       throw new IOException(e.getMessage() + ". Run it again to go on, with another file", e);
+    }
+    if (!skipped.isEmpty()) {
+      throw new IOException(
+          ("%s %s from %d keys. %d keys keep it, since two of their elements differ in nothing else,"
+                  + " and a set would lose one. Change those values, or give --in-lists if no set holds"
+                  + " the field, and run it again. They include %s")
+              .formatted(
+                  dryRun ? "Would remove" : "Removed",
+                  path,
+                  keys,
+                  skipped.size(),
+                  skipped.stream().limit(KEYS_NAMED).map(key -> table + "/" + key).toList()));
     }
     if (line == null && keys == 0) {
       throw new IOException(

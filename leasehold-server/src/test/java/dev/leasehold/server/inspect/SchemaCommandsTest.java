@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,62 @@ class SchemaCommandsTest {
     assertThat(cluster.run("put", "wrapped/bo", report.at("/value/text").asText()).status())
         .isZero();
     assertThat(texts.get("ada")).isEqualTo(texts.get("bo")).isEqualTo("{\"gold\":1}");
+  }
+
+  record Album(Set<Item> items) {}
+
+  record RunedAlbum(Set<RunedItem> items) {}
+
+  private Outcome retireRunes(String table) {
+    return cluster.run("schema", table, "--retire", "$.items[].rune", "--save", folder + "/runes");
+  }
+
+  @Test
+  void retiringLeavesAKeyWhoseSetWouldLoseAnElement() throws IOException {
+    try (Leasehold first = member()) {
+      first.table("albums", Codecs.json(Album.class));
+    }
+    Table<RunedAlbum> albums = game.table("albums", Codecs.json(RunedAlbum.class));
+    RunedAlbum twins = new RunedAlbum(Set.of(new RunedItem(1, 0), new RunedItem(1, 9)));
+    albums.put("ada", twins);
+    albums.put("bo", new RunedAlbum(Set.of(new RunedItem(1, 0), new RunedItem(2, 9))));
+
+    Outcome retired = retireRunes("albums");
+
+    assertThat(albums.get("ada")).isEqualTo(twins);
+    assertThat(retired.status()).isOne();
+    assertThat(retired.err()).contains("albums/ada").doesNotContain("albums/bo");
+    assertThat(albums.get("bo").items()).containsOnly(new RunedItem(1, 0), new RunedItem(2, 0));
+    assertThat(Files.readAllLines(folder.resolve("runes"))).hasSize(1);
+    assertThat(cluster.run("schema", "albums").out()).doesNotContain("retired", "held");
+  }
+
+  @Test
+  void theElementsOfAListMayBecomeEqual() {
+    try (Leasehold first = member()) {
+      first.table("piles", Codecs.json(Bag.class));
+    }
+    Table<RunedBag> piles = game.table("piles", Codecs.json(RunedBag.class));
+    RunedItem plain = new RunedItem(1, 0);
+    piles.put("ada", new RunedBag(List.of(plain, new RunedItem(1, 9))));
+    piles.put("bo", new RunedBag(List.of(plain, plain, new RunedItem(1, 9))));
+
+    assertThat(retireRunes("piles").err()).contains("piles/ada", "--in-lists");
+    assertThat(piles.get("bo").items()).containsExactly(plain, plain, plain);
+
+    assertThat(
+            cluster
+                .run(
+                    "schema",
+                    "piles",
+                    "--retire",
+                    "$.items[].rune",
+                    "--in-lists",
+                    "--save",
+                    folder + "/rest")
+                .status())
+        .isZero();
+    assertThat(piles.get("ada").items()).containsExactly(plain, plain);
   }
 
   record Item(int id) {}
