@@ -199,7 +199,7 @@ final class Connections {
       while (!closed) {
         Turn turn = next();
         if (turn != null) {
-          Lane.Room room = new Lane.Room(free(turn), limit(turn.lane.kind));
+          Lane.Room room = new Lane.Room(free(turn), limit(turn.lane.kind, connected));
           // It goes to the back, so that lanes which share a connection take turns.
           turns.remove(turn);
           turns.add(turn);
@@ -239,7 +239,7 @@ final class Connections {
    */
   private int free(Turn turn) {
     Lane.Kind kind = turn.lane.kind;
-    int own = limit(kind) - (kind.isUrgent ? turn.out : out(each -> !each.isUrgent));
+    int own = limit(kind, connected) - (kind.isUrgent ? turn.out : out(each -> !each.isUrgent));
     int idle = connected - out(each -> true);
     int forDisk = connected - connected / 8 - out(Lane.Kind::waitsForDisk);
     return Math.min(own, kind.waitsForDisk() ? Math.min(idle, forDisk) : idle);
@@ -254,7 +254,7 @@ final class Connections {
   }
 
   /** Returns how many connections an urgent lane may use, or all the others together. */
-  private int limit(Lane.Kind kind) {
+  static int limit(Lane.Kind kind, int connected) {
     if (kind == Lane.Kind.ERASURES) {
       return Math.max(1, connected / 4);
     }
