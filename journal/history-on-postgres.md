@@ -57,3 +57,8 @@ A hundred million records were not tried. A key's records lie on different pages
 ## Under faults
 
 One run of `lab run trades --store postgres --history` at 1,500 calls a second, with an owner and each gateway killed and two outages of the database, checked 90,752 operations and found no violation.
+
+## Erasures that waited took every connection
+
+Erasures take turns in the database, and each waited on a connection of its own. Behind one of 2.6 million records, writes to another table stalled for 1.4 s.
+They now get a quarter of the connections, and the program that showed it passed three times.
