@@ -150,4 +150,5 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [Latencies, outcomes, the dashboard and the alerts](metrics.md)
 - [Running the checks side by side](parallel-ci.md)
 - [A second reading of the tests that 0.8.0 changed](second-reading-0.8.0.md)
+- [A second reading of the tests that 0.9.0 changed](second-reading-0.9.0.md)
 - [The seeded simulation](simulation.md)
