@@ -20,7 +20,6 @@ import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
-import dev.leasehold.internal.protocol.QueueTime;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.txn.Borrower;
 import dev.leasehold.internal.txn.RunnerChoice;
@@ -274,7 +273,7 @@ public final class Router {
       }
       return;
     }
-    call.queuedNanos = response.queuedNanos() + queuedBeforeSending(call, nowNanos);
+    call.queuedNanos = response.queuedNanos();
     if (call.peer() != null && response.call() == call.number()) {
       long member = Objects.requireNonNull(call.callee()).id();
       call.peer().clockShowed(member, response.clockMillis(), nowNanos);
@@ -306,15 +305,6 @@ public final class Router {
     } else {
       call.answered(result);
     }
-  }
-
-  /** A write may queue here too: behind its thread's earlier ones, or for room at its owner. */
-  private static long queuedBeforeSending(PendingCall call, long nowNanos) {
-    Peer owner = call.peer();
-    boolean wasPassed = owner != null && owner.hasServedAtOnceAfter(call.admittedNanos);
-    return call instanceof WriteCall && !call.hasLostCopy && !wasPassed
-        ? QueueTime.ofWait(call.sentNanos() - call.admittedNanos, nowNanos - call.sentNanos())
-        : 0;
   }
 
   /** Hears that an alarm has rung. That can pass the answer which set it, if the value is large. */

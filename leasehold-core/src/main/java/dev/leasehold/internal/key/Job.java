@@ -84,11 +84,6 @@ public final class Job extends Timer {
 
   private Stage stage = Stage.WAITING;
 
-  /** When it came, and when it ran if it had to wait for that. */
-  final long cameNanos;
-
-  long ranNanos;
-
   /** What it is told once its commit is durable. */
   @Nullable Result result;
 
@@ -152,7 +147,6 @@ public final class Job extends Timer {
     this.forward = forward;
     this.table = table;
     this.expiresNanos = expiresNanos;
-    cameNanos = nowNanos;
     budgetNanos = nowNanos + forward.budgetMillis() * Timing.MILLISECOND_NANOS;
     shard = jobs.shardOf(forward.key());
     ask = forward.ask();

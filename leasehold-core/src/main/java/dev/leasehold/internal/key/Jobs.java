@@ -14,7 +14,6 @@ import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
-import dev.leasehold.internal.protocol.QueueTime;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
@@ -232,7 +231,6 @@ public final class Jobs {
 
   /** Gives a job its result once a batch is durable. */
   public void answerAfter(Batch batch, Job job, Result result) {
-    job.ranNanos = job.isSet() ? context.now() : 0;
     leaveWaiting(job, Stage.RAN);
     job.result = result;
     batch.jobs.add(job);
@@ -257,11 +255,7 @@ public final class Jobs {
         ended[slot(job.forward.call())] = job.forward.call();
       }
     }
-    long atKeyNanos =
-        job.ranNanos == 0
-            ? 0
-            : QueueTime.ofWait(job.ranNanos - job.cameNanos, context.now() - job.ranNanos);
-    context.respond(job.from, job.forward.call(), result, atKeyNanos);
+    context.respond(job.from, job.forward.call(), result);
   }
 
   private void leaveWaiting(Job job, Stage next) {

@@ -100,14 +100,9 @@ public final class Context {
 
   /** Answers a forward. Another member also learns this one's clock, for its next deadline. */
   public void respond(Address to, long call, Result result) {
-    respond(to, call, result, 0);
-  }
-
-  /** Answers a forward that has queued for its key, besides for this engine and for the store. */
-  public void respond(Address to, long call, Result result, long atKeyNanos) {
     boolean own = isSelf(to);
     long clockMillis = own ? 0 : steadyClock.millis(now());
-    long queuedNanos = atKeyNanos + storeQueuedNanos() + (own ? 0 : env.queuedNanos());
+    long queuedNanos = storeQueuedNanos() + (own ? 0 : env.queuedNanos());
     send(to, new PeerMessage.Response(call, result, clockMillis, QueueTime.toMillis(queuedNanos)));
   }
 

@@ -23,10 +23,10 @@ public final class QueueTime {
   }
 
   /**
-   * Returns how much of a write's wait for its turn was a queue. With none it may still wait for a
-   * look-up and for the commit before its own, each of which takes about as long as its own.
+   * Returns how much of a request's wait for its batch was a queue. With none it may still wait for
+   * a batch or two before its own, each of which takes about as long.
    */
-  public static long ofWait(long waitedNanos, long ownCommitNanos) {
-    return Math.max(0, waitedNanos - 2 * ownCommitNanos);
+  public static long ofWait(long waitedNanos, long ownBatchNanos) {
+    return Math.max(0, waitedNanos - 2 * ownBatchNanos);
   }
 }
