@@ -10,7 +10,7 @@ and [`Credit`](closed-loop.md) from late timers. So a store that slowed by degre
 | Part | Rule | Replaces |
 |---|---|---|
 | `TurnDelay` | A message has waited for the last turn, this one, and as long as wake-ups are late | `Lag` |
-| `QueueTime` | Servers add that and their reads' queues to each reply, `ReplicaGroup` the time of refusals, and owners the wait for the key beyond two commits | `usualNanos`, leaps, levels |
+| `QueueTime` | Servers add that and their reads' queues to each reply, `ReplicaGroup` the time of refusals, and owners pass the sum on with their own | `usualNanos`, leaps, levels |
 | `CallWindow` | No limit until four answers in five have queued too long for 500 ms. Then each answer moves it, by Little's law | `Admission`'s window and `Credit` |
 | `OwnerLanes` | An owner that reports a queue gets a window, which its writes pass before their shard's | |
 | `BytesUnderWay` | One budget for a member's own calls, of which each lane in use is sure of an equal share | Six budgets |
@@ -72,7 +72,7 @@ Taking as many as one round wants failed 247 reads in the simulation, since a fu
 | | 0.8.0 | New |
 |---|---|---|
 | 400 members: errors; false expiries | About 32,000; stopped at a time limit before its check | 30,100; 0 |
-| Of those, around the killed shard | 20,000 | 31,000 |
+| Of those, around the killed shard | About 20,000 | Nearly all |
 | 1,000 members: errors; false expiries | 76,500; 0 | 66,800; 0 |
 | Overload: the best calls and writes a second | 579,000 and 75,000, from `--rate 30000` | 803,000 and 80,000 |
 | The same in the worst 5 s at three times that | 1,059,000 and 41,000 | 1,754,000 and 46,000 |
@@ -90,7 +90,9 @@ The healthy shard's calls under `trades` were run only small: 8 members at 3,000
 
 - **`FullMachineStarvesServers` still shows, and may be worse.** 0.8.0 answered 6.7% of its writes in one run, and the new code 2.5 to 3.2% in five. No lease was lost in any. In the measured 15 s the members are still compiling, and
   their own work waits 250 to 350 ms. The allowed queue's second term was raised from 400 to 800 ms because, once they were warm, a run with 1,000 ms answered about twice the writes at the same latency. 800 itself was not run there.
-- **Probes are an open loop.** In a simulation that left each server three messages a second for each member, and whose callers alone filled the cores, probes and their answers took all of it, and no write was answered. `FullMachineTest` is milder than that.
+- **Probes are an open loop.** In a simulation that left each server three messages a second for each member, and whose callers alone filled the cores, probes and their answers took all of it, and no write was answered. `FullMachineTest` expects such a case to fail.
   Fewer probes would find a new leader later, so nothing was changed.
+- **One hot key's backlog narrows no window.** [Waits for a key](bugs/one-keys-wait-taken-for-a-queue.md) counted as queue time when the runs on 32 cores were made, and no longer do. What that costs an overloaded key was not measured.
+- **Not run on the final code:** the fleet shape from cold, and the rates of 16 busy members.
 - **`BusyMemberLosesLease`.** Among 1,500 busy threads on one core, the keeper's thread waits longer for its turn than a lease lasts. Java on Linux cannot raise a thread's priority without flags and privileges.
 - **A dead shard still costs the other's calls under `trades`.** By the code, transfers that began before the outage was known keep their healthy keys locked, and a thread's later writes to those keys wait behind its held transfers, as P9 asks. That was not traced.

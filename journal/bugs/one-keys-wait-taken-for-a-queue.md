@@ -21,4 +21,6 @@ What the owner reports still counts for the shard's lane, since the later write 
 | Only no lane for the owner | None refused, longest 32 ms | Longest 983 ms, 2 refused | 0 to 30% refused |
 | Both | | None refused, longest 40 ms | 6 to 28% refused |
 
-So `LostOwnerHoldsUpLivingOne` stays open at the higher rate. We suspect the wait at the key, which an answer does not tell apart from the store's queue. `LostPartnerTest` failed for one of its three seeds without the fix.
+So it still showed at the higher rate. Two more changes followed. No wait for a key counts as queue time any more, at the owner or at the caller; one round of three then still had 10% refused.
+And an engine that is short of CPU narrows no lane in which an answer has just met no queue. `LostOwnerHoldsUpLivingOne` then passed, frozen and killed. `LaneTest` has the second case.
+`LostPartnerTest` failed for one of its three seeds without the fix.

@@ -57,6 +57,13 @@ final class CallWindow {
   /** Until when the limit stays, since it has held a call back or has been lowered. */
   private long neededUntilNanos = Long.MIN_VALUE;
 
+  private long clearUntilNanos = Long.MIN_VALUE;
+
+  /** Whether an answer has lately met no queue. Calls that wait then wait for something else. */
+  boolean isClear(long nowNanos) {
+    return nowNanos < clearUntilNanos;
+  }
+
   boolean isOpen() {
     return limit == OPEN;
   }
@@ -123,9 +130,12 @@ final class CallWindow {
       old = young;
       young = 0;
     }
-    if (isOpen() && queuedNanos <= Tuning.QUEUE_NANOS) {
-      move(0, nowNanos);
-      return;
+    if (queuedNanos <= Tuning.QUEUE_NANOS) {
+      clearUntilNanos = nowNanos + Tuning.STANDING_NANOS;
+      if (isOpen()) {
+        move(0, nowNanos);
+        return;
+      }
     }
     double allowedNanos =
         Tuning.QUEUE_NANOS + Tuning.LONE_QUEUE_NANOS / Math.sqrt(Math.min(limit, startedAmong));
@@ -147,7 +157,7 @@ final class CallWindow {
   }
 
   void timedOut(Cause cause, long nowNanos) {
-    switch (cause) {
+    switch (cause == Cause.QUEUE && isClear(nowNanos) ? Cause.OTHER : cause) {
       case QUEUE -> narrow(1, LEAST, nowNanos);
       case STORE -> narrow(1, LEAST_WITHOUT_A_KNOWN_QUEUE, nowNanos);
       case OTHER -> move(1, nowNanos);

@@ -141,7 +141,7 @@ final class Lane implements Lines.Line {
   /** Gives a call its ticket. Starts it and returns true, or holds it. */
   boolean offer(PendingCall call) {
     long nowNanos = context.now();
-    if (context.env.queuedNanos() > Tuning.STARVED_NANOS) {
+    if (context.env.queuedNanos() > Tuning.STARVED_NANOS && !window.isClear(nowNanos)) {
       // On a full machine the first word of a queue can be seconds away.
       goSlowlyFrom(window.underWay() + BEFORE_AN_ANSWER);
     }

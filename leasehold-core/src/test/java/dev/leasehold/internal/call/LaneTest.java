@@ -420,6 +420,14 @@ class LaneTest {
   }
 
   @Test
+  void onABusyMachineAFewQuickCallsAreNotHeldUpByManyThatTimeOut() {
+    run(10, 1, 0, 100);
+    starve();
+
+    assertThat(longestWaitAtAHundredASecond(8, 1, 20)).isZero();
+  }
+
+  @Test
   void onABusyMachineFewCallsStartBeforeTheFirstAnswer() {
     starve();
     run(1_000, 1, 0, 0);

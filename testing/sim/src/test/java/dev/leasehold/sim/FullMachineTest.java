@@ -1,5 +1,6 @@
 package dev.leasehold.sim;
 
+import static dev.leasehold.sim.KnownIssuesTest.expectedToFail;
 import static dev.leasehold.sim.world.World.FOREVER;
 import static dev.leasehold.sim.world.World.MICROSECOND;
 import static dev.leasehold.sim.world.World.MILLISECOND;
@@ -30,6 +31,8 @@ class FullMachineTest {
       cluster.services.stream()
           .map(each -> each.leasehold().table("blob", Codecs.int64()).async())
           .toList();
+
+  private boolean collapses;
 
   private final class Calls {
     int answered;
@@ -64,7 +67,8 @@ class FullMachineTest {
   @AfterEach
   void noLeaseWasLost() {
     try (cluster) {
-      assertThat(cluster.services).allMatch(each -> each.leasehold().stats().expiries() == 0);
+      assertThat(cluster.services)
+          .allMatch(each -> collapses || each.leasehold().stats().expiries() == 0);
     }
   }
 
@@ -83,6 +87,20 @@ class FullMachineTest {
     Calls afterwards = ownWrites(carried / 2, 3);
     world.runFor(3 * SECOND);
     assertThat(afterwards.failed).isZero();
+  }
+
+  /** An open bug: the members' probes and their answers take all that the servers get. */
+  @Test
+  void callersThatFillTheCoresByThemselves() {
+    collapses = true;
+    Cores cores = new Cores(world, 2, MILLISECOND, 500 * MICROSECOND);
+    cluster.machines().forEach(machine -> machine.runOn(cores, FOREVER));
+    int carried = 400;
+    assertThat(ownWrites(carried, 5).failed).isZero();
+
+    ownWrites(5 * carried, 5);
+    expectedToFail(
+        "most of the rate is kept", ownWrites(5 * carried, 10).answered > 10 * carried * 7 / 10);
   }
 
   @Test
