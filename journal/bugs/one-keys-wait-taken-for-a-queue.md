@@ -22,5 +22,5 @@ What the owner reports still counts for the shard's lane, since the later write 
 | Both | | None refused, longest 40 ms | 6 to 28% refused |
 
 So it still showed at the higher rate. Two more changes followed. No wait for a key counts as queue time any more, at the owner or at the caller; one round of three then still had 10% refused.
-And an engine that is short of CPU narrows no lane in which an answer has just met no queue. `LostOwnerHoldsUpLivingOne` then passed, frozen and killed. `LaneTest` has the second case.
+And an engine that is short of CPU narrows no lane in which an answer has just met no queue. `LostOwnerHoldsUpLivingOne` then passed four times, frozen and killed, and was deleted. `LaneTest` has the second case.
 `LostPartnerTest` failed for one of its three seeds without the fix.

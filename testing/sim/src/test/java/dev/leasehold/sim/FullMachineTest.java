@@ -93,7 +93,7 @@ class FullMachineTest {
   @Test
   void callersThatFillTheCoresByThemselves() {
     collapses = true;
-    Cores cores = new Cores(world, 2, MILLISECOND, 500 * MICROSECOND);
+    Cores cores = new Cores(world, 2, 500 * MICROSECOND, 500 * MICROSECOND);
     cluster.machines().forEach(machine -> machine.runOn(cores, FOREVER));
     int carried = 400;
     assertThat(ownWrites(carried, 5).failed).isZero();
