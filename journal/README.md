@@ -152,3 +152,4 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [A second reading of the tests that 0.8.0 changed](second-reading-0.8.0.md)
 - [A second reading of the tests that 0.9.0 changed](second-reading-0.9.0.md)
 - [The seeded simulation](simulation.md)
+- [What the testers found in 0.9.0](testers-0.9.0.md)
