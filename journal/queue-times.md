@@ -93,6 +93,17 @@ The healthy shard's calls under `trades` were run only small: 8 members at 3,000
 - **Probes are an open loop.** In a simulation that left each server three messages a second for each member, and whose callers alone filled the cores, probes and their answers took all of it, and no write was answered. `FullMachineTest` expects such a case to fail.
   Fewer probes would find a new leader later, so nothing was changed.
 - **One hot key's backlog narrows no window.** [Waits for a key](bugs/one-keys-wait-taken-for-a-queue.md) counted as queue time when the runs on 32 cores were made, and no longer do. What that costs an overloaded key was not measured.
-- **Not run on the final code:** the fleet shape from cold, and the rates of 16 busy members.
+- **Not run on the final code:** the fleet shape from cold.
 - **`BusyMemberLosesLease`.** Among 1,500 busy threads on one core, the keeper's thread waits longer for its turn than a lease lasts. Java on Linux cannot raise a thread's priority without flags and privileges.
 - **A dead shard still costs the other's calls under `trades`.** By the code, transfers that began before the outage was known keep their healthy keys locked, and a thread's later writes to those keys wait behind its held transfers, as P9 asks. That was not traced.
+
+## Sixteen busy members
+
+Their rates have not fallen. These are three alternating runs on 32 cores, with `--members 16 --warm-up 20 --seconds 10`, and none had a violation. The host was busy during the first of 0.7.2.
+
+| | 0.7.2 | 0.9.0 |
+|---|---|---|
+| `saves --tuned --keys 64000 --rate 600000`: calls a second | 591,000, 585,000, 600,000 | 595,000, 600,000, 595,000 |
+| Its errors | 89,000, 153,000, 0 | 46,000, 0, 54,000 |
+| `tidewater --keys 200000 --rate 750000`, which all held: write p99 | 11.1, 7.6, 7.6 ms | 8.5, 8.2, 7.6 ms |
+| Its cores | 23.6, 22.5, 22.2 | 22.8, 22.9, 22.8 |

@@ -108,7 +108,19 @@ class ConnectionsTest {
     offer(Lane.Kind.QUICK_READS, FLOOD);
     TestServer.await(() -> batches.get(Lane.Kind.QUICK_READS).size() >= 2);
 
-    assertThat(batches.values().stream().map(List::size)).containsExactly(6, 2, 8, 0);
+    assertThat(batches.values().stream().map(List::size)).containsExactly(6, 0, 2, 8, 0);
+  }
+
+  @Test
+  void stuckErasuresLeaveMostConnectionsToCommits() throws Exception {
+    start(16);
+
+    offer(Lane.Kind.ERASURES, FLOOD);
+    TestServer.await(() -> batches.get(Lane.Kind.ERASURES).size() >= 4);
+    offer(Lane.Kind.COMMITS, FLOOD);
+    TestServer.await(() -> batches.get(Lane.Kind.COMMITS).size() >= 8);
+
+    assertThat(batches.get(Lane.Kind.ERASURES)).hasSize(4);
   }
 
   private void start(int count) throws Exception {
