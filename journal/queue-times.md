@@ -93,7 +93,8 @@ The healthy shard's calls under `trades` were run only small: 8 members at 3,000
 - **Probes are an open loop.** In a simulation that left each server three messages a second for each member, and whose callers alone filled the cores, probes and their answers took all of it, and no write was answered. `FullMachineTest` expects such a case to fail.
   Fewer probes would find a new leader later, so nothing was changed.
 - **One hot key's backlog narrows no window.** [Waits for a key](bugs/one-keys-wait-taken-for-a-queue.md) counted as queue time when the runs on 32 cores were made, and no longer do. What that costs an overloaded key was not measured.
-- **Not run on the final code:** the fleet shape from cold.
+- **The fleet shape from cold is worse than on 0.7.2.** In three alternating runs on 32 cores the final code failed 3.38, 2.60 and 2.49 million calls, against 2.31, 2.46 and 1.81. It lost 3, 1 and 1 leases, against 0, 4 and 0.
+  None had a violation. So the gains on four cores did not carry over. The cause was not traced, and 0.8.0 was not run.
 - **`BusyMemberLosesLease`.** Among 1,500 busy threads on one core, the keeper's thread waits longer for its turn than a lease lasts. Java on Linux cannot raise a thread's priority without flags and privileges.
 - **A dead shard still costs the other's calls under `trades`.** By the code, transfers that began before the outage was known keep their healthy keys locked, and a thread's later writes to those keys wait behind its held transfers, as P9 asks. That was not traced.
 
