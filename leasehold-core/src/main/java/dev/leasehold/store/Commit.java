@@ -30,8 +30,7 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
    * @param claims whether the store first does what {@link Store#claim} does, in the same round.
    *     The epoch may then have been raised even if the commit is rejected. False unless the write
    *     follows a {@linkplain Store.Reading#claimable claimable} reading of its key.
-   * @param attachments what to file with it; none unless the store {@linkplain Store#keepsHistory
-   *     keeps history}
+   * @param attachments what to file with it; only of the kinds that the store says it keeps
    */
   public record Write(
       Key key,
@@ -87,6 +86,26 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
       for (int i = 0; i < attachments.size(); i++) {
         if (attachments.get(i) instanceof Attachment.Records records) {
           return records;
+        }
+      }
+      return null;
+    }
+
+    /** Returns what it puts into a feed, or null if its owner knows of no such feed. */
+    public Attachment.@Nullable Published publishedIn(String feed) {
+      for (int i = 0; i < attachments.size(); i++) {
+        if (attachments.get(i) instanceof Attachment.Published one && one.feed().equals(feed)) {
+          return one;
+        }
+      }
+      return null;
+    }
+
+    /** Returns its changes to timers, or null if it has none. */
+    public Attachment.@Nullable Timers timers() {
+      for (int i = 0; i < attachments.size(); i++) {
+        if (attachments.get(i) instanceof Attachment.Timers timers) {
+          return timers;
         }
       }
       return null;

@@ -92,7 +92,7 @@ final class ShardHistory {
         partner ->
             add(
                 HistoryLayout.mentionKey(setting, period, partner.key(), name, version),
-                HistoryLayout.versionValue(partner.version())));
+                HistoryLayout.versionValue(partner.life())));
     filedRecords += records.size();
     lastRecordMillis = records.get(records.size() - 1).timeMillis();
   }
