@@ -25,7 +25,10 @@ public record FeedQuery(String feed, long from, long to, byte @Nullable [] after
     if (limit < 0 || limit > MOST_ENTRIES) {
       throw new IllegalArgumentException(
           "A page holds at most " + MOST_ENTRIES + " entries, not " + limit);
-    } else if (from < 0 || from >= to || to > 1L << 32 || Feeds.partOf(from) != Feeds.partOf(to - 1)) {
+    } else if (from < 0
+        || from >= to
+        || to > 1L << 32
+        || Feeds.partOf(from) != Feeds.partOf(to - 1)) {
       throw new IllegalArgumentException("No part of a feed holds " + from + " to " + to);
     }
   }

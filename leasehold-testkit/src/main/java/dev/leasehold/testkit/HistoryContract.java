@@ -287,8 +287,12 @@ abstract class HistoryContract extends ScanContract {
     StoreClient store = historian(SHORT);
     long keepMillis = 3 * SHORT.toMillis();
     store.setHistory(new HistorySetting(table, 1, 1, keepMillis, 0));
-    Write created = recording(firstWrite(store, ada, "sword"), "created");
+    Write first = firstWrite(store, ada, "sword");
     long beforeMillis = System.currentTimeMillis();
+    Write created =
+        first.with(
+            new Attachment.Records(
+                List.of(recordAt(beforeMillis, first, 0, List.of(), "created"))));
     assertThat(store.commit(commit(created))).isTrue();
     // The row may now be purged, well before its records go.
     assertThat(store.commit(commit(recording(next(created, null), "deleted")))).isTrue();
@@ -345,9 +349,14 @@ abstract class HistoryContract extends ScanContract {
   /** Its time is long past, which must not shorten its life. */
   private static HistoryRecord record(
       Write write, int index, List<HistoryRecord.Partner> partners, String undo) {
+    return recordAt(1000, write, index, partners, undo);
+  }
+
+  private static HistoryRecord recordAt(
+      long millis, Write write, int index, List<HistoryRecord.Partner> partners, String undo) {
     return new HistoryRecord(
         new History.Id(write.row().version(), index),
-        1000,
+        millis,
         History.Kind.PROCEDURE,
         new RequestId("", 3, index, 1000),
         "play",

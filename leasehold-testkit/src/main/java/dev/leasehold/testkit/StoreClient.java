@@ -93,9 +93,8 @@ public record StoreClient(Store store, Executor engine) {
     return call(reply -> store.readHistory(query, reply));
   }
 
-  public void eraseArguments(Key erased, long upToVersion) {
-    this.<Boolean>call(
-        reply -> store.eraseArguments(erased, upToVersion, () -> reply.accept(true)));
+  public void eraseArguments(Key erased, long upToLife) {
+    this.<Boolean>call(reply -> store.eraseArguments(erased, upToLife, () -> reply.accept(true)));
   }
 
   private <T> T call(Function<Consumer<T>, Call> call) {

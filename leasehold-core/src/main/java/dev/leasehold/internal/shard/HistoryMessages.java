@@ -79,7 +79,7 @@ public final class HistoryMessages {
 
   /** Asks for {@link Store#eraseArguments}. It is answered by a verdict. */
   @Tag(197)
-  public record EraseArguments(Key erased, long upToVersion, RangeMap map) implements Message {
+  public record EraseArguments(Key erased, long upToLife, RangeMap map) implements Message {
     @Override
     public Message at(Level level) {
       return level.has(Level.V0_9) ? this : emptyScan(map);

@@ -109,8 +109,8 @@ public abstract class RemoteStore implements Store {
   }
 
   @Override
-  public Call eraseArguments(Key erased, long upToVersion, Runnable reply) {
-    return callAll(map -> new EraseArguments(erased, upToVersion, map), answers -> reply.run());
+  public Call eraseArguments(Key erased, long upToLife, Runnable reply) {
+    return callAll(map -> new EraseArguments(erased, upToLife, map), answers -> reply.run());
   }
 
   /** Does nothing: the transport writes each turn's messages together. */

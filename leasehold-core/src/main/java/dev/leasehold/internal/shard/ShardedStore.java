@@ -60,7 +60,7 @@ public final class ShardedStore extends RemoteStore {
 
   /** In a cluster that has never kept history, this needs no shard but the key's own. */
   @Override
-  public Call eraseArguments(Key erased, long upToVersion, Runnable reply) {
+  public Call eraseArguments(Key erased, long upToLife, Runnable reply) {
     HistoryCalls.Rounds rounds = new HistoryCalls.Rounds();
     rounds.next(
         call(
@@ -68,7 +68,7 @@ public final class ShardedStore extends RemoteStore {
             new ReadHistory(new HistoryQuery(erased, null, 0)),
             answer -> {
               if (answer instanceof HistoryRead read && read.inUse()) {
-                rounds.next(super.eraseArguments(erased, upToVersion, reply));
+                rounds.next(super.eraseArguments(erased, upToLife, reply));
               } else {
                 reply.run();
               }

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  *
  * <pre>
  * 4 table era period 0 name ~version                   a {@link Filed}; a key's newest comes first
- * 4 table era period 1 partner name version            a mention: the partner's version
+ * 4 table era period 1 partner name version            a mention: the partner's life
  * 5 key                                                the version that erased the key
  * </pre>
  *
@@ -135,15 +135,10 @@ final class HistoryLayout {
     }
   }
 
-  /**
-   * The records of the writes that share one version of a key.
-   *
-   * @param position see {@link HistoryTables}
-   */
-  record Filed(long position, List<HistoryRecord> records) {
+  /** The records of the writes that share one version of a key. */
+  record Filed(List<HistoryRecord> records) {
     byte[] toBytes() {
       Buffer out = Records.scratch();
-      Wire.putNumber(out, position);
       HistoryForm.putRecords(out, records);
       return Records.written(out);
     }
@@ -158,8 +153,7 @@ final class HistoryLayout {
     }
 
     static Filed of(byte[] bytes, long version) {
-      Buffer in = new Buffer(bytes);
-      return new Filed(Wire.getNumber(in), HistoryForm.getRecords(in, version));
+      return new Filed(HistoryForm.getRecords(new Buffer(bytes), version));
     }
   }
 }

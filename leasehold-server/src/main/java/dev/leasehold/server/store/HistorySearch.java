@@ -35,14 +35,14 @@ final class HistorySearch {
   record Found(List<HistoryRecord> records, boolean more) {}
 
   /** Reads a page. A key's versions rise from each period to the next. */
-  Found page(TableHistory table, HistoryQuery query) {
+  Found page(TableHistory.Extent table, HistoryQuery query) {
     History.Id before = query.before();
     String name = query.key().name();
     long newest = before == null ? Long.MAX_VALUE : before.version();
     long erasedAt = erasedAt(query.key());
     List<HistoryRecord> page = new ArrayList<>();
     long bytes = 0;
-    for (long period : table.whole()) {
+    for (long period : table.periods()) {
       byte[] prefix = HistoryLayout.filedOf(table.setting(), period, name);
       cursor.seek(HistoryLayout.filedKey(table.setting(), period, name, newest));
       for (byte[] key = keyIn(prefix); key != null; key = nextIn(prefix)) {
@@ -75,14 +75,18 @@ final class HistorySearch {
 
   /** Returns the next step in erasing a key's arguments. It has no mention if none is left. */
   Blank nextBlank(
-      List<TableHistory> tables, Key erased, long upToVersion, Predicate<Key> own, byte[] from) {
-    Blank step = new Blank(erased, upToVersion, new ArrayList<>());
-    for (TableHistory table : tables) {
-      for (long period : table.whole()) {
+      List<TableHistory.Extent> tables,
+      Key erased,
+      long upToLife,
+      Predicate<Key> own,
+      byte[] from) {
+    Blank step = new Blank(erased, upToLife, new ArrayList<>());
+    for (TableHistory.Extent table : tables) {
+      for (long period : table.periods()) {
         byte[] prefix = HistoryLayout.mentionsOf(table.setting(), period, erased);
         cursor.seek(Arrays.mismatch(from, prefix) == prefix.length ? from : prefix);
         for (byte[] key = keyIn(prefix); key != null; key = nextIn(prefix)) {
-          if (HistoryLayout.versionIn(cursor.value()) <= upToVersion
+          if (HistoryLayout.versionIn(cursor.value()) <= upToLife
               && own.test(Place.of(key).key())) {
             step.mentions().add(key);
           }
@@ -96,11 +100,11 @@ final class HistorySearch {
   }
 
   /** Returns the next step in deleting what erasures hide. It is empty if nothing is left. */
-  Scrub nextScrub(List<TableHistory> tables, RangeMap map, int shard) {
+  Scrub nextScrub(List<TableHistory.Extent> tables, RangeMap map, int shard) {
     Scrub step = new Scrub(map.version(), new ArrayList<>(), new ArrayList<>());
     for (Entry mark : marks(key -> map.groupOf(key) == shard)) {
       Key key = Records.keyOf(mark.key());
-      for (TableHistory table : tables) {
+      for (TableHistory.Extent table : tables) {
         if (table.setting().table().equals(key.table())) {
           addOlder(table, key.name(), HistoryLayout.versionIn(mark.value()), step.records());
         }
@@ -128,9 +132,9 @@ final class HistorySearch {
   }
 
   /** Adds the keys of a name's records from before a version, and those of their mentions. */
-  private void addOlder(TableHistory table, String name, long erasedAt, List<byte[]> keys) {
+  private void addOlder(TableHistory.Extent table, String name, long erasedAt, List<byte[]> keys) {
     HistorySetting setting = table.setting();
-    for (long period : table.whole()) {
+    for (long period : table.periods()) {
       byte[] prefix = HistoryLayout.filedOf(setting, period, name);
       cursor.seek(HistoryLayout.filedKey(setting, period, name, erasedAt - 1));
       for (byte[] key = keyIn(prefix); key != null; key = nextIn(prefix)) {

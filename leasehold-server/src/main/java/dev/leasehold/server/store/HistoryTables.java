@@ -2,6 +2,7 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.store.HistorySteps.Age;
 import dev.leasehold.store.HistorySetting;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +19,9 @@ final class HistoryTables {
    */
   private long position;
 
+  /** Whether periods have come that may have been open in the time which a leader is counting. */
+  private boolean hasMerged;
+
   /** Whether a member has ever begun to turn history on. If not, no shard has a record. */
   boolean inUse() {
     return !tables.isEmpty();
@@ -29,7 +33,7 @@ final class HistoryTables {
 
   TableHistory of(String table) {
     TableHistory known = tables.get(table);
-    return known == null ? TableHistory.starting(HistorySetting.none(table)) : known;
+    return known == null ? new TableHistory(HistorySetting.none(table)) : known;
   }
 
   /** Returns a table's state if it keeps its history. */
@@ -42,8 +46,24 @@ final class HistoryTables {
     return List.copyOf(tables.values());
   }
 
-  void replace(TableHistory table) {
-    tables.put(table.setting().table(), table);
+  /** Returns a table's state, in order to change it. */
+  TableHistory open(String table) {
+    return tables.computeIfAbsent(table, name -> new TableHistory(HistorySetting.none(name)));
+  }
+
+  /** Returns the states of the tables that keep their history. */
+  List<TableHistory> allKept() {
+    return tables.values().stream().filter(table -> table.setting().isOn()).toList();
+  }
+
+  List<TableHistory.Extent> extents() {
+    return allKept().stream().map(TableHistory::extent).toList();
+  }
+
+  void age(Age step, long shardMillis) {
+    long elapsedMillis = hasMerged ? 0 : step.elapsedMillis();
+    hasMerged = false;
+    allKept().forEach(table -> table.age(elapsedMillis, step.wallMillis(), shardMillis));
   }
 
   long nextPosition() {
@@ -51,18 +71,23 @@ final class HistoryTables {
   }
 
   void merge(HistoryTables other) {
-    other.tables.forEach((name, table) -> tables.merge(name, table, TableHistory::merge));
+    other.tables.forEach((name, table) -> open(name).merge(table));
+    hasMerged |= other.inUse();
     position = Math.max(position, other.position);
   }
 
   static void put(Buffer out, HistoryTables history) {
-    Wire.putList(out.writeLong(history.position), history.tables.values(), TableHistory::put);
+    out.writeLong(history.position).writeBoolean(history.hasMerged);
+    Wire.putList(out, history.tables.values(), TableHistory::put);
   }
 
   static HistoryTables get(Buffer in) {
     HistoryTables history = new HistoryTables();
     history.position = in.readLong();
-    Wire.getList(in, TableHistory::get).forEach(history::replace);
+    history.hasMerged = in.readBoolean();
+    for (TableHistory table : Wire.getList(in, TableHistory::get)) {
+      history.tables.put(table.setting().table(), table);
+    }
     return history;
   }
 

@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.store.HistoryLayout.Filed;
@@ -33,9 +32,6 @@ final class ShardHistory {
 
   /** Whether this replica is sending keys to another shard. It is not replicated. */
   boolean isBeingCopied;
-
-  /** The time of the last record that this replica has filed. It is not replicated. */
-  long lastRecordMillis;
 
   private long filedRecords;
   private long filedBytes;
@@ -85,8 +81,12 @@ final class ShardHistory {
 
   private void file(TableHistory table, String name, long version, List<HistoryRecord> records) {
     HistorySetting setting = table.setting();
-    long period = table.periods().lastKey();
-    Filed filed = new Filed(tables.nextPosition(), records);
+    long newestMillis = 0;
+    for (HistoryRecord record : records) {
+      newestMillis = Math.max(newestMillis, record.timeMillis());
+    }
+    long period = table.file(newestMillis);
+    Filed filed = new Filed(records);
     add(HistoryLayout.filedKey(setting, period, name, version), filed.toBytes());
     filed.forEachMentioned(
         partner ->
@@ -94,7 +94,6 @@ final class ShardHistory {
                 HistoryLayout.mentionKey(setting, period, partner.key(), name, version),
                 HistoryLayout.versionValue(partner.life())));
     filedRecords += records.size();
-    lastRecordMillis = records.get(records.size() - 1).timeMillis();
   }
 
   private void add(byte[] key, byte[] value) {
@@ -103,33 +102,21 @@ final class ShardHistory {
   }
 
   void keep(HistorySetting setting) {
-    replace(tables.of(setting.table()).given(setting));
-  }
-
-  /** Whether this step would change anything, and would leave no move with a part of a period. */
-  boolean isDue(Age step) {
-    return !isBeingCopied
-        && !holdings.holdsOthers()
-        && tables.all().stream().anyMatch(table -> !aged(table, step).equals(table));
-  }
-
-  void age(Age step) {
-    // A period that is due here may hold young records of keys that are on their way in.
-    if (!holdings.holdsOthers()) {
-      tables.all().forEach(table -> replace(aged(table, step)));
+    TableHistory table = tables.open(setting.table());
+    if (table.take(setting)) {
+      expire(table);
     }
   }
 
-  private TableHistory aged(TableHistory table, Age step) {
-    return table.aged(step.wallMillis(), summary.timeMillis);
-  }
-
-  private void replace(TableHistory next) {
-    TableHistory before = tables.of(next.setting().table());
-    Invariant.check(next.setting().era() >= before.setting().era(), "an era does not return");
-    tables.replace(next);
-    if (next.floor() != before.floor() || next.setting().era() != before.setting().era()) {
-      expire(next);
+  void age(Age step) {
+    tables.age(step, summary.timeMillis);
+    // A period that is due here may hold young records of keys that are on their way in.
+    if (step.mayDrop() && !holdings.holdsOthers()) {
+      for (TableHistory table : tables.allKept()) {
+        if (table.dropOld()) {
+          expire(table);
+        }
+      }
     }
   }
 
@@ -180,12 +167,9 @@ final class ShardHistory {
       List<HistoryRecord> left =
           filed.records().stream()
               .map(
-                  r ->
-                      r.hasArgumentOf(step.erased(), step.upToVersion())
-                          ? r.withArgumentErased()
-                          : r)
+                  r -> r.hasArgumentOf(step.erased(), step.upToLife()) ? r.withArgumentErased() : r)
               .toList();
-      storage.put(key, new Filed(filed.position(), left).toBytes());
+      storage.put(key, new Filed(left).toBytes());
     }
   }
 

@@ -4,6 +4,7 @@ import dev.leasehold.internal.shard.CommitForm;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.store.Commit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -39,7 +40,7 @@ final class Summary {
 
   final ShardFence fence = new ShardFence();
 
-  final HistoryTables history = new HistoryTables();
+  HistoryTables history = new HistoryTables();
 
   Use use = Use.NONE;
 
@@ -136,7 +137,7 @@ final class Summary {
     Summary summary = new Summary();
     summary.hasErased = version > 2;
     if (version >= 4) {
-      summary.history.merge(HistoryTables.get(in));
+      summary.history = HistoryTables.get(in);
     }
     summary.timeMillis = in.readLong();
     summary.horizonMillis = in.readLong();

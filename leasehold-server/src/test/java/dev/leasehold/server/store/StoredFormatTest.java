@@ -113,7 +113,7 @@ class StoredFormatTest {
         WITH_HISTORY,
         folder,
         state -> {
-          TableHistory table = state.summary.history.of("inventory");
+          TableHistory.Extent table = state.summary.history.of("inventory").extent();
           assertThat(table.setting().keepMillis()).isEqualTo(86_400_000);
           assertThat(List.of(ADA, BO, CY))
               .map(key -> new HistoryQuery(key, null, 10))
