@@ -497,7 +497,7 @@ final class TableCalls<V> {
           if (change.stamp().supplied() && arguments != null && arguments.hadOtherForms()) {
             call.earlierReceipt =
                 new EarlierReceipt(
-                    () -> OutdatedTypes.excusing(Excuse.ALL, arguments::earlierFingerprints));
+                    stored -> OutdatedTypes.excusing(Excuse.ALL, () -> arguments.judge(stored)));
           }
           return gate.failsFast ? FailFast.guard(call) : call;
         },
