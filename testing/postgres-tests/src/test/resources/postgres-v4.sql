@@ -118,7 +118,7 @@ BEGIN
     receipt_issues, requests, new_receipts, answer => answer);
 END $$;
 
-CREATE PROCEDURE leasehold.commit_4(IN ticket bigint[], IN known_lineage uuid, IN declared text, IN commits bigint[], IN members bigint[], IN sequences bigint[], IN show_olds bigint[], IN keys bytea[], IN epochs bigint[], IN versions bigint[], IN newest_requests bigint[], IN ledgers bytea[], IN new_values bytea[], IN heads bigint[], IN tails bigint[], IN claims boolean[], IN erases boolean[], IN receipt_commits bigint[], IN receipt_keys bytea[], IN receipt_issues bigint[], IN requests bytea[], IN new_receipts bytea[], IN recorded boolean[] DEFAULT NULL::boolean[], IN record_commits bigint[] DEFAULT NULL::bigint[], IN record_tables bytea[] DEFAULT NULL::bytea[], IN record_names bytea[] DEFAULT NULL::bytea[], IN record_versions bigint[] DEFAULT NULL::bigint[], IN record_places bigint[] DEFAULT NULL::bigint[], IN times bigint[] DEFAULT NULL::bigint[], IN kinds bigint[] DEFAULT NULL::bigint[], IN record_requests bytea[] DEFAULT NULL::bytea[], IN procedures bytea[] DEFAULT NULL::bytea[], IN procedure_versions bigint[] DEFAULT NULL::bigint[], IN statuses bigint[] DEFAULT NULL::bigint[], IN arguments bytea[] DEFAULT NULL::bytea[], IN partner_lists bytea[] DEFAULT NULL::bytea[], IN version_lists bytea[] DEFAULT NULL::bytea[], IN undos bytea[] DEFAULT NULL::bytea[], INOUT answer text DEFAULT NULL::text)
+CREATE PROCEDURE leasehold.commit_4(IN ticket bigint[], IN known_lineage uuid, IN declared text, IN commits bigint[], IN members bigint[], IN sequences bigint[], IN show_olds bigint[], IN keys bytea[], IN epochs bigint[], IN versions bigint[], IN newest_requests bigint[], IN ledgers bytea[], IN new_values bytea[], IN heads bigint[], IN tails bigint[], IN claims boolean[], IN erases boolean[], IN receipt_commits bigint[], IN receipt_keys bytea[], IN receipt_issues bigint[], IN requests bytea[], IN new_receipts bytea[], IN recorded boolean[] DEFAULT NULL::boolean[], IN record_commits bigint[] DEFAULT NULL::bigint[], IN record_tables bytea[] DEFAULT NULL::bytea[], IN record_names bytea[] DEFAULT NULL::bytea[], IN record_versions bigint[] DEFAULT NULL::bigint[], IN record_places bigint[] DEFAULT NULL::bigint[], IN times bigint[] DEFAULT NULL::bigint[], IN kinds bigint[] DEFAULT NULL::bigint[], IN record_requests bytea[] DEFAULT NULL::bytea[], IN procedures bytea[] DEFAULT NULL::bytea[], IN procedure_versions bigint[] DEFAULT NULL::bigint[], IN statuses bigint[] DEFAULT NULL::bigint[], IN arguments bytea[] DEFAULT NULL::bytea[], IN partner_lists bytea[] DEFAULT NULL::bytea[], IN number_lists bytea[] DEFAULT NULL::bytea[], IN undos bytea[] DEFAULT NULL::bytea[], INOUT answer text DEFAULT NULL::text)
     LANGUAGE plpgsql
     AS $$
 DECLARE
@@ -151,9 +151,11 @@ BEGIN
   -- The setting needs no lock. A key's next commit is sent after this one has ended, and so finds none older.
   IF leasehold.has_history() THEN
     unfit := unfit || ARRAY(
-      SELECT w.commit FROM (SELECT unnest(commits), unnest(keys), unnest(recorded)) AS w(commit, key, has_records)
-      WHERE w.has_records IS NOT TRUE AND leasehold.table_of(w.key) = ANY (ARRAY(
-        SELECT name FROM leasehold.history_tables WHERE name < '\xff' AND keep_millis > 0)));
+      SELECT w.commit FROM (SELECT unnest(commits), unnest(keys), unnest(recorded), unnest(erases))
+          AS w(commit, key, has_records, is_erasure),
+        (SELECT array_agg(name) AS names FROM leasehold.history_tables WHERE name < '\xff' AND keep_millis > 0) kept
+      WHERE w.has_records IS NOT TRUE AND kept.names IS NOT NULL
+        AND (w.is_erasure OR leasehold.table_of(w.key) = ANY (kept.names)));
   END IF;
   UPDATE leasehold.rows r SET
     epoch = w.epoch,
@@ -190,21 +192,21 @@ BEGIN
   END IF;
   IF cardinality(undos) > 0 THEN
     INSERT INTO leasehold.records (version, era, filed_millis, time_millis, table_id, place, procedure_version, kind,
-                                   argument_status, key, request, procedure, argument, undo, partners, partner_versions)
+                                   argument_status, key, request, procedure, argument, undo, partners, partner_numbers)
       SELECT r.version, t.era,
-             greatest((SELECT leasehold.now_millis()), t.horizon_millis + 1, t.sealed_millis + 1, (
+             greatest((SELECT leasehold.now_millis()), r.time, t.horizon_millis + 1, t.sealed_millis + 1, (
                SELECT filed_millis FROM leasehold.records last
                WHERE key = leasehold.record_key(r.name) AND table_id = t.id AND last.version < r.version
                ORDER BY last.version DESC, last.place DESC LIMIT 1)),
              r.time, t.id, r.place, r.procedure_version, r.kind, r.status, leasehold.record_key(r.name),
              r.request, r.procedure, r.argument, r.undo,
-             convert_from(r.partners, 'UTF8')::bytea[], convert_from(r.partner_versions, 'UTF8')::bigint[]
+             convert_from(r.partners, 'UTF8')::bytea[], convert_from(r.partner_numbers, 'UTF8')::bigint[]
       FROM (SELECT unnest(record_commits), unnest(record_tables), unnest(record_names), unnest(record_versions),
                    unnest(record_places), unnest(times), unnest(kinds), unnest(record_requests), unnest(procedures),
                    unnest(procedure_versions), unnest(statuses), unnest(arguments), unnest(partner_lists),
-                   unnest(version_lists), unnest(undos))
+                   unnest(number_lists), unnest(undos))
         AS r(commit, table_name, name, version, place, time, kind, request, procedure,
-             procedure_version, status, argument, partners, partner_versions, undo),
+             procedure_version, status, argument, partners, partner_numbers, undo),
         LATERAL (SELECT * FROM leasehold.history_tables WHERE name = r.table_name LIMIT 1) t
       WHERE t.keep_millis > 0 AND r.commit <> ALL (unfit);
   END IF;
@@ -305,7 +307,7 @@ BEGIN
   RETURN leasehold.server() || ' ' || store.snapshot;
 END $$;
 
-CREATE PROCEDURE leasehold.erase_arguments(IN ticket bigint[], IN known_lineage uuid, IN declared text, IN max_rows integer, IN max_bytes bigint, IN keys bytea[], IN versions bigint[], INOUT answer integer)
+CREATE PROCEDURE leasehold.erase_arguments(IN ticket bigint[], IN known_lineage uuid, IN declared text, IN max_rows integer, IN max_bytes bigint, IN keys bytea[], IN lives bigint[], INOUT answer integer)
     LANGUAGE plpgsql
     AS $$
 DECLARE
@@ -325,7 +327,7 @@ BEGIN
         SELECT *, sum(size) OVER (ROWS UNBOUNDED PRECEDING) - size AS bytes_before FROM (
           SELECT ctid, octet_length(argument) AS size FROM leasehold.records
           WHERE argument IS NOT NULL AND partners @> ARRAY[keys[i]]
-            AND partner_versions[array_position(partners, keys[i])] <= versions[i]
+            AND partner_numbers[cardinality(partners) + array_position(partners, keys[i])] <= lives[i]
           LIMIT max_rows) mentions) sized
         WHERE bytes_before < max_bytes;
       UPDATE leasehold.records SET argument = NULL, argument_status = 1 WHERE ctid = ANY (places);
@@ -910,8 +912,9 @@ BEGIN
                  || leasehold.sized(request) || leasehold.sized(procedure) || int4send(procedure_version)
                  || int4send(argument_status) || leasehold.sized(argument)
                  || int4send(coalesce(cardinality(partners), 0))
-                 || coalesce((SELECT string_agg(leasehold.sized(p.key) || int8send(p.version), '')
-                              FROM unnest(partners, partner_versions) p(key, version)), '')
+                 || coalesce((SELECT string_agg(leasehold.sized(p.key) || int8send(p.version) || int8send(p.life), '')
+                              FROM unnest(partners, partner_numbers[: cardinality(partners)],
+                                          partner_numbers[cardinality(partners) + 1 :]) p(key, version, life)), '')
                  || leasehold.sized(undo), '' ORDER BY version DESC, place DESC) FILTER (WHERE fits), '') AS bytes
         FROM (
           SELECT *, count(*) OVER newer < limits[i] AND coalesce(sum(leasehold.record_size(
@@ -929,6 +932,17 @@ BEGIN
     EXIT WHEN octet_length(answer) >= max_bytes;
   END LOOP;
   COMMIT;
+END $$;
+
+CREATE FUNCTION leasehold.read_old_3(known_lineage uuid, caller_now_millis bigint, retention_millis bigint, old_snapshot text, max_row_bytes integer, keys bytea[]) RETURNS bytea
+    LANGUAGE plpgsql STABLE
+    SET lock_timeout TO '2s'
+    AS $$
+BEGIN
+  IF (SELECT format FROM leasehold.store WHERE only_row) <= 3 THEN
+    RETURN leasehold.read_old_4(known_lineage, caller_now_millis, retention_millis, old_snapshot, max_row_bytes, keys);
+  END IF;
+  RETURN '';
 END $$;
 
 CREATE FUNCTION leasehold.read_old_4(known_lineage uuid, caller_now_millis bigint, retention_millis bigint, old_snapshot text, max_row_bytes integer, keys bytea[]) RETURNS bytea
@@ -1076,14 +1090,18 @@ BEGIN
   PERFORM leasehold.enter_3(ticket, known_lineage, declared);
   -- The purge holds this too, so none goes on by a shorter time once a longer one has been confirmed.
   PERFORM pg_advisory_xact_lock(1818583411, 6);
-  PERFORM leasehold.begin_history();
-  INSERT INTO leasehold.history_tables (name, id)
-    SELECT wanted, max(id) + 1 FROM leasehold.history_tables ON CONFLICT DO NOTHING;
+  -- A member first sends no setting at all, to see that it could. That must shut no old release out.
+  IF new_revision > 0 THEN
+    PERFORM leasehold.begin_history();
+    INSERT INTO leasehold.history_tables (name, id)
+      SELECT wanted, max(id) + 1 FROM leasehold.history_tables ON CONFLICT DO NOTHING;
+  END IF;
   UPDATE leasehold.history_tables SET
     revision = new_revision, era = new_era, keep_millis = keep, since_millis = since
     WHERE name = wanted AND (era, revision, keep_millis, since_millis) < (new_era, new_revision, keep, since);
   SELECT leasehold.setting_bytes(revision, era, keep_millis, since_millis) INTO answer
     FROM leasehold.history_tables WHERE name = wanted;
+  answer := coalesce(answer, leasehold.setting_bytes(0, 0, 0, 0));
   COMMIT;
 END $$;
 
@@ -1275,7 +1293,7 @@ CREATE TABLE leasehold.records (
     argument bytea,
     undo bytea NOT NULL,
     partners bytea[],
-    partner_versions bigint[]
+    partner_numbers bigint[]
 )
 WITH (autovacuum_vacuum_scale_factor='0.02');
 ALTER TABLE ONLY leasehold.records ALTER COLUMN request SET STATISTICS 0;
@@ -1298,7 +1316,7 @@ CREATE VIEW leasehold.history AS
     ('{kept,erased,too_large}'::text[])[(r.argument_status + 1)] AS argument_status,
     ARRAY( SELECT ((leasehold.as_text(leasehold.table_of(p.p)) || '/'::text) || leasehold.as_text(leasehold.name_of(p.p)))
            FROM unnest(r.partners) p(p)) AS partners,
-    COALESCE(r.partner_versions, '{}'::bigint[]) AS partner_versions
+    COALESCE(r.partner_numbers[:cardinality(r.partners)], '{}'::bigint[]) AS partner_versions
    FROM (leasehold.history_tables t
      JOIN ( SELECT records.key AS name,
             records.version,
@@ -1316,7 +1334,7 @@ CREATE VIEW leasehold.history AS
             records.argument,
             records.undo,
             records.partners,
-            records.partner_versions
+            records.partner_numbers
            FROM leasehold.records
           WHERE (ascii(records.key) <> 92)
         UNION ALL
@@ -1336,7 +1354,7 @@ CREATE VIEW leasehold.history AS
             records.argument,
             records.undo,
             records.partners,
-            records.partner_versions
+            records.partner_numbers
            FROM leasehold.records
           WHERE (ascii(records.key) = 92)) r ON (((r.table_id = t.id) AND (t.keep_millis > 0) AND (r.era = t.era) AND (r.filed_millis > t.horizon_millis))));
 
@@ -1367,32 +1385,32 @@ CREATE TABLE leasehold.store (
     CONSTRAINT store_only_row_check CHECK (only_row)
 );
 
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 1, '2027-01-08 19:08:38.622659+00');
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 2, '2027-01-08 19:08:38.627925+00');
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 3, '2027-01-08 19:08:38.640242+00');
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 4, '2027-01-08 19:08:38.642866+00');
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 5, '2027-01-08 19:08:38.646249+00');
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 6, '2027-01-08 19:08:38.968136+00');
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 7, '2027-01-08 19:08:38.975422+00');
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 8, '2027-01-08 19:08:38.980637+00');
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 9, '2027-01-08 19:08:38.988011+00');
-INSERT INTO leasehold.calls VALUES (-7645422146438879616, 1, '2027-01-08 19:08:38.997892+00');
+INSERT INTO leasehold.calls VALUES (-5059333502718985337, 1, '2027-01-08 22:13:33.541336+00');
+INSERT INTO leasehold.calls VALUES (-5059333502718985337, 2, '2027-01-08 22:13:33.545694+00');
+INSERT INTO leasehold.calls VALUES (-5059333502718985337, 3, '2027-01-08 22:13:33.565009+00');
+INSERT INTO leasehold.calls VALUES (-5059333502718985337, 4, '2027-01-08 22:13:33.56704+00');
+INSERT INTO leasehold.calls VALUES (-5059333502718985337, 5, '2027-01-08 22:13:33.570002+00');
+INSERT INTO leasehold.calls VALUES (-8886784046515233086, 1, '2027-01-08 22:13:33.89779+00');
+INSERT INTO leasehold.calls VALUES (-8886784046515233086, 2, '2027-01-08 22:13:33.906633+00');
+INSERT INTO leasehold.calls VALUES (-8886784046515233086, 3, '2027-01-08 22:13:33.913121+00');
+INSERT INTO leasehold.calls VALUES (-8886784046515233086, 4, '2027-01-08 22:13:33.922043+00');
+INSERT INTO leasehold.calls VALUES (-5059333502718985337, 6, '2027-01-08 22:13:33.943624+00');
 
 INSERT INTO leasehold.history_tables VALUES ('\xff', 0, 0, 0, 0, 0, 0, 0, 0, 0);
 INSERT INTO leasehold.history_tables VALUES ('\x706c6179657273', 1, 1, 1, 3153600000000, 1, 0, 0, 0, 0);
 
-INSERT INTO leasehold.last_server VALUES (true, '1799435318.294916/16385/5');
+INSERT INTO leasehold.last_server VALUES (true, '1799446413.285465/16385/5');
 
 INSERT INTO leasehold.receipts VALUES (9223372036854775807, '\xffff', '\x', '\x');
 
 INSERT INTO leasehold.records VALUES (0, 0, 0, 0, 0, 0, 0, 0, 0, '', NULL, '\x', NULL, '\x', NULL, NULL);
-INSERT INTO leasehold.records VALUES (1, 1, 1799435318998, 1500, 1, 0, 2, 4, 0, 'ada', '\xf80a00076f726465722d39', '\x7472616465', '\x7b226974656d223a202273776f7264227d', '\x0001', '{"\\x706c6179657273ff7a6564"}', '{5}');
-INSERT INTO leasehold.records VALUES (1, 1, 1799435318998, 1500, 1, 1, 2, 4, 0, 'ada', '\xf80a0300', '\x7472616465', '\x7b226974656d223a202273776f7264227d', '\x0001', '{"\\x706c6179657273ff7a6564"}', '{5}');
+INSERT INTO leasehold.records VALUES (1, 1, 1799446413944, 1500, 1, 0, 2, 4, 0, 'ada', '\xf80a00076f726465722d39', '\x7472616465', '\x7b226974656d223a202273776f7264227d', '\x0001', '{"\\x706c6179657273ff7a6564"}', '{5,3}');
+INSERT INTO leasehold.records VALUES (1, 1, 1799446413944, 1500, 1, 1, 2, 4, 0, 'ada', '\xf80a0300', '\x7472616465', '\x7b226974656d223a202273776f7264227d', '\x0001', '{"\\x706c6179657273ff7a6564"}', '{5,3}');
 
 INSERT INTO leasehold.rows VALUES (0, 0, 0, NULL, NULL, NULL, 0, '\xffff', '\x', NULL, 0);
 INSERT INTO leasehold.rows VALUES (7, 1, 0, 1, 1, NULL, 50, '\x706c6179657273ff616461', '\x', '\x73776f7264', 0);
 
-INSERT INTO leasehold.store VALUES (true, 4, 'test-cluster', 'c582d0dd-7b10-4c8c-9e60-cd0949730c00', false, 0, 0, 0);
+INSERT INTO leasehold.store VALUES (true, 4, 'test-cluster', 'b3875df3-1c94-4a75-b9e5-30bffb3ef5dc', false, 0, 0, 0);
 
 ALTER TABLE ONLY leasehold.calls
     ADD CONSTRAINT calls_pkey PRIMARY KEY (lane, call);

@@ -119,8 +119,8 @@ final class OpenStore implements Store {
   }
 
   @Override
-  public Call eraseArguments(Key erased, long upToVersion, Runnable reply) {
-    return arguments.add(new HistoryRemovals.Erasure(erased, upToVersion, reply));
+  public Call eraseArguments(Key erased, long upToLife, Runnable reply) {
+    return arguments.add(new HistoryRemovals.Erasure(erased, upToLife, reply));
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** History's records, as {@code commit_4} takes them and {@code read_history} gives them. */
@@ -43,9 +44,8 @@ final class RecordColumns {
         Columns.numbers(records, HistoryRecord::procedureVersion),
         Columns.numbers(records, record -> STATUSES.indexOf(record.argumentStatus())),
         Columns.bytes(records, HistoryRecord::argument),
-        Columns.bytes(records, record -> array(record, RecordColumns::hexKey)),
-        Columns.bytes(
-            records, record -> array(record, partner -> Long.toString(partner.version()))),
+        Columns.bytes(records, record -> array(record, RecordColumns::hexKeys)),
+        Columns.bytes(records, record -> array(record, RecordColumns::numbers)),
         Columns.bytes(records, HistoryRecord::undo));
   }
 
@@ -54,17 +54,25 @@ final class RecordColumns {
   }
 
   /** PostgreSQL has no array of arrays of unlike lengths, so each one travels as its text. */
-  private static byte @Nullable [] array(HistoryRecord record, Function<Partner, String> element) {
+  private static byte @Nullable [] array(
+      HistoryRecord record, Function<List<Partner>, Stream<String>> elements) {
     return record.partners().isEmpty()
         ? null
-        : record.partners().stream()
-            .map(element)
+        : elements
+            .apply(record.partners())
             .collect(Collectors.joining(",", "{", "}"))
             .getBytes(UTF_8);
   }
 
-  private static String hexKey(Partner partner) {
-    return "\\\\x" + HexFormat.of().formatHex(Schema.keyBytes(partner.key()));
+  private static Stream<String> hexKeys(List<Partner> partners) {
+    return partners.stream()
+        .map(partner -> "\\\\x" + HexFormat.of().formatHex(Schema.keyBytes(partner.key())));
+  }
+
+  private static Stream<String> numbers(List<Partner> partners) {
+    return Stream.concat(
+            partners.stream().map(Partner::version), partners.stream().map(Partner::life))
+        .map(Object::toString);
   }
 
   static HistoryRecord get(Buffer in) {
@@ -89,7 +97,8 @@ final class RecordColumns {
   private static List<Partner> getPartners(Buffer in) {
     List<Partner> partners = new ArrayList<>();
     for (int count = in.readInt(); partners.size() < count; ) {
-      partners.add(new Partner(Schema.keyOf(in.readBytes(in.readInt())), in.readLong()));
+      partners.add(
+          new Partner(Schema.keyOf(in.readBytes(in.readInt())), in.readLong(), in.readLong()));
     }
     return partners;
   }

@@ -97,7 +97,7 @@ CREATE OR REPLACE PROCEDURE leasehold.commit_4(
   record_versions bigint[] = NULL, record_places bigint[] = NULL, times bigint[] = NULL, kinds bigint[] = NULL,
   record_requests bytea[] = NULL, procedures bytea[] = NULL, procedure_versions bigint[] = NULL,
   statuses bigint[] = NULL, arguments bytea[] = NULL, partner_lists bytea[] = NULL,
-  version_lists bytea[] = NULL, undos bytea[] = NULL, INOUT answer text = NULL) LANGUAGE plpgsql
+  number_lists bytea[] = NULL, undos bytea[] = NULL, INOUT answer text = NULL) LANGUAGE plpgsql
 AS $$
 DECLARE
   lowest_epoch constant bigint := leasehold.lowest_epoch(ticket);
@@ -170,7 +170,7 @@ BEGIN
   END IF;
   IF cardinality(undos) > 0 THEN
     INSERT INTO leasehold.records (version, era, filed_millis, time_millis, table_id, place, procedure_version, kind,
-                                   argument_status, key, request, procedure, argument, undo, partners, partner_versions)
+                                   argument_status, key, request, procedure, argument, undo, partners, partner_numbers)
       SELECT r.version, t.era,
              greatest((SELECT leasehold.now_millis()), r.time, t.horizon_millis + 1, t.sealed_millis + 1, (
                SELECT filed_millis FROM leasehold.records last
@@ -178,13 +178,13 @@ BEGIN
                ORDER BY last.version DESC, last.place DESC LIMIT 1)),
              r.time, t.id, r.place, r.procedure_version, r.kind, r.status, leasehold.record_key(r.name),
              r.request, r.procedure, r.argument, r.undo,
-             convert_from(r.partners, 'UTF8')::bytea[], convert_from(r.partner_versions, 'UTF8')::bigint[]
+             convert_from(r.partners, 'UTF8')::bytea[], convert_from(r.partner_numbers, 'UTF8')::bigint[]
       FROM (SELECT unnest(record_commits), unnest(record_tables), unnest(record_names), unnest(record_versions),
                    unnest(record_places), unnest(times), unnest(kinds), unnest(record_requests), unnest(procedures),
                    unnest(procedure_versions), unnest(statuses), unnest(arguments), unnest(partner_lists),
-                   unnest(version_lists), unnest(undos))
+                   unnest(number_lists), unnest(undos))
         AS r(commit, table_name, name, version, place, time, kind, request, procedure,
-             procedure_version, status, argument, partners, partner_versions, undo),
+             procedure_version, status, argument, partners, partner_numbers, undo),
         LATERAL (SELECT * FROM leasehold.history_tables WHERE name = r.table_name LIMIT 1) t
       WHERE t.keep_millis > 0 AND r.commit <> ALL (unfit);
   END IF;

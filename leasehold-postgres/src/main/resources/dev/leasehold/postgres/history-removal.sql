@@ -14,11 +14,11 @@ BEGIN
   END LOOP;
 END $$;
 
--- Removes the arguments of the transactions that each key had a part in, up to that version of it. It
+-- Removes the arguments of the transactions that each key had a part in, up to that life of it. It
 -- answers for how many of the keys none is left. The caller asks for the rest again.
 CREATE OR REPLACE PROCEDURE leasehold.erase_arguments(
   ticket bigint[], known_lineage uuid, declared text, max_rows integer, max_bytes bigint,
-  keys bytea[], versions bigint[], INOUT answer integer) LANGUAGE plpgsql
+  keys bytea[], lives bigint[], INOUT answer integer) LANGUAGE plpgsql
 AS $$
 DECLARE
   places tid[];
@@ -37,7 +37,7 @@ BEGIN
         SELECT *, sum(size) OVER (ROWS UNBOUNDED PRECEDING) - size AS bytes_before FROM (
           SELECT ctid, octet_length(argument) AS size FROM leasehold.records
           WHERE argument IS NOT NULL AND partners @> ARRAY[keys[i]]
-            AND partner_versions[array_position(partners, keys[i])] <= versions[i]
+            AND partner_numbers[cardinality(partners) + array_position(partners, keys[i])] <= lives[i]
           LIMIT max_rows) mentions) sized
         WHERE bytes_before < max_bytes;
       UPDATE leasehold.records SET argument = NULL, argument_status = 1 WHERE ctid = ANY (places);

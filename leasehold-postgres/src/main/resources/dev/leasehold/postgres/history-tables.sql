@@ -37,9 +37,9 @@ CREATE TABLE leasehold.records (
   procedure         bytea    NOT NULL,
   argument          bytea,
   undo              bytea    NOT NULL,
-  -- Keys as the table rows has them. Both are null if there is no partner.
+  -- Keys as the table rows has them; and all their versions, and then their lives. Both are null if there is none.
   partners          bytea[],
-  partner_versions  bigint[],
+  partner_numbers   bigint[],
   PRIMARY KEY (key, table_id, version, place)
 ) WITH (autovacuum_vacuum_scale_factor = 0.02);
 -- The sum keeps a look-up of one key from being planned on this.
@@ -81,7 +81,7 @@ CREATE VIEW leasehold.history AS
          ('{kept,erased,too_large}'::text[])[r.argument_status + 1] AS argument_status,
          ARRAY(SELECT leasehold.as_text(leasehold.table_of(p)) || '/' || leasehold.as_text(leasehold.name_of(p))
                FROM unnest(r.partners) p) AS partners,
-         coalesce(r.partner_versions, '{}') AS partner_versions
+         coalesce(r.partner_numbers[: cardinality(r.partners)], '{}') AS partner_versions
   FROM leasehold.history_tables t JOIN (
       SELECT key AS name, * FROM leasehold.records WHERE ascii(key) <> 92
       UNION ALL

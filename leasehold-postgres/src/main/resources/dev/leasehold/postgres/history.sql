@@ -122,8 +122,9 @@ BEGIN
                  || leasehold.sized(request) || leasehold.sized(procedure) || int4send(procedure_version)
                  || int4send(argument_status) || leasehold.sized(argument)
                  || int4send(coalesce(cardinality(partners), 0))
-                 || coalesce((SELECT string_agg(leasehold.sized(p.key) || int8send(p.version), '')
-                              FROM unnest(partners, partner_versions) p(key, version)), '')
+                 || coalesce((SELECT string_agg(leasehold.sized(p.key) || int8send(p.version) || int8send(p.life), '')
+                              FROM unnest(partners, partner_numbers[: cardinality(partners)],
+                                          partner_numbers[cardinality(partners) + 1 :]) p(key, version, life)), '')
                  || leasehold.sized(undo), '' ORDER BY version DESC, place DESC) FILTER (WHERE fits), '') AS bytes
         FROM (
           SELECT *, count(*) OVER newer < limits[i] AND coalesce(sum(leasehold.record_size(

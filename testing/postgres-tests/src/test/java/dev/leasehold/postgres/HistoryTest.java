@@ -172,7 +172,11 @@ class HistoryTest {
   void anErasureReachesMoreArgumentsThanOneStepTakes() throws Exception {
     TestMember member = withTrades(2 * HistoryRemovals.STEP_RECORDS + 1);
 
-    member.client().eraseArguments(TestMember.key("zed"), 5);
+    member.client().eraseArguments(TestMember.key("zed"), 2);
+    assertThat(SERVER.sql("select distinct argument_status from leasehold.history"))
+        .containsExactly("kept");
+
+    member.client().eraseArguments(TestMember.key("zed"), 3);
 
     assertThat(
             SERVER.sql(
