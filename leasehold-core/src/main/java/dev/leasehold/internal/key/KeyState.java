@@ -1,7 +1,6 @@
 package dev.leasehold.internal.key;
 
 import dev.leasehold.RequestId;
-import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Transition.Hold;
 import dev.leasehold.internal.key.Transition.Phase;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyState extends Timer {
   /** A loan that is out. Nobody may claim its key before {@code promisedNanos}. */
-  public record Lent(long loan, Address borrower, long sinceNanos, long promisedNanos) {}
+  public record Lent(long loan, Member borrower, long sinceNanos, long promisedNanos) {}
 
   /** Who gets the key, once the queue has passed this many jobs in all. */
   public record Heir(Member member, Reason reason, long afterJobs) {}

@@ -179,7 +179,9 @@ final class Writer {
     }
     Effect effect = job.effectOn(values);
     if (effect == null) {
-      Logic logic = procedures.logic(run, context.isSelf(job.from), context.env.level(job.from));
+      Logic logic =
+          procedures.logic(
+              run, context.isSelf(job.from), job.forward.fromMember(), context.env.level(job.from));
       Invocation call =
           new Invocation(logic.function(), run.keys(), run.argument(), run.stamp().id());
       if (sideThread.bars(call)) {
@@ -290,6 +292,7 @@ final class Writer {
       return;
     }
     Value value = swap.replace(draft.value);
+    procedures.ranAtCaller(job, draft.value, value);
     Effect effect = new Effect(swap.outcome(), List.of(value), swap.result(), null);
     job.leavesReceipt = swap.leavesReceipt();
     record(job, List.of(draft), effect, state, Result.Plain.OK);

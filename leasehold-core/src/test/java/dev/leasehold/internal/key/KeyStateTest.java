@@ -82,7 +82,8 @@ class KeyStateTest {
     steps.put("load", this::load);
     steps.put("reserve", state -> state.reserve(2, 1, 2));
     steps.put("unreserve", state -> state.endReservation(1));
-    steps.put("lend", state -> state.lend(new KeyState.Lent(1, SELF.address(), 1, 0)));
+    steps.put(
+        "lend", state -> state.lend(new KeyState.Lent(1, new Member(1, SELF.address()), 1, 0)));
     steps.put("return", state -> state.endLoan(false, 1));
     steps.put("compute", KeyState::compute);
     // The side thread's code may end after its key has gone.
