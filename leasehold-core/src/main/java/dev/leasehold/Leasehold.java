@@ -153,6 +153,9 @@ public interface Leasehold extends AutoCloseable {
    */
   Optional<Instant> certificateExpiry();
 
+  /** Returns the cluster's waiting timers. */
+  Timers timers();
+
   /** Returns this process's counters. */
   Stats stats();
 

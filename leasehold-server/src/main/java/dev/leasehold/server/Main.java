@@ -19,6 +19,7 @@ import dev.leasehold.server.inspect.SchemaCommand;
 import dev.leasehold.server.inspect.StatusCommand;
 import dev.leasehold.server.inspect.TablesCommand;
 import dev.leasehold.server.inspect.Terminal;
+import dev.leasehold.server.inspect.TimersCommand;
 import dev.leasehold.server.replication.log.DamagedDiskException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,6 +55,7 @@ import picocli.CommandLine;
       HistoryCommand.class,
       KeepHistoryCommand.class,
       RestoreKeyCommand.class,
+      TimersCommand.class,
       ExportCommand.class,
       ImportCommand.class,
       ReplaceCommand.class,

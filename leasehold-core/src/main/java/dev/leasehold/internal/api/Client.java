@@ -10,6 +10,7 @@ import dev.leasehold.RequestOutcome;
 import dev.leasehold.Stats;
 import dev.leasehold.Table;
 import dev.leasehold.TableKey;
+import dev.leasehold.Timers;
 import dev.leasehold.Transaction;
 import dev.leasehold.Transfer;
 import dev.leasehold.UnwritableValues;
@@ -211,6 +212,11 @@ public final class Client implements Leasehold {
   }
 
   @Override
+  public Timers timers() {
+    return new ClusterTimers(gate);
+  }
+
+  @Override
   public Stats stats() {
     long copyReads = gate.calls.copyReads.sum();
     return new Stats(
@@ -237,7 +243,10 @@ public final class Client implements Leasehold {
         copyReads,
         counters.get(Counter.STORE_STALL_MILLIS),
         counters.get(Counter.HISTORY_RECORDS),
-        counters.get(Counter.HISTORY_BYTES));
+        counters.get(Counter.HISTORY_BYTES),
+        counters.get(Counter.TIMERS_RUN),
+        counters.get(Counter.TIMERS_FAILED),
+        counters.get(Counter.TIMERS_LATE_MILLIS));
   }
 
   @Override

@@ -150,7 +150,11 @@ public final class Batch {
       all.loans.end(borrowed, inDoubt);
     }
     for (Job job : jobs) {
-      all.answer(job, new Result.Redirect(nextOwner, false, inDoubt));
+      // The store may have rejected the commit for this timer, and would do so again.
+      boolean isTimer = inDoubt && ((Ask.Write) job.ask()).stamp().timer() != null;
+      all.answer(
+          job,
+          isTimer ? Result.Plain.TIMER_IN_DOUBT : new Result.Redirect(nextOwner, false, inDoubt));
     }
   }
 }

@@ -200,6 +200,10 @@ public final class Committer {
             context.store().takesPatches() ? stored : null,
             draft.value,
             context.env.clock().wallMillis());
+    if (draft.timers != null) {
+      write = draft.timers.attachTo(write);
+      draft.timers = null;
+    }
     return recorder.seal(draft.records, write);
   }
 }

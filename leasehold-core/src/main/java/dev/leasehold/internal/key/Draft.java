@@ -2,8 +2,10 @@ package dev.leasehold.internal.key;
 
 import dev.leasehold.internal.history.OpenRecords;
 import dev.leasehold.internal.receipt.Ledger;
+import dev.leasehold.internal.timer.OpenTimers;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
+import org.jspecify.annotations.Nullable;
 
 /** A key's newest state, which may be ahead of the store: an owned key's, or a borrowed one's. */
 public final class Draft {
@@ -11,6 +13,9 @@ public final class Draft {
   public final Ledger ledger;
   public final OpenRecords records;
   public Value value;
+
+  /** Null unless its next commit changes timers. */
+  public @Nullable OpenTimers timers;
 
   /** Names this state of an owned key, for a lambda's result that is conditional on it. */
   public long name;
@@ -20,5 +25,11 @@ public final class Draft {
     this.key = key;
     this.value = value;
     this.ledger = Ledger.decode(ledger, value);
+  }
+
+  /** Returns its changes to timers, to which one is about to be added. */
+  public OpenTimers openTimers() {
+    timers = timers != null ? timers : new OpenTimers(key);
+    return timers;
   }
 }

@@ -35,6 +35,7 @@ import dev.leasehold.internal.placement.Evictor;
 import dev.leasehold.internal.placement.Mover;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.timer.TimerChanges;
 import dev.leasehold.internal.txn.Borrower;
 import dev.leasehold.internal.txn.Lender;
 import dev.leasehold.internal.value.Value;
@@ -58,6 +59,7 @@ public final class Host implements Directory.Listener {
   public final CopyGrants copyGrants;
   public final Alarms alarms;
   public final Inspector inspector;
+  public final TimerChanges timers;
 
   private final Context context;
   private final Hints hints;
@@ -94,6 +96,7 @@ public final class Host implements Directory.Listener {
     inspector = new Inspector(context, keys, agenda, ownership, this::whenUnseen);
     procedures = new Procedures(context.settings.procedures(), keys, oldCallers);
     recorder = new Recorder(context);
+    timers = new TimerChanges(context);
     Committer committer = new Committer(context, keys, agenda, jobs, ownership, budgets, recorder);
     Repeats repeats = new Repeats(context, jobs, committer, ownership.storePace, mover);
     Writer writer =
@@ -107,7 +110,8 @@ public final class Host implements Directory.Listener {
             sideThread,
             turnGuard,
             repeats,
-            recorder);
+            recorder,
+            timers);
     dispatcher =
         new Dispatcher(
             context,

@@ -78,6 +78,9 @@ final class Procedures {
       registered.runs = Math.min(PROVING_RUNS, registered.runs + 1);
       logic = Logic.ofRegistered(registered.procedure, run.argument());
     }
+    if (run.stamp().timer() != null) {
+      logic = logic.asTimer(run.stamp().timer().setForMillis());
+    }
     Terms terms = run.procedure().terms();
     if (!isOwnCall && !terms.unseen().isEmpty()) {
       logic = logic.checkedBy(cells -> terms.requireUnseenKept(cells, tables.codecs()));

@@ -26,6 +26,7 @@ import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.timer.TimerChanges;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
@@ -55,6 +56,7 @@ final class Writer {
   private final TurnGuard turnGuard;
   private final Repeats repeats;
   private final Recorder recorder;
+  private final TimerChanges timers;
 
   Writer(
       Context context,
@@ -66,7 +68,9 @@ final class Writer {
       SideThread sideThread,
       TurnGuard turnGuard,
       Repeats repeats,
-      Recorder recorder) {
+      Recorder recorder,
+      TimerChanges timers) {
+    this.timers = timers;
     this.recorder = recorder;
     this.context = context;
     this.keys = keys;
@@ -149,7 +153,11 @@ final class Writer {
     if (!repeats.isFirstRun(job, write.stamp(), drafts, state)) {
       return;
     }
-    if (job.isOversize()) {
+    Stamp.DueTimer timer = write.stamp().timer();
+    if (timer != null && timers.isInDoubt(job.key(), timer, drafts.get(0).timers)) {
+      job.leavesReceipt = false;
+      committer.add(job, Result.Plain.TIMER_IN_DOUBT, 0, state);
+    } else if (job.isOversize()) {
       failAsTooLarge(job, drafts, state);
     } else if (write instanceof Ask.Run run) {
       invoke(job, run, drafts, state);
@@ -193,11 +201,18 @@ final class Writer {
           || sideThread.hasLeftBehind(call)) {
         Clock now = context.env.clock().stopped();
         sideThread.run(
-            setAside(job, state, call, drafts, values, () -> Effect.of(logic, codecs, values, now)),
+            setAside(
+                job,
+                state,
+                call,
+                drafts,
+                values,
+                () -> Effect.of(logic, run.keys(), codecs, values, now)),
             !job.loans.isEmpty());
         return;
       }
-      Supplier<Effect> code = () -> Effect.of(logic, codecs, values, context.env.clock());
+      Supplier<Effect> code =
+          () -> Effect.of(logic, run.keys(), codecs, values, context.env.clock());
       effect = turnGuard.run(code, () -> setAside(job, state, call, drafts, values, code));
     }
     if (effect.cause() instanceof CodecException && !context.isSelf(job.from)) {
@@ -293,7 +308,7 @@ final class Writer {
     }
     Value value = swap.replace(draft.value);
     procedures.ranAtCaller(job, draft.value, value);
-    Effect effect = new Effect(swap.outcome(), List.of(value), swap.result(), null);
+    Effect effect = new Effect(swap.outcome(), List.of(value), swap.result(), null, swap.intents());
     job.leavesReceipt = swap.leavesReceipt();
     record(job, List.of(draft), effect, state, Result.Plain.OK);
   }
@@ -347,6 +362,14 @@ final class Writer {
   private void record(
       Job job, List<Draft> drafts, Effect effect, @Nullable KeyState state, Result result) {
     Stamp stamp = ((Ask.Write) job.ask()).stamp();
+    if (stamp.timer() != null || !effect.intents().isEmpty()) {
+      Result refusal = timers.permit.refusalOf(effect.intents());
+      if (refusal != null) {
+        jobs.answer(job, refusal);
+        return;
+      }
+      timers.add(stamp.timer(), effect, i -> drafts.get(i).openTimers());
+    }
     Receipt receipt =
         new Receipt(stamp.id(), stamp.fingerprint(), effect.outcome(), effect.result().bytes());
     long historyBytes = addToHistory(job, drafts, effect, receipt);
@@ -385,9 +408,9 @@ final class Writer {
     return bytes;
   }
 
-  /** Each key keeps the result. */
+  /** Each key keeps the result. Its intents count with it. */
   private static long resultBytes(Effect effect) {
-    return (long) effect.result().size() * effect.values().size();
+    return (long) effect.result().size() * effect.values().size() + effect.intentBytes();
   }
 
   private static long bytesOf(List<Value> values) {

@@ -115,6 +115,8 @@ public sealed interface PeerMessage extends Message {
     public @Nullable Message at(Level level) {
       if (level.has(Level.V0_9)) {
         return this;
+      } else if (ask instanceof Ask.Write write && write.stamp().timer() != null) {
+        return null;
       } else if (ask instanceof Ask.Run run && run.procedure().isBeyond(level)) {
         return asking(
             new Ask.Run(
@@ -193,7 +195,8 @@ public sealed interface PeerMessage extends Message {
 
     @Override
     public @Nullable Message at(Level level) {
-      if (result == Result.Plain.FUNCTION_STUCK && !level.has(Level.V0_8)) {
+      if ((result == Result.Plain.FUNCTION_STUCK && !level.has(Level.V0_8))
+          || (result == Result.Plain.AWAITS_UPGRADE && !level.has(Level.V0_9))) {
         return new Response(call, Result.Plain.OVERLOADED, clockMillis);
       }
       return queuedMillis == 0 || level.has(Level.V0_9)

@@ -248,6 +248,11 @@ public final class Assembly {
     }
 
     @Override
+    public void allowedTimers() {
+      supervisor.leaseChanged();
+    }
+
+    @Override
     public void expired(Lease lost) {
       LOG.warn(
           "Member {} has lost its lease; dropping its keys and joining again", lost.member().id());
