@@ -13,6 +13,9 @@ public final class OpenRecords {
 
   long version;
 
+  /** The key's life, as its ledger has it. */
+  long life;
+
   List<HistoryRecord> records = List.of();
 
   /** Whether one of its writes ran while this member knew of no history, so that it has a gap. */
@@ -21,14 +24,10 @@ public final class OpenRecords {
   /** Whether the commit erases the key. It then has records whatever the table's setting. */
   boolean erases;
 
-  public OpenRecords(Key key, long storedVersion) {
+  public OpenRecords(Key key, long storedVersion, long life) {
     this.key = key;
+    this.life = life;
     version = storedVersion + 1;
-  }
-
-  /** Returns the version that the commit will give the key. */
-  public long version() {
-    return version;
   }
 
   public boolean isEmpty() {
@@ -36,7 +35,8 @@ public final class OpenRecords {
   }
 
   /** Drops the records so far, for a write that erases the key. */
-  public void erase() {
+  public void erase(long nextLife) {
+    life = nextLife;
     records = List.of();
     lacksOne = false;
     erases = true;

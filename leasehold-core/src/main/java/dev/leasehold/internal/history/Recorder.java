@@ -77,7 +77,7 @@ public final class Recorder {
     List<Partner> partners = new ArrayList<>(all.size() - 1);
     for (OpenRecords other : all) {
       if (other != open) {
-        partners.add(new Partner(other.key, other.version));
+        partners.add(new Partner(other.key, other.version, other.life));
       }
     }
     return partners;

@@ -21,10 +21,10 @@ public final class Draft {
   public long name;
 
   Draft(Key key, Value value, byte[] ledger, long version) {
-    records = new OpenRecords(key, version);
     this.key = key;
     this.value = value;
     this.ledger = Ledger.decode(ledger, value);
+    records = new OpenRecords(key, version, this.ledger.life());
   }
 
   /** Returns its changes to timers, to which one is about to be added. */

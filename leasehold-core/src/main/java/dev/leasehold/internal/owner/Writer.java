@@ -2,7 +2,6 @@ package dev.leasehold.internal.owner;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
-import dev.leasehold.Codecs;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.FieldRefusal;
@@ -337,15 +336,14 @@ final class Writer {
       jobs.answer(job, Result.Plain.NO_PROCEDURE);
       return;
     }
-    state.draft().ledger.erase();
+    Draft draft = state.draft();
+    draft.ledger.erase(context.env.clock().issueMillis());
     if (context.store().keepsHistory()) {
-      state.draft().records.erase();
+      draft.records.erase(draft.ledger.life());
     }
-    // By this its caller, and any retry, tells the key's earlier transactions from its later ones.
-    Value version = Value.of(Codecs.int64().encode(state.draft().records.version()));
-    Effect effect = new Effect(Receipt.Outcome.APPLIED, List.of(Value.ABSENT), version, null);
-    Result done = new Result.Done(effect.outcome(), version, null);
-    record(job, List.of(state.draft()), effect, state, done);
+    Effect effect = new Effect(Receipt.Outcome.APPLIED, List.of(Value.ABSENT), Value.ABSENT, null);
+    Result done = new Result.Done(effect.outcome(), Value.ABSENT, null);
+    record(job, List.of(draft), effect, state, done);
   }
 
   /**

@@ -58,7 +58,11 @@ final class HistoryKeeper {
 
   /** Reads every key's history through a member, in pages of any size, and checks it. */
   void check(Service reader) {
-    world.require(unconfirmed.isEmpty(), "recovery", () -> "no history of " + unconfirmed);
+    // A short run can end between a try that found its member down and the next.
+    world.require(
+        world.runUntil(unconfirmed::isEmpty, PATIENCE_NANOS),
+        "recovery",
+        () -> "no history of " + unconfirmed);
     List<List<KeyPast.Write>> pasts = new ArrayList<>();
     for (int key = 0; key < cluster.mix.keys(); key++) {
       List<KeyPast.Write> past = new ArrayList<>();
