@@ -9,22 +9,23 @@ A true retry was then told that its id was reused.
 ## The design
 
 Different sums prove different arguments only if both were made in the same form. So a receipt now says which form that was (`FormMark`), in the 33 bits that the lasting sum had. The canonical sum stays, because members of earlier releases compare it.
-An owner still answers "reused" whenever the sums differ. The caller then reads the receipt, and judges (`Arguments.judge`). So it works at an old owner too, and no message or store changes.
+An owner still answers "reused" whenever the sums differ. The caller then reads the receipt, and judges (`Arguments.judge`).
+If a deploy can change the form, the receipt also has a *proof* of 8 bytes: 32 bits of the call and its keys, and 32 of the arguments' Java state. Both stores keep it after the bytes that earlier releases read.
 
 | The receipt has | The call is |
 |---|---|
 | The same canonical sum | A retry |
 | Another time, procedure or key | Reused |
-| The same form | Reused |
+| The same form | Reused. If the application's code writes any part, the state must differ too |
 | This form less up to three neighbouring fields of one class | Reused if the other fields differ, and otherwise a retry |
 | Any other form | A retry |
-| No form, since an earlier release made it | A retry if one of its sums is this argument's without some fields, or under its aliases. Otherwise it hears the first outcome with no result, as after `erase` |
+| No form, or no proof where one is needed, since an earlier release had a hand in it | A retry if one of its sums is this argument's without some fields, or under its aliases. Otherwise it hears the first outcome with no result, as after `erase` |
 
 The form (`ArgumentForm`) is a digest of a JSON type's names, order, kinds, constants and defaults, and of its mapper's settings. It has the JDK's and Jackson's versions if the type has a fraction, a map or a converted leaf.
 Where the application's code writes a part, it has the class files that this code reaches. The plain codecs and Protocol Buffers have one form for ever.
 A fact too many in the form costs only the detection of a reused id across that deploy. In a lasting form, a mistake either way was a wrong answer.
 
-Some bytes differ within one build. A cipher's are replaced by a digest of the decoded objects, as before. Where a getter shows a hashed order or computes a field, the mark also has 12 bits of that digest, and they must differ too.
+Some bytes differ within one build: a cipher's, a hashed order that a getter shows, or whatever follows a setting, such as a key that has been changed. The state covers all of those.
 
 ## Options
 
@@ -32,8 +33,10 @@ Some bytes differ within one build. A cipher's are replaced by a digest of the d
 |---|---|
 | A fifth lasting form, with a first name for constants | It mends one case |
 | Keep the argument in the receipt, and let the retry's build decode it | Exact for every change that stored values survive. But each `put` would store its value twice, for a day |
-| A digest of each field in the receipt | It compares any fields that two builds share. It changes the stamp, both stores and the interface for stores, and costs a walk of the objects on every write under an id |
-| A sum of the texts and numbers alone, with no names | One more guess: a removed or a derived field changes it. With it, the 33 bits would hold four digests, none long enough |
+| A digest of each field in the receipt | It compares any fields that two builds share, at 8 bytes for each field of each receipt |
+| Share the 33 bits among the call (14), the form (18) and, where needed, the state (12) | Built first, since no message or store changes. A retry was called reused once in 4,000 to 15,000 changes of class, some reuses were missed as often, and a changed setting was not covered. A review refused it |
+| The proof as a second receipt, under a derived id | No store changes, but PostgreSQL would insert two rows for one |
+| A sum of the texts and numbers alone, with no names | One more guess: a removed or a derived field changes it. |
 | Withhold the result whenever the forms differ | No request passes for another, but a correct program loses its result to a renamed field, which 0.7.2 gave it |
 | Give the result of any earlier release's receipt | It records no procedure, so a refund could return what a charge had |
 | **The form's digest, and the narrower forms tried by the caller** | Chosen |
@@ -41,10 +44,9 @@ Some bytes differ within one build. A cipher's are replaced by a digest of the d
 ## What it costs
 
 - Another request of the same procedure, on the same keys, under the same name and time, passes for the retry if a deploy between them has changed the form other than by adding fields. It does not run.
-  0.7.2 noticed more of these. With a changed default no design can: the true retry and the other request are the same object.
-- The digests are short. Another procedure in another form is missed once in 2^14. A changed form is taken for this one, or for one of the 16 narrower ones that are tried, at most 17 times in 2^18.
-  With the 12 bits of state these are 2^8 and 2^12, and other arguments are missed once in 2^12. Two canonical sums have 28 bits, where plain arguments had 32.
-- Bytes that follow a setting which only the running program knows are in no form. A cipher with no nonce, whose key is changed between two tries, is the example. Such a retry is still told "reused". The second and third options would end that.
+  0.7.2 noticed more of these. With a changed default no design can: the true retry and the other request are the same object (`ReuseAfterChangedClassPassesAsRetry`).
+- Two canonical sums have 28 bits, where plain arguments had 32.
+- An argument with a part that reflection cannot read has no digest of its state, and goes by its bytes.
 
 A write under an id no longer builds a tree of its JSON argument, unless that has a set or a map. It encodes it a second time only where the application's code takes part.
 

@@ -126,7 +126,7 @@ final class Commits implements Lane.Work<Commits.Pending> {
 
   private record Archived(int commit, byte[] key, Receipt receipt) {
     byte[] encoded() {
-      return Wire.toBytes(out -> Encodings.putReceipt(out, receipt));
+      return Wire.toBytes(out -> Encodings.putStoredReceipt(out, receipt));
     }
   }
 

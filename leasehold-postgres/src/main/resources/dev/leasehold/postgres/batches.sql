@@ -16,7 +16,7 @@ END $$;
 -- returned Receipt.mismatch() is left as a refusal.
 CREATE OR REPLACE FUNCTION leasehold.erased(request bytea, receipt bytea) RETURNS bytea LANGUAGE sql IMMUTABLE
 AS $$ SELECT request || '\x808080808020'::bytea
-  || CASE substring(receipt FROM leasehold.fingerprint_end(request, receipt) + 2 FOR 13)
+  || CASE substring(receipt FROM leasehold.fingerprint_end(request, receipt) + 2 FOR 12)
        WHEN '\x00010900c4f1e09b7d52a6e3'::bytea THEN '\x01'::bytea
        ELSE substring(receipt FROM leasehold.fingerprint_end(request, receipt) + 2 FOR 1) END
   || '\x00'::bytea $$;

@@ -1,7 +1,5 @@
 package dev.leasehold.api;
 
-import org.junit.jupiter.api.Timeout;
-import dev.leasehold.internal.schema.SchemaEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -18,6 +16,7 @@ import dev.leasehold.Transfer;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.schema.Rollout;
+import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.testkit.EmbeddedCluster;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,6 +29,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -512,7 +512,8 @@ class AddedFieldTest {
     RequestId id = RequestId.of("quest", Instant.now());
     canary.players.apply("ada", canary.earn, 1L, id);
     canary.players.put("ada", new New("ada", 1, List.of(), 0));
-    canary.member
+    canary
+        .member
         .table("leasehold.schemas", Codecs.bytes())
         .update("players", entry -> SchemaEntry.of(entry).retiring("$.fame").toBytes());
     var old = oldBuild();

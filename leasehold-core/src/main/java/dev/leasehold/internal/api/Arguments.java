@@ -33,7 +33,8 @@ record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values
       Value contents = form.runsCode() ? value.contentsIfEncodingVaries(codec) : null;
       canonical.add(contents != null ? contents : value.canonical(codec));
     }
-    return mark(form).fingerprint(checksum(canonical));
+    return new FormMark(markOf(form.digest()), form.equals(ArgumentForm.FIXED))
+        .fingerprint(checksum(canonical));
   }
 
   /** Whether another build could give these very arguments another fingerprint. */
@@ -41,24 +42,46 @@ record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values
     return !form().equals(ArgumentForm.FIXED);
   }
 
-  /** Says what a receipt's fingerprint proves, given that it does not match this request's. */
-  Verdict judge(long stored) {
-    if (!FormMark.isIn(stored)) {
-      return anyMatches(stored, earlierBytes(any -> true, true), List.of())
-          ? Verdict.RETRY
-          : Verdict.UNCOMPARED;
+  /**
+   * Returns the rest of what a receipt keeps, or 0 if the fingerprint will do. The high half is a
+   * digest of the call. The low half is one of the arguments' Java state, if the application's code
+   * writes their bytes: those may follow a hashed order, the time or a setting.
+   */
+  long proof() {
+    return hadOtherForms()
+        ? (long) callDigest() << Integer.SIZE | Integer.toUnsignedLong(stateDigest())
+        : 0;
+  }
+
+  /** Says what a receipt proves, given that its fingerprint does not match this request's. */
+  Verdict judge(long stored, long proof) {
+    if (FormMark.isIn(stored)) {
+      FormMark first = FormMark.in(stored);
+      if (first.isFixed() || (proof != 0 && (int) (proof >> Integer.SIZE) != callDigest())) {
+        return Verdict.OTHER;
+      } else if (first.digest() == markOf(form().digest())) {
+        return inSameForm(proof);
+      }
+      // If the first form is this one less some fields, those that both have can be compared.
+      List<List<Value>> shared = earlierBytes(form -> markOf(form) == first.digest(), false);
+      if (!shared.contains(List.of())) {
+        return anyMatches(stored, shared, List.of()) ? Verdict.RETRY : inSameForm(proof);
+      } else if (proof != 0) {
+        return Verdict.RETRY;
+      }
     }
-    FormMark first = FormMark.in(stored);
-    FormMark mine = mark(form());
-    if (!mine.hasSameCall(first) || mine.provesOther(first)) {
-      return Verdict.OTHER;
-    }
-    // If the first form is this one less some fields, those that both have can be compared.
-    List<List<Value>> shared =
-        earlierBytes(form -> FormMark.of(callDigest(), form).equals(first), false);
-    return shared.contains(List.of()) || anyMatches(stored, shared, List.of())
+    return anyMatches(stored, earlierBytes(any -> true, true), List.of())
         ? Verdict.RETRY
-        : Verdict.OTHER;
+        : Verdict.UNCOMPARED;
+  }
+
+  private Verdict inSameForm(long proof) {
+    if (!form().runsCode()) {
+      return Verdict.OTHER;
+    } else if (proof == 0) {
+      return Verdict.UNCOMPARED;
+    }
+    return (int) proof == stateDigest() ? Verdict.RETRY : Verdict.OTHER;
   }
 
   private ArgumentForm form() {
@@ -70,12 +93,13 @@ record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values
     return ArgumentForm.FIXED;
   }
 
-  private FormMark mark(ArgumentForm form) {
-    if (!form.hasAccidents()) {
-      return FormMark.of(callDigest(), form.digest());
-    }
+  private int markOf(long form) {
+    return (int) Digest.mix(call.hashCode(), form);
+  }
+
+  private int stateDigest() {
     long state = 0;
-    for (Value value : values) {
+    for (Value value : form().runsCode() ? values : List.<Value>of()) {
       state =
           Digest.mix(
               state,
@@ -83,19 +107,19 @@ record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values
                   .digestOfState(codec)
                   .orElseGet(() -> checksum(List.of(value.canonical(codec)))));
     }
-    return FormMark.of(callDigest(), form.digest(), state);
+    return (int) state;
   }
 
-  /** Covers what no form changes. */
-  private long callDigest() {
-    long digest = call.hashCode();
+  /** Covers what no form changes, and is never 0. */
+  private int callDigest() {
+    long digest = Digest.ofText(call);
     for (Key key : keys) {
       digest = Digest.mix(Digest.mix(digest, key.table().hashCode()), key.name().hashCode());
     }
     for (Value value : values) {
       digest = Digest.mix(digest, value.bytes() == null ? 0 : 1);
     }
-    return digest;
+    return (int) digest | 1;
   }
 
   /** Returns, for each value, what builds with fewer fields or other names may have summed. */
@@ -106,7 +130,8 @@ record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values
       byte[] bytes = value.bytes();
       if (bytes == null) {
         found.add(value);
-      } else if (codec instanceof JsonCodec<?> json) {
+      } else if (codec instanceof JsonCodec<?> json
+          && value.contentsIfEncodingVaries(json) == null) {
         Object object = Objects.requireNonNull(value.decode(json));
         JsonArgumentForms.narrower(json, object, bytes, isWantedForm)
             .forEach(each -> found.add(Value.of(each)));

@@ -1,10 +1,8 @@
 package dev.leasehold.internal.api;
 
-import java.util.List;
-import java.util.Collection;
-import dev.leasehold.internal.codec.Setting;
-import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.OutdatedTypes;
+import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.schema.SchemaEntry;
@@ -12,6 +10,8 @@ import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.watch.Watcher;
 import dev.leasehold.store.Key;
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -105,7 +105,8 @@ final class EntryWatch implements Watcher {
                 stored -> {
                   SchemaEntry entry = SchemaEntry.of(stored.bytes());
                   OutdatedTypes.predateRetirement(
-                      table, missed.stream().filter(each -> isGivenUp(entry, each.field())).toList());
+                      table,
+                      missed.stream().filter(each -> isGivenUp(entry, each.field())).toList());
                 });
   }
 

@@ -139,7 +139,7 @@ public final class Gate {
       throw new IllegalArgumentException(
           "Request id " + id + " is dated more than an hour ahead of this machine's clock");
     }
-    return new Stamp(id, true, arguments.fingerprint());
+    return new Stamp(id, true, arguments.fingerprint(), null, arguments.proof());
   }
 
   /** Whether this process has registered other code under a procedure's name and version. */

@@ -1,9 +1,8 @@
 package dev.leasehold.internal.api;
 
-import java.util.Objects;
-import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
@@ -13,6 +12,7 @@ import dev.leasehold.store.Key;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes a procedure's result, which a newer build may have made. */
@@ -40,7 +40,8 @@ final class Results {
 
   private static <R> @Nullable R inPart(Gate gate, Key keeper, Value result, JsonCodec<R> codec) {
     R shown = gate.calls.decode(keeper, result, codec);
-    UnknownFields missed = codec.read(Objects.requireNonNull(result.bare().bytes()), false).unknown();
+    UnknownFields missed =
+        codec.read(Objects.requireNonNull(result.bare().bytes()), false).unknown();
     for (EntryWatch entry : gate.watches.entries) {
       if (missed != null && entry.key().name().equals(keeper.table())) {
         entry.excuseIfRetired(missed.unseen());

@@ -11,7 +11,7 @@ import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Receipt;
 import java.nio.charset.StandardCharsets;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,7 @@ public final class EarlierReceipt {
     OTHER,
     /** It is the same call on the same keys, and nothing shows that its arguments are others. */
     RETRY,
-    /** Nothing, since a release made the receipt that recorded neither the form nor the call. */
+    /** Nothing, since an earlier release made the receipt, or stored it without its proof. */
     UNCOMPARED
   }
 
@@ -36,11 +36,11 @@ public final class EarlierReceipt {
   private static final Value MISMATCH =
       Value.of("The key held another value".getBytes(StandardCharsets.UTF_8));
 
-  private final LongFunction<Verdict> verdicts;
+  private final Function<Receipt, Verdict> verdicts;
   private @Nullable Call search;
   private boolean isProven;
 
-  public EarlierReceipt(LongFunction<Verdict> verdicts) {
+  public EarlierReceipt(Function<Receipt, Verdict> verdicts) {
     this.verdicts = verdicts;
   }
 
@@ -88,7 +88,7 @@ public final class EarlierReceipt {
 
   private Verdict verdictOn(Receipt receipt) {
     try {
-      return verdicts.apply(receipt.fingerprint());
+      return verdicts.apply(receipt);
     } catch (CodecException cannotBeWrittenAgain) {
       return Verdict.UNCOMPARED;
     }

@@ -24,11 +24,10 @@ import java.util.stream.Stream;
  * arguments only if both were made in the same form.
  *
  * @param runsCode the application's code writes some part, perhaps differently each time
- * @param hasAccidents that code may show a hashed order, or something that is not the value's
  */
-public record ArgumentForm(long digest, boolean runsCode, boolean hasAccidents) {
+public record ArgumentForm(long digest, boolean runsCode) {
   /** Of a codec whose bytes no deploy changes. Protocol Buffers goes by numbers, not by names. */
-  public static final ArgumentForm FIXED = new ArgumentForm(0, false, false);
+  public static final ArgumentForm FIXED = new ArgumentForm(0, false);
 
   private static final WeakIdentityMap<ArgumentForm> BY_CODEC = new WeakIdentityMap<>();
 
@@ -52,7 +51,7 @@ public record ArgumentForm(long digest, boolean runsCode, boolean hasAccidents) 
     for (Class<?> type : classesIn(types)) {
       digest += ReachedClasses.digestFrom(type);
     }
-    return new ArgumentForm(Digest.mix(digest, Runtime.version().feature()), true, false);
+    return new ArgumentForm(Digest.mix(digest, Runtime.version().feature()), true);
   }
 
   private static long ofParts(Codec<?> codec, List<Type> types, Set<Object> met) {

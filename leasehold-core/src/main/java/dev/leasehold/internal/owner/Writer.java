@@ -368,8 +368,7 @@ final class Writer {
       }
       timers.add(stamp.timer(), effect, i -> drafts.get(i).openTimers());
     }
-    Receipt receipt =
-        new Receipt(stamp.id(), stamp.fingerprint(), effect.outcome(), effect.result().bytes());
+    Receipt receipt = stamp.receipt(effect.outcome(), effect.result().bytes());
     long historyBytes = addToHistory(job, drafts, effect, receipt);
     for (int i = 0; i < drafts.size(); i++) {
       Draft draft = drafts.get(i);

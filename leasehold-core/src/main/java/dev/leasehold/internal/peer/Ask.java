@@ -201,7 +201,13 @@ public sealed interface Ask {
     Swap withImpliedCause() {
       long follows = intents.isEmpty() ? after : NO_WRITE;
       return new Swap(
-          stamp, follows, endsReservation, outcome, value, result, implied(value, result));
+          stamp.withoutProof(),
+          follows,
+          endsReservation,
+          outcome,
+          value,
+          result,
+          implied(value, result));
     }
 
     private static Cause implied(Value value, Value result) {

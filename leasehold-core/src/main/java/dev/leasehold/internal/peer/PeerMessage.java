@@ -120,13 +120,23 @@ public sealed interface PeerMessage extends Message {
       } else if (ask instanceof Ask.Run run && run.procedure().isBeyond(level)) {
         return asking(
             new Ask.Run(
-                run.stamp(),
+                run.stamp().withoutProof(),
                 Signature.NONE,
                 Value.ABSENT,
                 run.keys(),
                 run.loans(),
                 List.of(),
                 null));
+      } else if (ask instanceof Ask.Run run && run.stamp().proof() != 0) {
+        return asking(
+            new Ask.Run(
+                run.stamp().withoutProof(),
+                run.procedure(),
+                run.argument(),
+                run.keys(),
+                run.loans(),
+                run.livesMillis(),
+                run.logic()));
       } else if (ask instanceof Ask.Swap swap) {
         return asking(swap.withImpliedCause());
       }

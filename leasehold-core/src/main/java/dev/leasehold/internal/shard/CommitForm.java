@@ -61,14 +61,15 @@ public enum CommitForm {
 
   /** Whether a process or a group of this level knows the commit's form. */
   public static boolean isReadable(Commit commit, Level level) {
-    return level.has(Level.V0_9) || !commit.hasAttachments();
+    return level.has(Level.V0_9) || !(commit.hasAttachments() || Proofs.anyIn(commit));
   }
 
   /**
    * Returns a commit without its attachments. A store that cannot read records has no table that
    * keeps history, and so would drop them.
    */
-  public static Commit detached(Commit commit) {
+  public static Commit detached(Commit given) {
+    Commit commit = Proofs.removeFrom(given);
     List<Commit.Write> writes =
         commit.writes().stream()
             .map(

@@ -189,6 +189,11 @@ public final class ShardMessages {
     }
 
     @Override
+    public Message at(Level level) {
+      return level.has(Level.V0_9) ? this : new ReceiptFound(Proofs.removeFrom(lookup));
+    }
+
+    @Override
     public void write(Buffer out) {
       Receipt receipt = lookup.receipt();
       out.writeBoolean(receipt != null);

@@ -667,19 +667,56 @@ class ArgumentsTest {
     }
   }
 
-  /** Does as an owner does, and then as the caller that it has answered. */
+  /** Its key is a setting of the running program. */
+  private static final class Masking implements Codec<String> {
+    String key = "a";
+
+    @Override
+    public byte[] encode(String text) {
+      return (key + text).getBytes(UTF_8);
+    }
+
+    @Override
+    public String decode(byte[] bytes) {
+      return new String(bytes, UTF_8).substring(1);
+    }
+  }
+
+  @Test
+  void aSettingThatChangesTheBytesMakesNoOtherRequest() {
+    Masking before = new Masking();
+    Masking after = new Masking();
+    after.key = "b";
+    assertThat(isRetry(of(before, "paid"), of(after, "paid"))).isTrue();
+    requireAllDiffer(of(before, "paid"), of(after, "owed"));
+  }
+
+  @Test
+  void aReceiptThatHasLostItsProofLetsNothingPassForARetry() {
+    long stored = of(new OldPrice(OldMoney.COIN, 5)).fingerprint();
+    assertThat(verdict(stored, of(new OldPrice(OldMoney.COIN, 6)))).isEqualTo(Verdict.OTHER);
+    assertThat(verdict(stored, of(new NewPrice(NewMoney.GOLD, 6)))).isEqualTo(Verdict.UNCOMPARED);
+  }
+
   private static Verdict verdict(long stored, Arguments later) {
-    return Fingerprints.match(stored, later.fingerprint()) ? Verdict.RETRY : later.judge(stored);
+    return verdict(stored, 0, later);
+  }
+
+  /** Does as an owner does, and then as the caller that it has answered. */
+  private static Verdict verdict(long stored, long proof, Arguments later) {
+    return Fingerprints.match(stored, later.fingerprint())
+        ? Verdict.RETRY
+        : later.judge(stored, proof);
   }
 
   private static boolean isRetry(Arguments first, Arguments later) {
-    return verdict(first.fingerprint(), later) == Verdict.RETRY;
+    return verdict(first.fingerprint(), first.proof(), later) == Verdict.RETRY;
   }
 
   private static void requireAllDiffer(Arguments... requests) {
     for (int i = 0; i < requests.length; i++) {
       for (int j = 0; j < i; j++) {
-        assertThat(verdict(requests[j].fingerprint(), requests[i]))
+        assertThat(verdict(requests[j].fingerprint(), requests[j].proof(), requests[i]))
             .as("%d after %d", i, j)
             .isEqualTo(Verdict.OTHER);
       }

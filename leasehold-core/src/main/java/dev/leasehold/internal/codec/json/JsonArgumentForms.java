@@ -19,8 +19,8 @@ public final class JsonArgumentForms {
   /** Neighbouring fields of one class, and how many follow them. */
   private record Gap(Class<?> type, List<String> names, int following) {}
 
-  /** A receipt holds few bits of its form, so each one tried may be mistaken for it. */
-  private static final int MOST_NARROWER = 16;
+  /** Each is worked out on the engine's thread. */
+  private static final int MOST_NARROWER = 64;
 
   private static final int WIDEST_GAP = 3;
 
@@ -35,13 +35,13 @@ public final class JsonArgumentForms {
   private final @Nullable Gap gap;
   private final IdentityHashMap<Outline, Integer> met = new IdentityHashMap<>();
   private final Map<Class<?>, List<String>> fields = new LinkedHashMap<>();
-  private boolean hasAccidents;
   private long digest;
 
-  private JsonArgumentForms(JsonCodec<?> codec, String platform, @Nullable Gap gap) {
+  private JsonArgumentForms(
+      JsonCodec<?> codec, WritingCode code, String platform, @Nullable Gap gap) {
     this.platform = platform;
     this.gap = gap;
-    code = new WritingCode(codec.binding);
+    this.code = code;
     visit(codec.outline());
     digest = Digest.mix(digest, code.digest());
   }
@@ -51,11 +51,9 @@ public final class JsonArgumentForms {
   }
 
   static ArgumentForm on(String platform, JsonCodec<?> codec) {
-    JsonArgumentForms whole = new JsonArgumentForms(codec, platform, null);
-    return new ArgumentForm(
-        whole.digest,
-        !whole.code.isEmpty() || codec.model() == 0,
-        whole.hasAccidents || whole.code.seesHashedOrder);
+    JsonArgumentForms whole =
+        new JsonArgumentForms(codec, new WritingCode(codec.binding), platform, null);
+    return new ArgumentForm(whole.digest, !whole.code.isEmpty() || codec.model() == 0);
   }
 
   /**
@@ -68,8 +66,9 @@ public final class JsonArgumentForms {
     if (!canBeCut(codec, value, bytes)) {
       return List.of();
     }
+    WritingCode code = new WritingCode(codec.binding);
     List<Gap> gaps = new ArrayList<>();
-    new JsonArgumentForms(codec, PLATFORM, null)
+    new JsonArgumentForms(codec, code, PLATFORM, null)
         .fields.forEach(
             (type, names) -> {
               for (int end = names.size(); end > 0; end--) {
@@ -84,7 +83,7 @@ public final class JsonArgumentForms {
             .thenComparingInt(gap -> gap.names.size()));
     return gaps.stream()
         .limit(MOST_NARROWER)
-        .filter(gap -> isWantedForm.test(new JsonArgumentForms(codec, PLATFORM, gap).digest))
+        .filter(gap -> isWantedForm.test(new JsonArgumentForms(codec, code, PLATFORM, gap).digest))
         .flatMap(gap -> without(gap, codec, value).stream())
         .toList();
   }
@@ -159,9 +158,7 @@ public final class JsonArgumentForms {
 
   private void visit(@Nullable Class<?> holder, Outline.Member member) {
     note(member.name() + " " + member.kind() + " " + member.leftOut());
-    boolean isComputed = member.kind().equals(Outline.COMPUTED);
-    boolean hasGetter = isComputed;
-    hasAccidents |= isComputed;
+    boolean hasGetter = member.kind().equals(Outline.COMPUTED);
     FieldDefault missing = member.missing();
     if (missing != null) {
       Property property = missing.property;
@@ -169,9 +166,6 @@ public final class JsonArgumentForms {
       note(missing.initialJson() + " " + missing.code());
       note(Structure.isOfJdk(property.type) ? property.type.getName() : "");
       hasGetter = property.field == null;
-      hasAccidents |=
-          (hasGetter || property.isConverted)
-              && property.backing.stream().anyMatch(WritingCode::isHashed);
     }
     if (hasGetter && holder != null) {
       code.noteGetterOf(holder);

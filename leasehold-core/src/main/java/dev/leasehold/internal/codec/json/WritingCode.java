@@ -1,6 +1,5 @@
 package dev.leasehold.internal.codec.json;
 
-import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationConfig;
@@ -16,7 +15,6 @@ import java.lang.reflect.Field;
 import java.text.SimpleDateFormat;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -28,9 +26,6 @@ final class WritingCode {
       Pattern.compile(
           "Json(Property|PropertyOrder|Alias|Creator|Ignore\\w*|SubTypes|TypeName|Naming|Setter"
               + "|AutoDetect|Deserialize|POJOBuilder)");
-
-  /** Whether it is given a set or a map, whose order it may show. */
-  boolean seesHashedOrder;
 
   private final Set<Class<?>> classes;
   private final Set<Class<?>> code = new HashSet<>();
@@ -75,11 +70,6 @@ final class WritingCode {
     return digest;
   }
 
-  static boolean isHashed(Field field) {
-    return Set.class.isAssignableFrom(field.getType())
-        || Map.class.isAssignableFrom(field.getType());
-  }
-
   private void noteAnnotations(Class<?> type, AnnotatedElement place) {
     for (Annotation annotation : place.getAnnotations()) {
       Class<?> sort = annotation.annotationType();
@@ -98,15 +88,7 @@ final class WritingCode {
             .filter(WritingCode::isOfApplication)
             .forEach(code::add);
       }
-      if (annotation instanceof JsonValue
-          || (annotation instanceof JsonSerialize && place.equals(type))) {
-        noteWrittenWhole(type);
-      }
     }
-  }
-
-  private void noteWrittenWhole(Class<?> type) {
-    seesHashedOrder |= Structure.of(type).compared().stream().anyMatch(WritingCode::isHashed);
   }
 
   private void noteMapper(ObjectMapper mapper) {
@@ -136,7 +118,6 @@ final class WritingCode {
             List.of(provider.findValueSerializer(type), provider.findKeySerializer(type, null))) {
           if (isOfApplication(writer.getClass())) {
             code.add(writer.getClass());
-            noteWrittenWhole(type);
           }
         }
       } catch (JsonMappingException | IllegalArgumentException neverWritten) {
