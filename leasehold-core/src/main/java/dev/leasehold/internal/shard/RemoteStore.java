@@ -44,7 +44,12 @@ public abstract class RemoteStore implements Store {
   abstract Call call(Key key, Message request, Consumer<Message> reply);
 
   /** Sends a request to enough servers that their answers cover each key once. */
-  abstract Call callAll(Function<RangeMap, Message> request, Consumer<List<Message>> reply);
+  Call callAll(Function<RangeMap, Message> request, Consumer<List<Message>> reply) {
+    return callAll(0, RangeMap.SPACE, request, reply);
+  }
+
+  /** Does the same for the keys with a position from {@code from} and below {@code to}. */
+  abstract Call callAll(long from, long to, Function<RangeMap, Message> request, Consumer<List<Message>> reply);
 
   @Override
   public Call claim(Key key, long epoch, Consumer<Claim> reply) {

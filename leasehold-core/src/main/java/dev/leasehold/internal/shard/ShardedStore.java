@@ -77,8 +77,8 @@ public final class ShardedStore extends RemoteStore {
   }
 
   @Override
-  Call callAll(Function<RangeMap, Message> request, Consumer<List<Message>> reply) {
-    return shards.callAll(request, reply);
+  Call callAll(long from, long to, Function<RangeMap, Message> request, Consumer<List<Message>> reply) {
+    return shards.callAll(from, to, request, reply);
   }
 
   @Override

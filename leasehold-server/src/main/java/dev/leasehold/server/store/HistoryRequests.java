@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.codec.Schema.Reading;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
@@ -32,7 +33,7 @@ final class HistoryRequests {
   private final ShardState state;
   private final HistoryTables tables;
   private final Proposals proposals;
-  private final RangeReads reads;
+  private final RangeReads<RangeReads.Work> reads;
   private final Clock clock;
   private final BooleanSupplier leading;
 
@@ -45,7 +46,7 @@ final class HistoryRequests {
     this.state = state;
     this.tables = state.summary.history;
     this.proposals = proposals;
-    this.reads = new RangeReads(state, lockWaits, env);
+    this.reads = RangeReads.withCursor(state, lockWaits, env);
     this.clock = env.clock();
     this.leading = leading;
   }

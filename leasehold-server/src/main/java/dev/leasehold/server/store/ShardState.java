@@ -101,10 +101,14 @@ final class ShardState {
     return attempt.reign() <= summary.polledReigns.getOrDefault(attempt.home(), 0L);
   }
 
-  /** Returns the attempts that have locked any of these keys. */
+  /** Returns the attempts that have locked any of these keys, or bring timers to one. */
   List<Attempt> attemptsOn(Predicate<Key> keys) {
+    return attemptsWith(write -> keys.test(write.key()));
+  }
+
+  List<Attempt> attemptsWith(Predicate<Commit.Write> writes) {
     return summary.prepared.entrySet().stream()
-        .filter(part -> part.getValue().writes().stream().map(Commit.Write::key).anyMatch(keys))
+        .filter(part -> part.getValue().writes().stream().anyMatch(writes))
         .map(Map.Entry::getKey)
         .toList();
   }
