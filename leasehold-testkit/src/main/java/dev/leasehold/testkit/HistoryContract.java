@@ -311,6 +311,20 @@ abstract class HistoryContract extends ScanContract {
         .isGreaterThanOrEqualTo(page.horizonMillis());
   }
 
+  @Test
+  void theHorizonCoversADroppedRecordThatIsDatedAheadOfTheStoresClock() throws Exception {
+    StoreClient store = historian(SHORT);
+    store.setHistory(new HistorySetting(table, 1, 1, SHORT.toMillis(), 0));
+    Write first = firstWrite(store, ada, "sword");
+    long aheadMillis = System.currentTimeMillis() + 3 * SHORT.toMillis();
+    HistoryRecord record = recordAt(aheadMillis, first, 0, List.of(), "created");
+    assertThat(store.commit(commit(first.with(new Attachment.Records(List.of(record)))))).isTrue();
+    while (!undos(store, ada).isEmpty()) {
+      Thread.sleep(50);
+    }
+    assertThat(page(store, ada, null, 10).horizonMillis()).isGreaterThanOrEqualTo(aheadMillis);
+  }
+
   /** Connects, and skips the test if the store keeps no history. */
   private StoreClient historian(Duration retention) throws Exception {
     StoreClient store = connect(retention);

@@ -1,5 +1,6 @@
 package dev.leasehold.testkit;
 
+import dev.leasehold.store.FeedQuery;
 import dev.leasehold.RequestId;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
@@ -95,6 +96,10 @@ public record StoreClient(Store store, Executor engine) {
 
   public void eraseArguments(Key erased, long upToLife) {
     this.<Boolean>call(reply -> store.eraseArguments(erased, upToLife, () -> reply.accept(true)));
+  }
+
+  public FeedQuery.Page readFeed(FeedQuery query) {
+    return call(reply -> store.readFeed(query, reply));
   }
 
   private <T> T call(Function<Consumer<T>, Call> call) {

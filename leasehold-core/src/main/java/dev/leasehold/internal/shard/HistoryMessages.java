@@ -86,7 +86,7 @@ public final class HistoryMessages {
     }
   }
 
-  private static Message emptyScan(RangeMap map) {
+  static Message emptyScan(RangeMap map) {
     return new ScanKeys(new Scan(RemoteStore.PROBE_KEY.table(), "", null, 1, false), map);
   }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.shard;
 
+import dev.leasehold.store.FeedQuery;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
@@ -116,6 +117,11 @@ public abstract class RemoteStore implements Store {
   @Override
   public Call eraseArguments(Key erased, long upToLife, Runnable reply) {
     return callAll(map -> new EraseArguments(erased, upToLife, map), answers -> reply.run());
+  }
+
+  @Override
+  public Call readFeed(FeedQuery query, Consumer<FeedQuery.Page> reply) {
+    return FeedCall.start(this, query, reply);
   }
 
   /** Does nothing: the transport writes each turn's messages together. */

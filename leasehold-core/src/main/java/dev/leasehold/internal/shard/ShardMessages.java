@@ -1,5 +1,6 @@
 package dev.leasehold.internal.shard;
 
+import org.jspecify.annotations.Nullable;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Buffer;
@@ -29,7 +30,7 @@ public final class ShardMessages {
   private static final int COMMIT_ATTACHED = 103;
 
   private static final Message.Reader DECLARED =
-      ScanMessages.READER.or(WitnessMessages.READER).or(HistoryMessages.READER);
+      ScanMessages.READER.or(WitnessMessages.READER).or(HistoryMessages.READER).or(FeedMessages.READER);
 
   /** Reads these messages. A shard needs its role's reader, which reads more. */
   public static final Message.Reader READER =
@@ -112,10 +113,11 @@ public final class ShardMessages {
     }
 
     @Override
-    public Message at(Level level) {
-      return CommitForm.isReadable(commit, level)
-          ? this
-          : new CommitWrites(CommitForm.detached(commit));
+    public @Nullable Message at(Level level) {
+      if (CommitForm.isReadable(commit, level)) {
+        return this;
+      }
+      return CommitForm.canDetach(commit) ? new CommitWrites(CommitForm.detached(commit)) : null;
     }
 
     @Override

@@ -77,6 +77,11 @@ public final class ShardedStore extends RemoteStore {
   }
 
   @Override
+  public boolean keepsFeeds() {
+    return true;
+  }
+
+  @Override
   Call callAll(long from, long to, Function<RangeMap, Message> request, Consumer<List<Message>> reply) {
     return shards.callAll(from, to, request, reply);
   }

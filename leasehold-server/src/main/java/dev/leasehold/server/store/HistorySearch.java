@@ -70,7 +70,7 @@ final class HistorySearch {
   private long erasedAt(Key key) {
     byte[] mark = HistoryLayout.erasureKey(key);
     cursor.seek(mark);
-    return keyIn(mark) == null ? 0 : HistoryLayout.versionIn(cursor.value());
+    return keyIn(mark) == null ? 0 : HistoryLayout.numberIn(cursor.value());
   }
 
   /** Returns the next step in erasing a key's arguments. It has no mention if none is left. */
@@ -86,7 +86,7 @@ final class HistorySearch {
         byte[] prefix = HistoryLayout.mentionsOf(table.setting(), period, erased);
         cursor.seek(Arrays.mismatch(from, prefix) == prefix.length ? from : prefix);
         for (byte[] key = keyIn(prefix); key != null; key = nextIn(prefix)) {
-          if (HistoryLayout.versionIn(cursor.value()) <= upToLife
+          if (HistoryLayout.numberIn(cursor.value()) <= upToLife
               && own.test(Place.of(key).key())) {
             step.mentions().add(key);
           }
@@ -104,9 +104,12 @@ final class HistorySearch {
     Scrub step = new Scrub(map.version(), new ArrayList<>(), new ArrayList<>());
     for (Entry mark : marks(key -> map.groupOf(key) == shard)) {
       Key key = Records.keyOf(mark.key());
+      long erasedAt = HistoryLayout.numberIn(mark.value());
       for (TableHistory.Extent table : tables) {
         if (table.setting().table().equals(key.table())) {
-          addOlder(table, key.name(), HistoryLayout.versionIn(mark.value()), step.records());
+          addOlder(table, key.name(), erasedAt, step.records());
+        } else if (table.mayHold(key.table())) {
+          addOlderEntries(table, key, erasedAt, step.records());
         }
       }
       if (step.records().size() >= MOST_SCRUBBED) {
@@ -148,6 +151,22 @@ final class HistorySearch {
                 partner ->
                     keys.add(
                         HistoryLayout.mentionKey(setting, period, partner.key(), name, version)));
+      }
+    }
+  }
+
+  /** Adds the keys of a key's entries in a feed from before a version, and of their locators. */
+  private void addOlderEntries(TableHistory.Extent feed, Key key, long erasedAt, List<byte[]> keys) {
+    for (long period : feed.periods()) {
+      byte[] first = FeedLayout.locatorKey(feed.setting(), period, key, 0);
+      byte[] prefix = Arrays.copyOf(first, first.length - Long.BYTES);
+      cursor.seek(first);
+      for (byte[] locator = keyIn(prefix);
+          locator != null && FeedLayout.versionOf(locator) < erasedAt && keys.size() < MOST_SCRUBBED;
+          locator = nextIn(prefix)) {
+        long serial = HistoryLayout.numberIn(cursor.value());
+        keys.add(locator);
+        keys.add(FeedLayout.entryKey(feed.setting(), period, serial, key, FeedLayout.versionOf(locator)));
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.store.Feeds;
+import java.util.HashMap;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.store.HistorySteps.Age;
@@ -9,31 +11,49 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** History's part of a shard's {@link Summary}. Moves and backups carry it, and merge it. */
+/** The part of history and feeds in a shard's {@link Summary}. Moves and backups carry it, and merge it. */
 final class HistoryTables {
+  private static final int SERIAL_BITS_IN_MILLISECOND = 16;
+  private static final long LATEST_MILLIS = Long.MAX_VALUE >> (SERIAL_BITS_IN_MILLISECOND + 1);
+
+  /** By the name of the table, or of the feed. */
   private final Map<String, TableHistory> tables = new LinkedHashMap<>();
 
+  /** Those of them that are feeds of changes, by their tables' names. */
+  private final Map<String, TableHistory> changes = new HashMap<>();
+
   /**
-   * Counts what has been filed. It does not fall when keys move, so it orders the commits of any
-   * range of keys across all the shards that have had it.
+   * The serial of the last entry of any feed. It does not fall when keys move, so it orders the
+   * commits of any range of keys across all the shards that have had it.
    */
-  private long position;
+  private long lastSerial;
 
   /** Whether periods have come that may have been open in the time which a leader is counting. */
   private boolean hasMerged;
 
-  /** Whether a member has ever begun to turn history on. If not, no shard has a record. */
+  /** Whether a member has ever begun to turn history or a feed on, or an event has come here. If not, no shard has a record of history. */
   boolean inUse() {
     return !tables.isEmpty();
   }
 
   boolean keepsAny() {
-    return tables.values().stream().anyMatch(table -> table.setting().isOn());
+    return allKept().stream().anyMatch(table -> !Feeds.isFeed(table.setting().table()));
+  }
+
+  /** Whether history or any feed may hold something of a table's keys. */
+  boolean mayHold(String table) {
+    return allKept().stream().anyMatch(kept -> kept.extent().mayHold(table));
+  }
+
+  /** Returns the name of a table's feed of changes, if that is on. */
+  @Nullable String changesOf(String table) {
+    TableHistory feed = changes.isEmpty() ? null : changes.get(table);
+    return feed != null && feed.setting().isOn() ? feed.setting().table() : null;
   }
 
   TableHistory of(String table) {
     TableHistory known = tables.get(table);
-    return known == null ? new TableHistory(HistorySetting.none(table)) : known;
+    return known == null ? new TableHistory(Feeds.firstSetting(table)) : known;
   }
 
   /** Returns a table's state if it keeps its history. */
@@ -48,10 +68,20 @@ final class HistoryTables {
 
   /** Returns a table's state, in order to change it. */
   TableHistory open(String table) {
-    return tables.computeIfAbsent(table, name -> new TableHistory(HistorySetting.none(name)));
+    TableHistory known = tables.get(table);
+    return known == null ? add(of(table)) : known;
   }
 
-  /** Returns the states of the tables that keep their history. */
+  private TableHistory add(TableHistory table) {
+    tables.put(table.setting().table(), table);
+    String source = Feeds.tableOf(table.setting().table());
+    if (source != null) {
+      changes.put(source, table);
+    }
+    return table;
+  }
+
+  /** Returns the states of the histories and feeds that are on. */
   List<TableHistory> allKept() {
     return tables.values().stream().filter(table -> table.setting().isOn()).toList();
   }
@@ -66,33 +96,38 @@ final class HistoryTables {
     allKept().forEach(table -> table.age(elapsedMillis, step.wallMillis(), shardMillis));
   }
 
-  long nextPosition() {
-    return ++position;
+  long lastSerial() {
+    return lastSerial;
+  }
+
+  /** Serials keep up with the entries' times, so that a shard on an older disk repeats none. */
+  long nextSerial(long timeMillis) {
+    long least = Math.max(0, Math.min(timeMillis, LATEST_MILLIS)) << SERIAL_BITS_IN_MILLISECOND;
+    lastSerial = Math.max(lastSerial + 1, least);
+    return lastSerial;
   }
 
   void merge(HistoryTables other) {
     other.tables.forEach((name, table) -> open(name).merge(table));
     hasMerged |= other.inUse();
-    position = Math.max(position, other.position);
+    lastSerial = Math.max(lastSerial, other.lastSerial);
   }
 
   static void put(Buffer out, HistoryTables history) {
-    out.writeLong(history.position).writeBoolean(history.hasMerged);
+    out.writeLong(history.lastSerial).writeBoolean(history.hasMerged);
     Wire.putList(out, history.tables.values(), TableHistory::put);
   }
 
   static HistoryTables get(Buffer in) {
     HistoryTables history = new HistoryTables();
-    history.position = in.readLong();
+    history.lastSerial = in.readLong();
     history.hasMerged = in.readBoolean();
-    for (TableHistory table : Wire.getList(in, TableHistory::get)) {
-      history.tables.put(table.setting().table(), table);
-    }
+    Wire.getList(in, TableHistory::get).forEach(history::add);
     return history;
   }
 
   @Override
   public String toString() {
-    return tables.values() + " at " + position;
+    return tables.values() + " at " + lastSerial;
   }
 }

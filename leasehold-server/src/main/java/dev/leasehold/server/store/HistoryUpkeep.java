@@ -8,7 +8,7 @@ import dev.leasehold.server.store.HistorySteps.Scrub;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** A leader's background work on history: it drops old periods, and deletes what erasures hide. */
+/** A leader's background work on history and feeds: it drops old periods, and deletes what erasures hide. */
 final class HistoryUpkeep {
   private static final long LONGEST_AGE_GAP_MILLIS = 10_000;
   private static final int AGES_IN_PERIOD = 16;
@@ -29,6 +29,11 @@ final class HistoryUpkeep {
     this.agedNanos = env.clock().nanos();
     // This replica may have led before, and lost the step that was to delete what it had found.
     state.history.mayHaveMarks = true;
+  }
+
+  /** Whether an erasure may still hide records that have not been deleted. */
+  boolean mayHaveMarks() {
+    return scrubbing || state.history.mayHaveMarks;
   }
 
   void run() {

@@ -1,5 +1,7 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.shard.CommitForm;
+import dev.leasehold.internal.shard.FeedMessages.ReadFeed;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
@@ -75,6 +77,7 @@ final class Leader implements Leadership {
   private final Scans scans;
   private final HistoryRequests history;
   private final HistoryUpkeep historyUpkeep;
+  private final FeedRequests feeds;
 
   private final Claims waitingClaims = new Claims();
 
@@ -120,6 +123,7 @@ final class Leader implements Leadership {
     this.scans = new Scans(state, lockWaits, env);
     this.history = new HistoryRequests(state, proposals, lockWaits, env, () -> leading);
     this.historyUpkeep = new HistoryUpkeep(state, proposals, env, () -> leading);
+    this.feeds = new FeedRequests(state, historyUpkeep, lockWaits, env);
     this.upkeep = new Upkeep(state, proposals, env, retention, () -> leading);
     this.backups = new BackupSource(state, proposals, attempts, env);
     long now = env.clock().nanos();
@@ -134,7 +138,8 @@ final class Leader implements Leadership {
         new Figure(
             "store_busy_total",
             "Requests turned away because the log or the database was backed up",
-            turnedAway));
+            turnedAway),
+        feeds.figure());
   }
 
   void handle(Caller caller, Message request) {
@@ -142,7 +147,7 @@ final class Leader implements Leadership {
       fence(caller, request);
     } else if (awaitsFence() && !(request instanceof Survey)) {
       caller.busy();
-    } else if (bringsHistory(request) && !log.level().has(Level.V0_9)) {
+    } else if (!log.level().has(Level.V0_9) && bringsAttachments(request)) {
       caller.busy();
     } else if (request instanceof Reshaping reshaping) {
       reshape(caller, reshaping);
@@ -171,6 +176,8 @@ final class Leader implements Leadership {
       queries.add(caller, () -> scans.add(caller, scan));
     } else if (request instanceof ReadHistory read) {
       readHistory(caller, read.query());
+    } else if (request instanceof ReadFeed read) {
+      queries.add(caller, () -> feeds.read(caller, read.query()));
     } else if (request instanceof ListHistory list) {
       queries.add(caller, () -> history.list(caller, list));
     } else if (proposals.isFull() || state.storage.congested()) {
@@ -233,12 +240,14 @@ final class Leader implements Leadership {
   }
 
   /**
-   * Every other step about history follows one of these, so only they wait for the group's level.
+   * Every other step about history, feeds or timers follows one of these, so only they wait for the group's level.
    */
-  private static boolean bringsHistory(Message request) {
+  private static boolean bringsAttachments(Message request) {
     return request instanceof KeepHistory
         || request instanceof LoadHistory
-        || request instanceof ExpectHistory;
+        || request instanceof ExpectHistory
+        || (request instanceof CommitWrites writes && !CommitForm.canDetach(writes.commit()))
+        || (request instanceof Prepare prepare && !CommitForm.canDetach(prepare.part()));
   }
 
   private void readHistory(Caller caller, HistoryQuery query) {
@@ -431,6 +440,7 @@ final class Leader implements Leadership {
     rowReads.endTurn();
     scans.endTurn();
     history.endTurn();
+    feeds.endTurn();
     proposals.endTurn();
 
     return Math.min(moreQueries ? now : choresNanos, Math.min(movesNanos, rpc.endTurn()));

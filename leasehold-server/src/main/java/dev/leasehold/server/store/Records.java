@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * 2 issue-time key request-id   an archived receipt; the expired ones form one range
  * 3 period key name             the issue time of a caller's id; see {@link NameIndex}
  * 4, 5                          history; see {@link HistoryLayout}
- * 6, 9                          feeds; see {@code FeedLayout}
+ * 6, 9                          feeds; see {@link FeedLayout}
  * 7, 8                          timers; see {@code TimerLayout}
  * </pre>
  */
@@ -169,6 +169,8 @@ final class Records {
   static Key keyOf(byte[] recordKey) {
     if (isHistory(recordKey)) {
       return HistoryLayout.Place.of(recordKey).key();
+    } else if (FeedLayout.holds(recordKey)) {
+      return FeedLayout.keyOf(recordKey);
     }
     int prefix = recordKey[0] == RECEIPTS[0] ? 1 + Long.BYTES : 1;
     return Encodings.getKey(new Buffer(recordKey).skipBytes(prefix));

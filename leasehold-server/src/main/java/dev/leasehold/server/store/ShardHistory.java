@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.store.Feeds;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.store.HistoryLayout.Filed;
@@ -18,7 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** How the steps of a shard's log change its history. */
+/** How the steps of a shard's log change its history and its feeds. */
 final class ShardHistory {
   private final Storage storage;
   private final Summary summary;
@@ -35,6 +36,7 @@ final class ShardHistory {
 
   private long filedRecords;
   private long filedBytes;
+  private long filedEntries;
 
   ShardHistory(Storage storage, Summary summary, Holdings holdings) {
     this.storage = storage;
@@ -51,32 +53,58 @@ final class ShardHistory {
         new Figure(
             "store_history_disk_bytes",
             "About how much of the database's files is history",
-            storage.bytesIn(Records.HISTORY, Records.HISTORY_END)));
-  }
-
-  /** Whether a write would go around its table's history, or erase a key and not its arguments. */
-  boolean bars(Commit.Write write) {
-    return (write.erases() ? tables.keepsAny() : tables.kept(write.key().table()) != null)
-        && write.records() == null;
+            storage.bytesIn(Records.HISTORY, Records.HISTORY_END)),
+        new Figure("store_feed_entries_total", "Entries filed in feeds", filedEntries),
+        new Figure(
+            "store_feed_disk_bytes",
+            "About how much of the database's files is feeds",
+            storage.bytesIn(Records.FEED_ENTRIES, Records.TIMER_NAMES)
+                + storage.bytesIn(Records.FEED_LOCATORS, Records.ATTACHED_END)));
   }
 
   /**
-   * Does history's part of a write. One that was prepared before the setting may have no records.
+   * Whether a write would go around its table's history or changes, or erase a key and not its
+   * arguments.
    */
+  boolean bars(Commit.Write write) {
+    String table = write.key().table();
+    String changes = tables.changesOf(table);
+    boolean needsRecords = write.erases() ? tables.keepsAny() : tables.kept(table) != null;
+    return (needsRecords && write.records() == null)
+        || (changes != null && write.publishedIn(changes) == null);
+  }
+
+  /** Files what a write brings. One that was prepared before a setting may bring nothing. */
   void write(Commit.Write write) {
-    TableHistory table = tables.kept(write.key().table());
-    if (table == null) {
-      return;
-    }
+    Key key = write.key();
     long version = write.row().version();
-    if (write.erases()) {
-      storage.put(HistoryLayout.erasureKey(write.key()), HistoryLayout.versionValue(version));
+    if (write.erases() && tables.mayHold(key.table())) {
+      storage.put(HistoryLayout.erasureKey(key), HistoryLayout.numberValue(version));
       mayHaveMarks = true;
     }
-    Attachment.Records attached = write.records();
-    if (attached != null && !attached.records().isEmpty()) {
-      file(table, write.key().name(), version, attached.records());
+    for (int i = 0; i < write.attachments().size(); i++) {
+      Attachment attachment = write.attachments().get(i);
+      if (attachment instanceof Attachment.Published published) {
+        publish(key, version, published);
+      } else if (attachment instanceof Attachment.Records attached) {
+        TableHistory table = tables.kept(key.table());
+        if (table != null && !attached.records().isEmpty()) {
+          file(table, key.name(), version, attached.records());
+        }
+      }
     }
+  }
+
+  private void publish(Key key, long version, Attachment.Published published) {
+    if (published.body().length == 0 || !tables.of(published.feed()).setting().isOn()) {
+      return;
+    }
+    TableHistory feed = tables.open(published.feed());
+    long serial = tables.nextSerial(published.timeMillis());
+    long period = feed.file(published.timeMillis(), Feeds.partOf(key.position()), serial);
+    storage.put(FeedLayout.entryKey(feed.setting(), period, serial, key, version), published.body());
+    storage.put(FeedLayout.locatorKey(feed.setting(), period, key, version), HistoryLayout.numberValue(serial));
+    filedEntries++;
   }
 
   private void file(TableHistory table, String name, long version, List<HistoryRecord> records) {
@@ -92,7 +120,7 @@ final class ShardHistory {
         partner ->
             add(
                 HistoryLayout.mentionKey(setting, period, partner.key(), name, version),
-                HistoryLayout.versionValue(partner.life())));
+                HistoryLayout.numberValue(partner.life())));
     filedRecords += records.size();
   }
 
@@ -127,9 +155,16 @@ final class ShardHistory {
   }
 
   private void expire(TableHistory table) {
-    storage.deleteRange(
-        HistoryLayout.startOf(table.setting().table()),
-        HistoryLayout.startOf(table.setting(), table.floor()));
+    HistorySetting setting = table.setting();
+    List<byte[]> kinds =
+        Feeds.isFeed(setting.table())
+            ? List.of(Records.FEED_ENTRIES, Records.FEED_LOCATORS)
+            : List.of(Records.HISTORY);
+    for (byte[] kind : kinds) {
+      storage.deleteRange(
+          HistoryLayout.startOf(kind, setting.table()),
+          HistoryLayout.startOf(kind, setting, table.floor()));
+    }
   }
 
   void scrub(Scrub step) {
@@ -183,20 +218,26 @@ final class ShardHistory {
   }
 
   /**
-   * Returns a page of history with an empty value for each record that one of these marks hides.
+   * Returns a page with an empty value for each record that one of these marks hides.
    */
   static List<Entry> withoutErased(List<Entry> page, List<Entry> marks) {
     Map<Key, Long> erasedAt = new HashMap<>();
     marks.forEach(
-        mark -> erasedAt.put(Records.keyOf(mark.key()), HistoryLayout.versionIn(mark.value())));
+        mark -> erasedAt.put(Records.keyOf(mark.key()), HistoryLayout.numberIn(mark.value())));
     return page.stream()
         .map(
-            entry -> {
-              Place place = Records.isHistory(entry.key()) ? Place.of(entry.key()) : null;
-              return place != null && place.version() < erasedAt.getOrDefault(place.key(), 0L)
-                  ? new Entry(entry.key(), new byte[0])
-                  : entry;
-            })
+            entry ->
+                versionOf(entry.key()) < erasedAt.getOrDefault(Records.keyOf(entry.key()), 0L)
+                    ? new Entry(entry.key(), new byte[0])
+                    : entry)
         .toList();
+  }
+
+  /** Returns the version of which a record tells, or the highest if no mark can hide it. */
+  private static long versionOf(byte[] recordKey) {
+    if (Records.isHistory(recordKey)) {
+      return Place.of(recordKey).version();
+    }
+    return FeedLayout.holds(recordKey) ? FeedLayout.versionOf(recordKey) : Long.MAX_VALUE;
   }
 }

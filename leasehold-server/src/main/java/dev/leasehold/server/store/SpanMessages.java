@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import org.jspecify.annotations.Nullable;
 import dev.leasehold.internal.shard.CommitForm;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
@@ -41,10 +42,11 @@ final class SpanMessages {
     }
 
     @Override
-    public Message at(Level level) {
-      return CommitForm.isReadable(part, level)
-          ? this
-          : new Prepare(attempt, CommitForm.detached(part));
+    public @Nullable Message at(Level level) {
+      if (CommitForm.isReadable(part, level)) {
+        return this;
+      }
+      return CommitForm.canDetach(part) ? new Prepare(attempt, CommitForm.detached(part)) : null;
     }
 
     @Override

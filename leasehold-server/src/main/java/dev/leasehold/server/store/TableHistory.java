@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.store.Feeds;
 import dev.leasehold.internal.shard.HistoryForm;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
@@ -10,7 +11,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * One table's setting at a shard, and the periods in which its records are filed. Records go to the
+ * The setting of a table's history, or of a feed, at a shard, and the periods in which its records are filed. Records go to the
  * last period, and periods are dropped whole, the first one first. So a key's history never has a
  * gap.
  *
@@ -31,6 +32,9 @@ final class TableHistory {
 
   /** All of this era's periods that have been dropped, as one. */
   private Period dropped = new Period();
+
+  /** Rises whenever a period is dropped, and does not fall when keys move. */
+  private long drops;
 
   /** Whether this shard has lost the era's records with its disks, and has yet to note when. */
   private boolean lost;
@@ -82,6 +86,7 @@ final class TableHistory {
     if (isInEraOf(other.setting)) {
       other.periods.forEach((id, its) -> periods.put(id, its.with(periods.getOrDefault(id, its))));
       dropped = dropped.with(other.dropped);
+      drops = Math.max(drops, other.drops);
       lost |= other.lost;
     }
   }
@@ -92,9 +97,30 @@ final class TableHistory {
 
   /** Notes a record that bears this time, and returns the period in which to file it. */
   long file(long timeMillis) {
-    Map.Entry<Long, Period> last = periods.lastEntry();
-    last.getValue().newestMillis = Math.max(last.getValue().newestMillis, timeMillis);
-    return last.getKey();
+    periods.lastEntry().getValue().file(timeMillis);
+    return periods.lastKey();
+  }
+
+  /** Does the same for an entry of a feed. */
+  long file(long timeMillis, int part, long serial) {
+    periods.lastEntry().getValue().raiseSerial(part, serial);
+    return file(timeMillis);
+  }
+
+  /** Returns the periods that have entries of a feed's part from this serial on, the oldest first. */
+  List<Long> periodsFrom(int part, long serial) {
+    return periods.entrySet().stream()
+        .filter(period -> period.getValue().lastSerial(part) >= Math.max(1, serial))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  boolean hasDroppedFrom(int part, long serial) {
+    return dropped.lastSerial(part) >= Math.max(1, serial);
+  }
+
+  long drops() {
+    return drops;
   }
 
   long periodMillis() {
@@ -115,6 +141,7 @@ final class TableHistory {
       periods.put(Math.max(next, last + 1), new Period());
       openMillis = 0;
     }
+    periods.headMap(periods.lastKey()).values().removeIf(Period::isEmpty);
     dropped.newestMillis = horizonAt(Math.max(wallMillis, shardMillis));
     lost = false;
   }
@@ -124,6 +151,7 @@ final class TableHistory {
     int before = periods.size();
     while (periods.firstEntry().getValue().ageMillis >= setting.keepMillis()) {
       dropped = dropped.with(periods.pollFirstEntry().getValue());
+      drops++;
     }
     return periods.size() < before;
   }
@@ -144,11 +172,19 @@ final class TableHistory {
   }
 
   /** A setting, and the ids of its periods with the newest first. */
-  record Extent(HistorySetting setting, List<Long> periods) {}
+  record Extent(HistorySetting setting, List<Long> periods) {
+    /** Whether keys of this table may be in it. Any key may emit events. */
+    boolean mayHold(String table) {
+      String name = setting.table();
+      String source = Feeds.isFeed(name) ? Feeds.tableOf(name) : name;
+      return source == null || source.equals(table);
+    }
+  }
 
   static void put(Buffer out, TableHistory table) {
     HistoryForm.putSetting(out, table.setting);
-    Period.put(out.writeBoolean(table.lost).writeLong(table.openMillis), table.dropped);
+    out.writeBoolean(table.lost).writeLong(table.openMillis).writeLong(table.drops);
+    Period.put(out, table.dropped);
     Wire.putList(
         out,
         table.periods.entrySet(),
@@ -159,6 +195,7 @@ final class TableHistory {
     TableHistory table = new TableHistory(HistoryForm.getSetting(in));
     table.lost = in.readBoolean();
     table.openMillis = in.readLong();
+    table.drops = in.readLong();
     table.dropped = Period.get(in);
     table.periods.clear();
     for (int left = Wire.getCount(in); left > 0; left--) {

@@ -105,6 +105,7 @@ class HistoryAgeTest extends ThreeShards {
     TableHistory stalled = new TableHistory(setting(1, 1, 16));
     TableHistory other = new TableHistory(setting(1, 1, 16));
     List.of(stalled, other).forEach(table -> table.age(0, 100, 100));
+    stalled.file(190);
     other.file(110);
     other.age(10, 110, 110);
     other.age(90, 200, 200);
