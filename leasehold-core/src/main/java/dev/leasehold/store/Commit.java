@@ -1,5 +1,6 @@
 package dev.leasehold.store;
 
+import dev.leasehold.audit.record.Records;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +79,12 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
     public Write with(Attachment attachment) {
       Attachment[] all = attachments.toArray(new Attachment[attachments.size() + 1]);
       all[attachments.size()] = attachment;
-      return new Write(key, epoch, row, archive, margins, erases, claims, List.of(all));
+      return withOnly(List.of(all));
+    }
+
+    /** Returns this write, with these attachments in place of its own. */
+    public Write withOnly(List<Attachment> others) {
+      return new Write(key, epoch, row, archive, margins, erases, claims, others);
     }
 
     /** Returns its records, or null if its owner keeps no history of the table. */
@@ -114,6 +120,11 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
     public boolean isPatch() {
       return margins.bytes() > 0;
     }
+  }
+
+  /** Returns a commit of the same name, with these writes in place of its own. */
+  public Commit withOnly(List<Write> others) {
+    return new Commit(member, sequence, showOldMillis, others);
   }
 
   public boolean claims() {

@@ -1,5 +1,6 @@
 package dev.leasehold.testkit;
 
+import dev.leasehold.store.TimerQuery;
 import dev.leasehold.store.FeedQuery;
 import dev.leasehold.RequestId;
 import dev.leasehold.store.Call;
@@ -100,6 +101,14 @@ public record StoreClient(Store store, Executor engine) {
 
   public FeedQuery.Page readFeed(FeedQuery query) {
     return call(reply -> store.readFeed(query, reply));
+  }
+
+  public void expectTimers() {
+    this.<Boolean>call(reply -> store.expectTimers(() -> reply.accept(true)));
+  }
+
+  public TimerQuery.Page readTimers(TimerQuery query) {
+    return call(reply -> store.readTimers(query, reply));
   }
 
   private <T> T call(Function<Consumer<T>, Call> call) {

@@ -33,6 +33,7 @@ public enum CommitForm {
   // The kinds of attachment.
   private static final int RECORDS = 0;
   private static final int PUBLISHED = 1;
+  private static final int TIMERS = 2;
 
   private static final int ERASES = 1;
   private static final int CLAIMS = 2;
@@ -86,20 +87,7 @@ public enum CommitForm {
   public static Commit detached(Commit given) {
     Commit commit = Proofs.removeFrom(given);
     Invariant.check(canDetach(commit), "no event or timer is left out of a commit");
-    List<Commit.Write> writes =
-        commit.writes().stream()
-            .map(
-                w ->
-                    new Commit.Write(
-                        w.key(),
-                        w.epoch(),
-                        w.row(),
-                        w.archive(),
-                        w.margins(),
-                        w.erases(),
-                        w.claims()))
-            .toList();
-    return new Commit(commit.member(), commit.sequence(), commit.showOldMillis(), writes);
+    return commit.withOnly(commit.writes().stream().map(write -> write.withOnly(List.of())).toList());
   }
 
   /** Writes a commit in its own form. */
@@ -148,6 +136,8 @@ public enum CommitForm {
   private static void putAttachment(Buffer out, Attachment attachment) {
     if (attachment instanceof Attachment.Records attached) {
       HistoryForm.putRecords(out.writeByte(RECORDS), attached.records());
+    } else if (attachment instanceof Attachment.Timers timers) {
+      TimerForm.putChanges(out.writeByte(TIMERS), timers);
     } else {
       Attachment.Published published = (Attachment.Published) attachment;
       Wire.putString(out.writeByte(PUBLISHED), published.feed());
@@ -161,6 +151,7 @@ public enum CommitForm {
     return switch (kind) {
       case RECORDS -> new Attachment.Records(HistoryForm.getRecords(in, version));
       case PUBLISHED -> getPublished(in);
+      case TIMERS -> TimerForm.getChanges(in);
       default -> throw new MalformedException("an attachment of the kind " + kind);
     };
   }

@@ -1,5 +1,7 @@
 package dev.leasehold.internal.shard;
 
+import dev.leasehold.store.TimerQuery;
+import dev.leasehold.internal.shard.TimerMessages.ExpectTimers;
 import dev.leasehold.store.FeedQuery;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Layout;
@@ -122,6 +124,16 @@ public abstract class RemoteStore implements Store {
   @Override
   public Call readFeed(FeedQuery query, Consumer<FeedQuery.Page> reply) {
     return FeedCall.start(this, query, reply);
+  }
+
+  @Override
+  public Call expectTimers(Runnable reply) {
+    return callAll(ExpectTimers::new, answers -> reply.run());
+  }
+
+  @Override
+  public Call readTimers(TimerQuery query, Consumer<TimerQuery.Page> reply) {
+    return TimerCalls.read(this, query, reply);
   }
 
   /** Does nothing: the transport writes each turn's messages together. */

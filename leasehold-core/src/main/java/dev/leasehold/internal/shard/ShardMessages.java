@@ -30,7 +30,7 @@ public final class ShardMessages {
   private static final int COMMIT_ATTACHED = 103;
 
   private static final Message.Reader DECLARED =
-      ScanMessages.READER.or(WitnessMessages.READER).or(HistoryMessages.READER).or(FeedMessages.READER);
+      ScanMessages.READER.or(WitnessMessages.READER).or(HistoryMessages.READER).or(FeedMessages.READER).or(TimerMessages.READER);
 
   /** Reads these messages. A shard needs its role's reader, which reads more. */
   public static final Message.Reader READER =

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.shard;
 
+import dev.leasehold.store.Commit;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
@@ -37,6 +38,11 @@ public final class ShardedStore extends RemoteStore {
   /** See {@link Routes#lacksLeader}. */
   public boolean lacksLeader(Key key) {
     return shards.lacksLeader(key);
+  }
+
+  @Override
+  public Call commit(Commit commit, Consumer<Boolean> reply) {
+    return super.commit(Deliveries.addTo(commit), reply);
   }
 
   @Override
@@ -78,6 +84,11 @@ public final class ShardedStore extends RemoteStore {
 
   @Override
   public boolean keepsFeeds() {
+    return true;
+  }
+
+  @Override
+  public boolean keepsTimers() {
     return true;
   }
 

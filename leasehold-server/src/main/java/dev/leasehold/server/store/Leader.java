@@ -1,5 +1,8 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.shard.TimerMessages.ReadDueTimers;
+import dev.leasehold.internal.shard.TimerMessages.ExpectTimers;
+import dev.leasehold.internal.shard.TimerMessages.ReadKeyTimers;
 import dev.leasehold.internal.shard.CommitForm;
 import dev.leasehold.internal.shard.FeedMessages.ReadFeed;
 import dev.leasehold.internal.actor.Env;
@@ -78,6 +81,7 @@ final class Leader implements Leadership {
   private final HistoryRequests history;
   private final HistoryUpkeep historyUpkeep;
   private final FeedRequests feeds;
+  private final TimerRequests timers;
 
   private final Claims waitingClaims = new Claims();
 
@@ -124,6 +128,7 @@ final class Leader implements Leadership {
     this.history = new HistoryRequests(state, proposals, lockWaits, env, () -> leading);
     this.historyUpkeep = new HistoryUpkeep(state, proposals, env, () -> leading);
     this.feeds = new FeedRequests(state, historyUpkeep, lockWaits, env);
+    this.timers = new TimerRequests(state, lockWaits, env);
     this.upkeep = new Upkeep(state, proposals, env, retention, () -> leading);
     this.backups = new BackupSource(state, proposals, attempts, env);
     long now = env.clock().nanos();
@@ -178,6 +183,12 @@ final class Leader implements Leadership {
       readHistory(caller, read.query());
     } else if (request instanceof ReadFeed read) {
       queries.add(caller, () -> feeds.read(caller, read.query()));
+    } else if (request instanceof ReadDueTimers read) {
+      queries.add(caller, () -> timers.readDue(caller, read));
+    } else if (request instanceof ReadKeyTimers read) {
+      queries.add(caller, () -> timers.readOfKey(caller, read.query()));
+    } else if (request instanceof ExpectTimers expect) {
+      timers.expect(caller, expect);
     } else if (request instanceof ListHistory list) {
       queries.add(caller, () -> history.list(caller, list));
     } else if (proposals.isFull() || state.storage.congested()) {
@@ -246,6 +257,7 @@ final class Leader implements Leadership {
     return request instanceof KeepHistory
         || request instanceof LoadHistory
         || request instanceof ExpectHistory
+        || request instanceof ExpectTimers
         || (request instanceof CommitWrites writes && !CommitForm.canDetach(writes.commit()))
         || (request instanceof Prepare prepare && !CommitForm.canDetach(prepare.part()));
   }
@@ -441,6 +453,7 @@ final class Leader implements Leadership {
     scans.endTurn();
     history.endTurn();
     feeds.endTurn();
+    timers.endTurn();
     proposals.endTurn();
 
     return Math.min(moreQueries ? now : choresNanos, Math.min(movesNanos, rpc.endTurn()));

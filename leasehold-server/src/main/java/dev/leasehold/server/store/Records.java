@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * 3 period key name             the issue time of a caller's id; see {@link NameIndex}
  * 4, 5                          history; see {@link HistoryLayout}
  * 6, 9                          feeds; see {@link FeedLayout}
- * 7, 8                          timers; see {@code TimerLayout}
+ * 7, 8                          timers; see {@link TimerLayout}
  * </pre>
  */
 final class Records {
@@ -171,6 +171,8 @@ final class Records {
       return HistoryLayout.Place.of(recordKey).key();
     } else if (FeedLayout.holds(recordKey)) {
       return FeedLayout.keyOf(recordKey);
+    } else if (TimerLayout.holds(recordKey)) {
+      return TimerLayout.keyOf(recordKey);
     }
     int prefix = recordKey[0] == RECEIPTS[0] ? 1 + Long.BYTES : 1;
     return Encodings.getKey(new Buffer(recordKey).skipBytes(prefix));
