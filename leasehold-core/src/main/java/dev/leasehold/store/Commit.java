@@ -1,6 +1,5 @@
 package dev.leasehold.store;
 
-import dev.leasehold.audit.record.Records;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The part of {@link StoreContract} about feeds. It is skipped for a store that keeps none. */
+@SuppressWarnings("NullAway") // It misses the annotation of an array in another module.
 abstract class FeedContract extends HistoryContract {
   private final String changes = Feeds.changesOf(table);
   private final String events = Feeds.eventsOf(table);
@@ -209,6 +210,13 @@ abstract class FeedContract extends HistoryContract {
       for (int part = 0; part < Feeds.PARTS; part++) {
         ranges.add(new FeedQuery(feed, Feeds.startOf(part), Feeds.startOf(part + 1), null, 0));
       }
+    }
+
+    List<String> bodiesOf(Key key) {
+      return entries.stream()
+          .filter(entry -> entry.key().equals(key))
+          .map(entry -> new String(entry.body(), UTF_8))
+          .toList();
     }
 
     /** Reads all that was committed before this call. */

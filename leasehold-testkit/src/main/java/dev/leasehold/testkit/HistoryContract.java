@@ -251,9 +251,10 @@ abstract class HistoryContract extends ScanContract {
     StoreClient store = keeping();
     Write own = firstWrite(store, elsewhere("ada"), "v");
     long version = own.row().version();
-    HistoryRecord.Partner erased = new HistoryRecord.Partner(own.key(), version);
-    HistoryRecord.Partner reborn = new HistoryRecord.Partner(own.key(), version + 1);
-    HistoryRecord.Partner other = new HistoryRecord.Partner(ada, version);
+    long life = version + 100;
+    HistoryRecord.Partner erased = new HistoryRecord.Partner(own.key(), version + 200, life);
+    HistoryRecord.Partner reborn = new HistoryRecord.Partner(own.key(), version, life + 1);
+    HistoryRecord.Partner other = new HistoryRecord.Partner(ada, version, life);
     List<Write> partners = firstWrites(store, "partner", 9);
     List<Write> trades = new ArrayList<>(List.of(own));
     partners.forEach(
@@ -266,7 +267,7 @@ abstract class HistoryContract extends ScanContract {
     assertThat(store.commit(commit(later))).isTrue();
 
     for (int tries = 0; tries < 2; tries++) {
-      store.eraseArguments(own.key(), version);
+      store.eraseArguments(own.key(), life);
       for (int i = 0; i < partners.size(); i++) {
         List<HistoryRecord> first = attachedTo(trades.get(i + 1));
         assertThat(records(store, partners.get(i).key(), 10))
@@ -278,7 +279,7 @@ abstract class HistoryContract extends ScanContract {
                     first.get(0).withArgumentErased()));
       }
     }
-    store.eraseArguments(own.key(), version + 1);
+    store.eraseArguments(own.key(), life + 1);
     assertThat(records(store, partners.get(0).key(), 10).get(0).argument()).isNull();
   }
 

@@ -1,15 +1,15 @@
 package dev.leasehold.testkit;
 
-import dev.leasehold.store.TimerQuery;
-import dev.leasehold.store.FeedQuery;
 import dev.leasehold.RequestId;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
 import dev.leasehold.store.Store;
+import dev.leasehold.store.TimerQuery;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -127,7 +127,11 @@ public final class RangeMap {
 
   /** Returns those of them that have a position from {@code from} and below {@code to}. */
   public List<Integer> owners(long from, long to) {
-    return Arrays.stream(owners, rangeAt(from), rangeAt(to - 1) + 1).distinct().sorted().boxed().toList();
+    return Arrays.stream(owners, rangeAt(from), rangeAt(to - 1) + 1)
+        .distinct()
+        .sorted()
+        .boxed()
+        .toList();
   }
 
   /** Returns how many positions a group has. */

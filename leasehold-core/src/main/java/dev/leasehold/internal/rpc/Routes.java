@@ -79,7 +79,8 @@ public final class Routes {
   }
 
   /** Does the same for the groups that have a position from {@code from} and below {@code to}. */
-  public Call callAll(long from, long to, Function<RangeMap, Message> body, Consumer<List<Message>> reply) {
+  public Call callAll(
+      long from, long to, Function<RangeMap, Message> body, Consumer<List<Message>> reply) {
     Broadcast call = new Broadcast(from, to, body, reply);
     call.send();
     return call;

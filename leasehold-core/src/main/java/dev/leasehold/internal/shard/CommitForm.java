@@ -1,6 +1,5 @@
 package dev.leasehold.internal.shard;
 
-import dev.leasehold.store.Feeds;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Buffer;
@@ -9,6 +8,7 @@ import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.Feeds;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
@@ -83,11 +83,12 @@ public enum CommitForm {
                         && Feeds.tableOf(published.feed()) != null));
   }
 
-  /** Returns a commit without its attachments. */
+  /** Returns a commit without its attachments, and without its receipts' proofs. */
   public static Commit detached(Commit given) {
     Commit commit = Proofs.removeFrom(given);
     Invariant.check(canDetach(commit), "no event or timer is left out of a commit");
-    return commit.withOnly(commit.writes().stream().map(write -> write.withOnly(List.of())).toList());
+    return commit.withOnly(
+        commit.writes().stream().map(write -> write.withOnly(List.of())).toList());
   }
 
   /** Writes a commit in its own form. */

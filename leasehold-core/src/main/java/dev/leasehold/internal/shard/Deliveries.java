@@ -1,14 +1,15 @@
 package dev.leasehold.internal.shard;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import dev.leasehold.store.Timer;
-import dev.leasehold.store.Key;
-import java.util.ArrayList;
 import dev.leasehold.store.Attachment;
-import dev.leasehold.store.Row;
-import java.util.List;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Row;
+import dev.leasehold.store.Timer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
 /**
  * How a commit takes the timers that it sends to other keys' shards. It ends with a <i>delivery</i>
  * for each of those keys: a write with no epoch and no version, which only brings timers. So shards
@@ -26,7 +27,8 @@ public final class Deliveries {
   /** Whether a write puts a timer of another key. A shard takes no such write. */
   public static boolean sends(Commit.Write write) {
     Attachment.Timers timers = write.timers();
-    return timers != null && timers.put().stream().anyMatch(timer -> !timer.key().equals(write.key()));
+    return timers != null
+        && timers.put().stream().anyMatch(timer -> !timer.key().equals(write.key()));
   }
 
   /** Returns the commit in which each timer that this one sends is in a delivery. */
@@ -45,7 +47,10 @@ public final class Deliveries {
     for (Commit.Write write : commit.writes()) {
       List<Attachment> kept = new ArrayList<>();
       for (Attachment attachment : write.attachments()) {
-        kept.add(attachment instanceof Attachment.Timers timers ? takeSent(write.key(), timers, sent) : attachment);
+        kept.add(
+            attachment instanceof Attachment.Timers timers
+                ? takeSent(write.key(), timers, sent)
+                : attachment);
       }
       writes.add(write.withOnly(kept));
     }
@@ -57,7 +62,8 @@ public final class Deliveries {
     return commit.withOnly(writes);
   }
 
-  private static Attachment takeSent(Key own, Attachment.Timers timers, Map<Key, List<Timer>> sent) {
+  private static Attachment takeSent(
+      Key own, Attachment.Timers timers, Map<Key, List<Timer>> sent) {
     List<Timer> kept = new ArrayList<>();
     for (Timer timer : timers.put()) {
       if (timer.key().equals(own)) {

@@ -1,15 +1,16 @@
 package dev.leasehold.internal.shard;
 
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.shard.FeedMessages.FeedRead;
-import java.util.function.Consumer;
+import dev.leasehold.internal.shard.FeedMessages.ReadFeed;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.Store;
 import java.util.Objects;
-import dev.leasehold.store.FeedQuery;
-import dev.leasehold.internal.shard.FeedMessages.ReadFeed;
-import dev.leasehold.store.Call;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** One call of {@link Store#readFeed}. */
 final class FeedCall {
   private final FeedQuery query;

@@ -1,15 +1,16 @@
 package dev.leasehold.internal.shard;
 
-import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.protocol.RangeMap;
-import dev.leasehold.internal.wire.Tag;
-import java.util.List;
-import dev.leasehold.internal.wire.Message;
-import java.util.Objects;
-import dev.leasehold.store.FeedQuery;
 import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.internal.wire.Tag;
+import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.Feeds;
 import dev.leasehold.store.Store;
+import java.util.List;
+import java.util.Objects;
+
 /** What a member asks a shard or a gateway about feeds. */
 public final class FeedMessages {
   static final Message.Reader READER = Messages.declaredIn(FeedMessages.class);
@@ -28,7 +29,8 @@ public final class FeedMessages {
     public FeedQuery.Page nothing() {
       long to = map.groups().isEmpty() ? query.to() : Math.min(query.to(), map.endAt(query.from()));
       byte[] next = Objects.requireNonNullElse(query.after(), new byte[0]);
-      return new FeedQuery.Page(Feeds.firstSetting(query.feed()), to, List.of(), next, false, false);
+      return new FeedQuery.Page(
+          Feeds.firstSetting(query.feed()), to, List.of(), next, false, false);
     }
   }
 

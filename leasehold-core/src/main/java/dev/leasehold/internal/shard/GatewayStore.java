@@ -64,7 +64,8 @@ final class GatewayStore extends RemoteStore {
   }
 
   @Override
-  Call callAll(long from, long to, Function<RangeMap, Message> request, Consumer<List<Message>> reply) {
+  Call callAll(
+      long from, long to, Function<RangeMap, Message> request, Consumer<List<Message>> reply) {
     return call(request.apply(layout.shardMap()), answer -> reply.accept(List.of(answer)));
   }
 

@@ -1,8 +1,5 @@
 package dev.leasehold.internal.shard;
 
-import dev.leasehold.store.TimerQuery;
-import dev.leasehold.internal.shard.TimerMessages.ExpectTimers;
-import dev.leasehold.store.FeedQuery;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
@@ -18,13 +15,16 @@ import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.shard.TimerMessages.ExpectTimers;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
+import dev.leasehold.store.TimerQuery;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -52,7 +52,8 @@ public abstract class RemoteStore implements Store {
   }
 
   /** Does the same for the keys with a position from {@code from} and below {@code to}. */
-  abstract Call callAll(long from, long to, Function<RangeMap, Message> request, Consumer<List<Message>> reply);
+  abstract Call callAll(
+      long from, long to, Function<RangeMap, Message> request, Consumer<List<Message>> reply);
 
   @Override
   public Call claim(Key key, long epoch, Consumer<Claim> reply) {

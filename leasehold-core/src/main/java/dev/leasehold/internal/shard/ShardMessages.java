@@ -1,6 +1,5 @@
 package dev.leasehold.internal.shard;
 
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Buffer;
@@ -13,6 +12,7 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
+import org.jspecify.annotations.Nullable;
 
 /** What members and the bundled store's shards say to each other. */
 public final class ShardMessages {
@@ -30,7 +30,11 @@ public final class ShardMessages {
   private static final int COMMIT_ATTACHED = 103;
 
   private static final Message.Reader DECLARED =
-      ScanMessages.READER.or(WitnessMessages.READER).or(HistoryMessages.READER).or(FeedMessages.READER).or(TimerMessages.READER);
+      ScanMessages.READER
+          .or(WitnessMessages.READER)
+          .or(HistoryMessages.READER)
+          .or(FeedMessages.READER)
+          .or(TimerMessages.READER);
 
   /** Reads these messages. A shard needs its role's reader, which reads more. */
   public static final Message.Reader READER =

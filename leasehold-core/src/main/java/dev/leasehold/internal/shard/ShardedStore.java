@@ -1,6 +1,5 @@
 package dev.leasehold.internal.shard;
 
-import dev.leasehold.store.Commit;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
@@ -10,6 +9,7 @@ import dev.leasehold.internal.shard.HistoryMessages.HistoryRead;
 import dev.leasehold.internal.shard.HistoryMessages.ReadHistory;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
+import dev.leasehold.store.Commit;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
@@ -93,7 +93,8 @@ public final class ShardedStore extends RemoteStore {
   }
 
   @Override
-  Call callAll(long from, long to, Function<RangeMap, Message> request, Consumer<List<Message>> reply) {
+  Call callAll(
+      long from, long to, Function<RangeMap, Message> request, Consumer<List<Message>> reply) {
     return shards.callAll(from, to, request, reply);
   }
 

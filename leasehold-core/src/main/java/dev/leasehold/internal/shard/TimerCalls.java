@@ -1,33 +1,36 @@
 package dev.leasehold.internal.shard;
 
-import dev.leasehold.store.Call;
-import java.util.Arrays;
-import dev.leasehold.store.Timer;
-import dev.leasehold.internal.wire.Wire;
-import java.util.TreeMap;
-import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.shard.TimerMessages.ReadDueTimers;
-import java.util.function.Consumer;
-import java.util.List;
 import dev.leasehold.internal.shard.TimerMessages.ReadKeyTimers;
+import dev.leasehold.internal.shard.TimerMessages.TimersRead;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Timer;
 import dev.leasehold.store.TimerQuery;
+import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
-import dev.leasehold.internal.shard.TimerMessages.TimersRead;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
 /** Reads a page of timers, from one part of a store or from several. */
 final class TimerCalls {
   private TimerCalls() {}
 
   static Call read(RemoteStore store, TimerQuery query, Consumer<TimerQuery.Page> reply) {
     if (query instanceof TimerQuery.OfKey ofKey) {
-      return store.call(ofKey.key(), new ReadKeyTimers(ofKey), answer -> reply.accept(pageIn(answer)));
+      return store.call(
+          ofKey.key(), new ReadKeyTimers(ofKey), answer -> reply.accept(pageIn(answer)));
     }
     TimerQuery.Due due = (TimerQuery.Due) query;
     return store.callAll(
         due.fromPosition(),
         due.toPosition(),
         map -> new ReadDueTimers(due, map),
-        answers -> reply.accept(merge(answers.stream().map(TimerCalls::pageIn).toList(), due.limit())));
+        answers ->
+            reply.accept(merge(answers.stream().map(TimerCalls::pageIn).toList(), due.limit())));
   }
 
   /** Any other answer is that of a server which knows no timers. */
@@ -55,6 +58,7 @@ final class TimerCalls {
   }
 
   private static byte[] placeOf(Timer timer) {
-    return Wire.toBytes(out -> TimerForm.putPlace(out, timer.dueMillis(), timer.key(), timer.name()));
+    return Wire.toBytes(
+        out -> TimerForm.putPlace(out, timer.dueMillis(), timer.key(), timer.name()));
   }
 }

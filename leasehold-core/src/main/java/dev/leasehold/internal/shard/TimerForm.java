@@ -1,17 +1,20 @@
 package dev.leasehold.internal.shard;
 
-import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.store.Timer;
-import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.internal.protocol.Encodings;
-import dev.leasehold.store.Attachment;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Timer;
+
 /** How timers are written: in commits, and on a shard's disk. */
 public final class TimerForm {
   private TimerForm() {}
 
-  /** Writes what orders a timer in its queue. That is also the cursor of a page which ends there. */
+  /**
+   * Writes what orders a timer in its queue. That is also the cursor of a page which ends there.
+   */
   public static void putPlace(Buffer out, long dueMillis, Key key, String name) {
     Encodings.putKey(out.writeLong(dueMillis), key);
     Wire.putString(out, name);
@@ -34,7 +37,14 @@ public final class TimerForm {
     if (dueMillis < 0 || failures < 0 || failures > Integer.MAX_VALUE) {
       throw new MalformedException("a timer at " + dueMillis + " with " + failures + " failures");
     }
-    return new Timer(key, name, token, dueMillis, (int) failures, Wire.getString(content), Wire.getBytes(content));
+    return new Timer(
+        key,
+        name,
+        token,
+        dueMillis,
+        (int) failures,
+        Wire.getString(content),
+        Wire.getBytes(content));
   }
 
   static void putChanges(Buffer out, Attachment.Timers changes) {

@@ -1,15 +1,16 @@
 package dev.leasehold.internal.shard;
 
-import dev.leasehold.internal.wire.Tag;
-import dev.leasehold.internal.wire.Messages;
-import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.protocol.RangeMap;
-import dev.leasehold.internal.wire.Level;
-import dev.leasehold.store.TimerQuery;
-import dev.leasehold.store.Store;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
-import org.jspecify.annotations.Nullable;
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.internal.wire.Tag;
+import dev.leasehold.store.Store;
+import dev.leasehold.store.TimerQuery;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** What a member asks a shard or a gateway about timers. A server before 0.9.0 has none. */
 public final class TimerMessages {
   static final Message.Reader READER = Messages.declaredIn(TimerMessages.class);

@@ -1,6 +1,5 @@
 package dev.leasehold.server.reshape;
 
-import dev.leasehold.store.Scan;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.ReplicaGroup;

@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import java.util.function.Supplier;
 import dev.leasehold.server.store.Storage.Entry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -150,7 +150,8 @@ final class Database implements AutoCloseable {
   }
 
   /** Gives the reader a source of the range's records, which ends with null. */
-  <T> T scan(Range range, @Nullable Snapshot pinned, Function<Supplier<@Nullable Entry>, T> reader) {
+  <T> T scan(
+      Range range, @Nullable Snapshot pinned, Function<Supplier<@Nullable Entry>, T> reader) {
     try (Slice end = new Slice(range.to);
         ReadOptions options =
             new ReadOptions().setFillCache(false).setIterateUpperBound(end).setSnapshot(pinned);

@@ -1,28 +1,31 @@
 package dev.leasehold.server.store;
 
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashSet;
+import dev.leasehold.internal.shard.Deliveries;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
-import java.util.TreeMap;
-import dev.leasehold.internal.shard.Deliveries;
-import java.util.NavigableMap;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import dev.leasehold.server.store.Storage.Entry;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The attempts that have committed here with nothing but {@link Deliveries}. Such a part has no
- * version by which a late copy of it would fail to fit, and must not bring back a timer that has run.
+ * version by which a late copy of it would fail to fit, and must not bring back a timer that has
+ * run.
  *
  * <p>The latest are known exactly. The others are folded into spans of numbers, about one for each
- * reign of each home, and never forgotten. A span also covers attempts that have not come here.
- * One that comes that late is refused too, which only aborts it.
+ * reign of each home, and never forgotten. A span also covers attempts that have not come here. One
+ * that comes that late is refused too, which only aborts it.
  */
 final class Delivered {
   static final int MOST_EXACT = 4096;
 
-  /** A home that has lost its log repeats a reign, but with numbers that are almost surely far off. */
+  /**
+   * A home that has lost its log repeats a reign, but with numbers that are almost surely far off.
+   */
   private static final long NEAR = 1L << 28;
 
   private final Set<Attempt> latest = new LinkedHashSet<>();
@@ -45,7 +48,8 @@ final class Delivered {
       Attempt oldest = latest.iterator().next();
       latest.remove(oldest);
       Map.Entry<Attempt, Long> span = spanBefore(oldest);
-      Attempt first = span != null && oldest.number() - span.getValue() < NEAR ? span.getKey() : oldest;
+      Attempt first =
+          span != null && oldest.number() - span.getValue() < NEAR ? span.getKey() : oldest;
       spans.merge(first, oldest.number(), Math::max);
     }
   }

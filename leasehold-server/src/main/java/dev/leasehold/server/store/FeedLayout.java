@@ -1,12 +1,13 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Feeds;
-import java.nio.ByteBuffer;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
+import java.nio.ByteBuffer;
+
 /**
  * The feeds' part of a shard's {@link Records}. They have eras and periods as history has.
  *

@@ -1,14 +1,15 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.store.Commit;
-import org.jspecify.annotations.Nullable;
-import dev.leasehold.internal.protocol.RangeMap;
-import dev.leasehold.internal.rpc.MapMessages.MapIs;
-import dev.leasehold.store.FeedQuery;
-import dev.leasehold.internal.shard.FeedMessages.FeedRead;
 import dev.leasehold.internal.actor.Env;
-import dev.leasehold.server.replication.Figure;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.rpc.MapMessages.MapIs;
+import dev.leasehold.internal.shard.FeedMessages.FeedRead;
+import dev.leasehold.server.replication.Figure;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.FeedQuery;
+import org.jspecify.annotations.Nullable;
+
 /** How a leader answers the readers of feeds. Each came before it last made sure that it leads. */
 final class FeedRequests {
   private final ShardState state;
@@ -23,7 +24,8 @@ final class FeedRequests {
   }
 
   Figure figure() {
-    return new Figure("store_feed_entries_read_total", "Entries of feeds sent to readers", entriesRead);
+    return new Figure(
+        "store_feed_entries_read_total", "Entries of feeds sent to readers", entriesRead);
   }
 
   void endTurn() {
@@ -39,7 +41,9 @@ final class FeedRequests {
 
   private static boolean publishesIn(FeedQuery query, Commit.Write write) {
     long position = write.key().position();
-    return position >= query.from() && position < query.to() && write.publishedIn(query.feed()) != null;
+    return position >= query.from()
+        && position < query.to()
+        && write.publishedIn(query.feed()) != null;
   }
 
   private RangeReads.@Nullable SortedWork begin(Caller caller, FeedQuery query) {

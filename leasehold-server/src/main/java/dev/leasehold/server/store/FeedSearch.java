@@ -1,16 +1,17 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.server.store.Storage.Entry;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import dev.leasehold.store.Feeds;
-import dev.leasehold.store.FeedQuery;
-import java.nio.ByteBuffer;
-import java.util.Comparator;
-import dev.leasehold.store.HistorySetting;
 import dev.leasehold.server.store.FeedLayout.Place;
+import dev.leasehold.server.store.Storage.Entry;
+import dev.leasehold.store.FeedQuery;
+import dev.leasehold.store.Feeds;
+import dev.leasehold.store.HistorySetting;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Reads one page of a feed. It is made on the role's thread, and run off it. */
 final class FeedSearch {
   /** How many entries of other ranges, or of erased keys, a page may pass over in a period. */
@@ -50,7 +51,8 @@ final class FeedSearch {
         return null;
       }
       Buffer in = new Buffer(bytes).skipBytes(1);
-      return new Cursor(new Place(in.readLong(), Integer.toUnsignedLong(in.readInt())), in.readLong());
+      return new Cursor(
+          new Place(in.readLong(), Integer.toUnsignedLong(in.readInt())), in.readLong());
     }
 
     byte[] toBytes() {

@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.codec.Schema.Reading;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;

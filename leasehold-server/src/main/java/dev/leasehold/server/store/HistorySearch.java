@@ -86,8 +86,7 @@ final class HistorySearch {
         byte[] prefix = HistoryLayout.mentionsOf(table.setting(), period, erased);
         cursor.seek(Arrays.mismatch(from, prefix) == prefix.length ? from : prefix);
         for (byte[] key = keyIn(prefix); key != null; key = nextIn(prefix)) {
-          if (HistoryLayout.numberIn(cursor.value()) <= upToLife
-              && own.test(Place.of(key).key())) {
+          if (HistoryLayout.numberIn(cursor.value()) <= upToLife && own.test(Place.of(key).key())) {
             step.mentions().add(key);
           }
           if (step.mentions().size() == MOST_MENTIONS) {
@@ -156,17 +155,22 @@ final class HistorySearch {
   }
 
   /** Adds the keys of a key's entries in a feed from before a version, and of their locators. */
-  private void addOlderEntries(TableHistory.Extent feed, Key key, long erasedAt, List<byte[]> keys) {
+  private void addOlderEntries(
+      TableHistory.Extent feed, Key key, long erasedAt, List<byte[]> keys) {
     for (long period : feed.periods()) {
       byte[] first = FeedLayout.locatorKey(feed.setting(), period, key, 0);
       byte[] prefix = Arrays.copyOf(first, first.length - Long.BYTES);
       cursor.seek(first);
       for (byte[] locator = keyIn(prefix);
-          locator != null && FeedLayout.versionOf(locator) < erasedAt && keys.size() < MOST_SCRUBBED;
+          locator != null
+              && FeedLayout.versionOf(locator) < erasedAt
+              && keys.size() < MOST_SCRUBBED;
           locator = nextIn(prefix)) {
         long serial = HistoryLayout.numberIn(cursor.value());
         keys.add(locator);
-        keys.add(FeedLayout.entryKey(feed.setting(), period, serial, key, FeedLayout.versionOf(locator)));
+        keys.add(
+            FeedLayout.entryKey(
+                feed.setting(), period, serial, key, FeedLayout.versionOf(locator)));
       }
     }
   }

@@ -1,17 +1,19 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.store.Feeds;
-import java.util.HashMap;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.store.HistorySteps.Age;
-import dev.leasehold.store.HistorySetting;
+import dev.leasehold.store.Feeds;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The part of history and feeds in a shard's {@link Summary}. Moves and backups carry it, and merge it. */
+/**
+ * The part of history and feeds in a shard's {@link Summary}. Moves and backups carry it, and merge
+ * it.
+ */
 final class HistoryTables {
   private static final int SERIAL_BITS_IN_MILLISECOND = 16;
   private static final long LATEST_MILLIS = Long.MAX_VALUE >> (SERIAL_BITS_IN_MILLISECOND + 1);
@@ -31,7 +33,10 @@ final class HistoryTables {
   /** Whether periods have come that may have been open in the time which a leader is counting. */
   private boolean hasMerged;
 
-  /** Whether a member has ever begun to turn history or a feed on, or an event has come here. If not, no shard has a record of history. */
+  /**
+   * Whether a member has ever begun to turn history or a feed on, or an event has come here. If
+   * not, no shard has a record of history.
+   */
   boolean inUse() {
     return !tables.isEmpty();
   }

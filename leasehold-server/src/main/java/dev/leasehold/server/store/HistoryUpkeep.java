@@ -8,7 +8,10 @@ import dev.leasehold.server.store.HistorySteps.Scrub;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** A leader's background work on history and feeds: it drops old periods, and deletes what erasures hide. */
+/**
+ * A leader's background work on history and feeds: it drops old periods, and deletes what erasures
+ * hide.
+ */
 final class HistoryUpkeep {
   private static final long LONGEST_AGE_GAP_MILLIS = 10_000;
   private static final int AGES_IN_PERIOD = 16;

@@ -1,14 +1,11 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.shard.TimerMessages.ReadDueTimers;
-import dev.leasehold.internal.shard.TimerMessages.ExpectTimers;
-import dev.leasehold.internal.shard.TimerMessages.ReadKeyTimers;
-import dev.leasehold.internal.shard.CommitForm;
-import dev.leasehold.internal.shard.FeedMessages.ReadFeed;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.CommitForm;
+import dev.leasehold.internal.shard.FeedMessages.ReadFeed;
 import dev.leasehold.internal.shard.HistoryMessages.EraseArguments;
 import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
 import dev.leasehold.internal.shard.HistoryMessages.ListHistory;
@@ -22,6 +19,9 @@ import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.shard.TimerMessages.ExpectTimers;
+import dev.leasehold.internal.shard.TimerMessages.ReadDueTimers;
+import dev.leasehold.internal.shard.TimerMessages.ReadKeyTimers;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.fence.FenceMessages.AskFence;
@@ -251,7 +251,8 @@ final class Leader implements Leadership {
   }
 
   /**
-   * Every other step about history, feeds or timers follows one of these, so only they wait for the group's level.
+   * Every other step about history, feeds or timers follows one of these, so only they wait for the
+   * group's level.
    */
   private static boolean bringsAttachments(Message request) {
     return request instanceof KeepHistory

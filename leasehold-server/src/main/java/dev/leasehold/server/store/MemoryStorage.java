@@ -1,7 +1,6 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.member.Invariant;
-import java.util.function.Predicate;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.replication.Role;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package dev.leasehold.server.store;
 
-import java.util.List;
-import java.util.Arrays;
-import dev.leasehold.store.Feeds;
-import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Feeds;
+import java.util.Arrays;
+import java.util.List;
 
 /** What a shard knows of one of a {@link TableHistory}'s periods. */
 final class Period {
@@ -39,7 +39,10 @@ final class Period {
   /** Returns the period that has the records of both. */
   Period with(Period other) {
     Period both = new Period();
-    both.ageMillis = isEmpty() ? other.ageMillis : other.isEmpty() ? ageMillis : Math.min(ageMillis, other.ageMillis);
+    both.ageMillis =
+        isEmpty()
+            ? other.ageMillis
+            : other.isEmpty() ? ageMillis : Math.min(ageMillis, other.ageMillis);
     both.newestMillis = Math.max(newestMillis, other.newestMillis);
     for (int part = 0; part < Feeds.PARTS; part++) {
       both.raiseSerial(part, Math.max(lastSerial(part), other.lastSerial(part)));

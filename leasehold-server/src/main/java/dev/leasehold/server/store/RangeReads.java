@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import java.util.concurrent.CompletableFuture;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.store.Commit;
 import java.util.ArrayDeque;
@@ -10,13 +9,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's queue of reads of ranges: of scans, history, feeds or timers. One batch at a time is read in the
- * background, so they cannot crowd it.
+ * A leader's queue of reads of ranges: of scans, history, feeds or timers. One batch at a time is
+ * read in the background, so they cannot crowd it.
  *
  * @param <W> one request's part in the background
  */
@@ -58,7 +58,11 @@ final class RangeReads<W> {
   private final Set<Caller> callers = new HashSet<>();
   private boolean reading;
 
-  private RangeReads(ShardState state, LockWaits lockWaits, Env env, Function<List<W>, CompletableFuture<List<Runnable>>> background) {
+  private RangeReads(
+      ShardState state,
+      LockWaits lockWaits,
+      Env env,
+      Function<List<W>, CompletableFuture<List<Runnable>>> background) {
     this.background = background;
     this.state = state;
     this.lockWaits = lockWaits;
@@ -79,15 +83,22 @@ final class RangeReads<W> {
         : storage.read(reader);
   }
 
-  static RangeReads<SortedWork> in(Storage.Index index, ShardState state, LockWaits lockWaits, Env env) {
-    return new RangeReads<>(state, lockWaits, env,
-        batch -> state.storage.readSorted(index, records -> batch.stream().map(work -> work.read(records)).toList()));
+  static RangeReads<SortedWork> in(
+      Storage.Index index, ShardState state, LockWaits lockWaits, Env env) {
+    return new RangeReads<>(
+        state,
+        lockWaits,
+        env,
+        batch ->
+            state.storage.readSorted(
+                index, records -> batch.stream().map(work -> work.read(records)).toList()));
   }
 
   /**
    * Takes a request that came before this replica last made sure that it leads.
    *
-   * @param matters the prepared writes that it must see, or null for none. To wait for one for long is to abort it.
+   * @param matters the prepared writes that it must see, or null for none. To wait for one for long
+   *     is to abort it.
    */
   void add(Caller caller, @Nullable Predicate<Commit.Write> matters, Read<W> read) {
     if (callers.size() >= MOST_WAITING || state.summary.loading) {
@@ -134,7 +145,8 @@ final class RangeReads<W> {
       return;
     }
     reading = true;
-    Tasks.then(background.apply(batch),
+    Tasks.then(
+        background.apply(batch),
         env,
         answers -> {
           reading = false;

@@ -35,7 +35,9 @@ final class Records {
   static final byte[] RECEIPTS = {2};
   static final byte[] NAMES = {3};
 
-  /** The end of the keys and receipts. Moves and backups carry those, and then what was attached. */
+  /**
+   * The end of the keys and receipts. Moves and backups carry those, and then what was attached.
+   */
   static final byte[] END = NAMES;
 
   static final byte[] HISTORY = {4};

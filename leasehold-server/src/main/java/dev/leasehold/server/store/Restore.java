@@ -99,7 +99,9 @@ final class Restore {
       load(which, shard -> request);
     } catch (IOException e) {
       throw new IOException(
-          "The backup has history, feeds or timers, so every server must run 0.9.0 or later. " + e.getMessage(), e);
+          "The backup has history, feeds or timers, so every server must run 0.9.0 or later. "
+              + e.getMessage(),
+          e);
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import java.util.stream.Stream;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.Role;
@@ -23,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
 

@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.store.Feeds;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.store.HistoryLayout.Filed;
@@ -11,6 +10,7 @@ import dev.leasehold.server.store.HistorySteps.Scrub;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
@@ -102,8 +102,11 @@ final class ShardHistory {
     TableHistory feed = tables.open(published.feed());
     long serial = tables.nextSerial(published.timeMillis());
     long period = feed.file(published.timeMillis(), Feeds.partOf(key.position()), serial);
-    storage.put(FeedLayout.entryKey(feed.setting(), period, serial, key, version), published.body());
-    storage.put(FeedLayout.locatorKey(feed.setting(), period, key, version), HistoryLayout.numberValue(serial));
+    storage.put(
+        FeedLayout.entryKey(feed.setting(), period, serial, key, version), published.body());
+    storage.put(
+        FeedLayout.locatorKey(feed.setting(), period, key, version),
+        HistoryLayout.numberValue(serial));
     filedEntries++;
   }
 
@@ -217,9 +220,7 @@ final class ShardHistory {
         .toList();
   }
 
-  /**
-   * Returns a page with an empty value for each record that one of these marks hides.
-   */
+  /** Returns a page with an empty value for each record that one of these marks hides. */
   static List<Entry> withoutErased(List<Entry> page, List<Entry> marks) {
     Map<Key, Long> erasedAt = new HashMap<>();
     marks.forEach(

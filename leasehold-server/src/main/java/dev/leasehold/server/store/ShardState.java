@@ -1,9 +1,9 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.shard.Deliveries;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.shard.Deliveries;
 import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
@@ -118,8 +118,7 @@ final class ShardState {
 
   Outcome apply(long index, Message step) {
     if (step instanceof CommitWrites commit) {
-      Outcome outcome =
-          ifFits(commit.commit(), fitting -> write(index, commit.commit(), fitting));
+      Outcome outcome = ifFits(commit.commit(), fitting -> write(index, commit.commit(), fitting));
       return !outcome.accepted() && !outcome.elsewhere() && rows.landed(commit.commit())
           ? Outcome.ACCEPTED
           : outcome;
@@ -277,7 +276,8 @@ final class ShardState {
   }
 
   private boolean bars(Commit.Write write) {
-    return (summary.fence.bars(write.epoch()) || history.bars(write)) && !Deliveries.isDelivery(write);
+    return (summary.fence.bars(write.epoch()) || history.bars(write))
+        && !Deliveries.isDelivery(write);
   }
 
   /**
@@ -289,7 +289,9 @@ final class ShardState {
     if (lock == null) {
       return write.erases() ? deliveryTo(write.key()) : null;
     }
-    boolean passes = Deliveries.isDelivery(write) && !Objects.requireNonNull(summary.prepared.get(lock)).erases();
+    boolean passes =
+        Deliveries.isDelivery(write)
+            && !Objects.requireNonNull(summary.prepared.get(lock)).erases();
     return passes ? null : lock;
   }
 
@@ -369,6 +371,7 @@ final class ShardState {
     advance(0, load.horizonMillis());
     load.entries().forEach(entry -> storage.put(entry.key(), entry.value()));
     load.entries().forEach(names::adopt);
+    load.entries().forEach(entry -> timers.replaced(entry.key()));
     if (last) {
       history.adopted();
     }

@@ -1,14 +1,15 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.store.Timer;
-import dev.leasehold.store.Commit;
-import java.util.HashMap;
-import java.util.Map;
-import dev.leasehold.store.Key;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.leasehold.store.Attachment;
 import dev.leasehold.server.replication.Figure;
+import dev.leasehold.store.Attachment;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Timer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** How the steps of a shard's log change its timers. */
 final class ShardTimers {
   final TimerGaps gaps = new TimerGaps();
@@ -32,7 +33,8 @@ final class ShardTimers {
   List<Figure> figures() {
     return List.of(
         new Figure("store_timers_put_total", "Timers set, sent or put off", puts),
-        new Figure("store_timers_removed_total", "Timers run, cancelled, replaced or erased", removals),
+        new Figure(
+            "store_timers_removed_total", "Timers run, cancelled, replaced or erased", removals),
         new Figure(
             "store_timers_disk_bytes",
             "About how much of the database's files is timers",

@@ -1,10 +1,11 @@
 package dev.leasehold.server.store;
 
-import java.util.function.Supplier;
-import java.util.Arrays;
 import dev.leasehold.server.store.Storage.Entry;
+import java.util.Arrays;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Some records of one write buffer, in the order of their keys. It holds only their places, so it
  * costs the garbage collector nothing. The role's thread notes places, and one other sorts and

@@ -1,17 +1,19 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.server.store.Storage.Entry;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ExecutorService;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.Arrays;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.Locale;
-import java.util.concurrent.Executors;
-import java.util.function.Predicate;
 import org.rocksdb.Snapshot;
+
 /**
  * Reads one {@link Storage.Index} from the write buffers and the database together, on a thread of
  * its own. So a reader that polls freezes no buffer, and waits for no writing.

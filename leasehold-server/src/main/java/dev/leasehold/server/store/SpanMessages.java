@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.internal.shard.CommitForm;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
@@ -8,6 +7,7 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.store.Commit;
+import org.jspecify.annotations.Nullable;
 
 /** What shards ask each other about a commit that spans them. Each is answered by a verdict. */
 final class SpanMessages {

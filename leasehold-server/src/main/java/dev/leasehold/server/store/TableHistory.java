@@ -1,9 +1,9 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.store.Feeds;
 import dev.leasehold.internal.shard.HistoryForm;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistorySetting;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +11,9 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * The setting of a table's history, or of a feed, at a shard, and the periods in which its records are filed. Records go to the
- * last period, and periods are dropped whole, the first one first. So a key's history never has a
- * gap.
+ * The setting of a table's history, or of a feed, at a shard, and the periods in which its records
+ * are filed. Records go to the last period, and periods are dropped whole, the first one first. So
+ * a key's history never has a gap.
  *
  * <p>No two clocks are ever compared. A period is dropped by the time that leaders have counted
  * since it was closed, and the horizon is made of the dropped records' own dates.
@@ -107,7 +107,9 @@ final class TableHistory {
     return file(timeMillis);
   }
 
-  /** Returns the periods that have entries of a feed's part from this serial on, the oldest first. */
+  /**
+   * Returns the periods that have entries of a feed's part from this serial on, the oldest first.
+   */
   List<Long> periodsFrom(int part, long serial) {
     return periods.entrySet().stream()
         .filter(period -> period.getValue().lastSerial(part) >= Math.max(1, serial))

@@ -1,12 +1,13 @@
 package dev.leasehold.server.store;
 
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
-import java.util.List;
-import java.util.HashSet;
+
 /**
  * Stretches of the timers' queues in which searches have found nothing. RocksDB keeps a tombstone
  * for each timer that has run until it compacts those files, so without these every search would
@@ -34,7 +35,8 @@ final class TimerGaps {
       return;
     }
     long dueMillis = TimerLayout.dueMillisOf(queueKey);
-    Stretch stretch = new Stretch(TimerLayout.isFailing(queueKey), dueMillis - dueMillis % SHORTEST_MILLIS);
+    Stretch stretch =
+        new Stretch(TimerLayout.isFailing(queueKey), dueMillis - dueMillis % SHORTEST_MILLIS);
     cut(stretch);
     if (searches > 0) {
       filled.add(stretch);
@@ -83,10 +85,13 @@ final class TimerGaps {
     }
   }
 
-  /** Timers that have run leave their tombstones at the head, so each queue keeps its first gaps. */
+  /**
+   * Timers that have run leave their tombstones at the head, so each queue keeps its first gaps.
+   */
   private void trim() {
     byte[] border = TimerLayout.queueOf(true);
-    for (NavigableMap<byte[], byte[]> queue : List.of(gaps.headMap(border, false), gaps.tailMap(border, true))) {
+    for (NavigableMap<byte[], byte[]> queue :
+        List.of(gaps.headMap(border, false), gaps.tailMap(border, true))) {
       for (int extra = queue.size() - MOST_GAPS; extra > 0; extra--) {
         queue.pollLastEntry();
       }

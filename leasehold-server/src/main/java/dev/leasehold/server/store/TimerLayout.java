@@ -1,12 +1,13 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.shard.TimerForm;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.store.Timer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
-import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.store.Timer;
 import java.nio.ByteBuffer;
+
 /**
  * The timers' part of a shard's {@link Records}. Each has two, which move with its key.
  *

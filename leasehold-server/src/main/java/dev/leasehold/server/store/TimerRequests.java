@@ -1,15 +1,16 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Env;
-import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.protocol.RangeMap;
-import dev.leasehold.internal.shard.TimerMessages.ExpectTimers;
-import dev.leasehold.store.TimerQuery;
-import dev.leasehold.internal.shard.TimerMessages.ReadDueTimers;
-import java.util.NavigableMap;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.rpc.MapMessages.MapIs;
+import dev.leasehold.internal.shard.TimerMessages.ExpectTimers;
+import dev.leasehold.internal.shard.TimerMessages.ReadDueTimers;
 import dev.leasehold.internal.shard.TimerMessages.TimersRead;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.TimerQuery;
+import java.util.NavigableMap;
+
 /** How a leader answers members about timers. Each came before it last made sure that it leads. */
 final class TimerRequests {
   private final ShardState state;
@@ -45,7 +46,8 @@ final class TimerRequests {
           NavigableMap<byte[], byte[]> gaps = state.timers.gaps.beginSearch();
           return records -> {
             TimerSearch search = new TimerSearch(records, query.limit());
-            TimerQuery.Page page = search.due(query, position -> map.groupAt(position) == shard, gaps);
+            TimerQuery.Page page =
+                search.due(query, position -> map.groupAt(position) == shard, gaps);
             return () -> {
               state.timers.gaps.endSearch(search.gaps);
               caller.reply(new TimersRead(page));

@@ -1,21 +1,22 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.store.Timer;
-import java.util.TreeMap;
-import java.util.Objects;
-import dev.leasehold.store.TimerQuery;
-import java.util.Map;
-import dev.leasehold.store.Key;
 import dev.leasehold.internal.wire.Wire;
-import java.util.ArrayList;
-import java.util.function.LongPredicate;
-import java.util.NavigableMap;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import dev.leasehold.server.store.Storage.Entry;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Timer;
+import dev.leasehold.store.TimerQuery;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
 /** Reads one page of timers, off the role's thread. */
 final class TimerSearch {
   /** How many timers of other ranges a page may pass over. */
@@ -48,7 +49,8 @@ final class TimerSearch {
   static List<String> namesOf(Key key, Storage.Sorted records) {
     List<String> names = new ArrayList<>();
     byte[] prefix = TimerLayout.namesOf(key);
-    records.forEach(prefix, joined(prefix, AFTER_ALL_NAMES), record -> names.add(nameIn(record, prefix)));
+    records.forEach(
+        prefix, joined(prefix, AFTER_ALL_NAMES), record -> names.add(nameIn(record, prefix)));
     return names;
   }
 
@@ -57,7 +59,8 @@ final class TimerSearch {
     byte[] end = joined(prefix, AFTER_ALL_NAMES);
     unseen = startOf(query, prefix, prefix);
     if (TimerGaps.isBelow(unseen, end)) {
-      records.forEach(unseen, end, record -> takeNamed(query.key(), nameIn(record, prefix), record));
+      records.forEach(
+          unseen, end, record -> takeNamed(query.key(), nameIn(record, prefix), record));
     }
     return page(prefix);
   }
@@ -72,10 +75,12 @@ final class TimerSearch {
   }
 
   /** Reads the stretches of a queue that lie between the known gaps. */
-  TimerQuery.Page due(TimerQuery.Due query, LongPredicate isOwn, NavigableMap<byte[], byte[]> known) {
+  TimerQuery.Page due(
+      TimerQuery.Due query, LongPredicate isOwn, NavigableMap<byte[], byte[]> known) {
     byte[] prefix = TimerLayout.queueOf(query.failing());
     byte[] end = TimerLayout.queueFrom(query.failing(), Math.max(-1, query.untilMillis()) + 1);
-    LongPredicate wanted = isOwn.and(position -> position >= query.fromPosition() && position < query.toPosition());
+    LongPredicate wanted =
+        isOwn.and(position -> position >= query.fromPosition() && position < query.toPosition());
     unseen = startOf(query, prefix, TimerLayout.queueFrom(query.failing(), 0));
     for (byte[] from = unseen; stoppedAfter == null && TimerGaps.isBelow(from, end); ) {
       Map.Entry<byte[], byte[]> gap = known.floorEntry(from);
@@ -134,7 +139,9 @@ final class TimerSearch {
   private TimerQuery.Page page(byte[] prefix) {
     return new TimerQuery.Page(
         timers,
-        stoppedAfter == null ? null : Arrays.copyOfRange(stoppedAfter, prefix.length, stoppedAfter.length));
+        stoppedAfter == null
+            ? null
+            : Arrays.copyOfRange(stoppedAfter, prefix.length, stoppedAfter.length));
   }
 
   private static byte[] startOf(TimerQuery query, byte[] prefix, byte[] first) {
