@@ -66,6 +66,11 @@ public final class Main implements Callable<Integer> {
   private boolean history;
 
   @Option(
+      names = "--timers",
+      description = "Also schedule, cancel and send commands, and check them.")
+  private boolean timers;
+
+  @Option(
       names = "--recovery",
       description =
           "Simulate whole servers instead, with disks that come back old or empty, and an operator.")
@@ -91,7 +96,7 @@ public final class Main implements Callable<Integer> {
   private Simulation.Result runSeed(long seed, @Nullable Consumer<String> trace) {
     return recovery
         ? Simulation.runRecovery(seed, trace)
-        : Simulation.run(seed, fault, expiry, history, trace);
+        : Simulation.run(seed, fault, expiry, history, timers, trace);
   }
 
   private int trace(long seed) {
@@ -130,6 +135,7 @@ public final class Main implements Callable<Integer> {
                       + (fault == null ? "" : " --fault " + fault)
                       + (expiry ? " --expiry" : "")
                       + (history ? " --history" : "")
+                      + (timers ? " --timers" : "")
                       + (recovery ? " --recovery" : ""));
             }
           }

@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One service process: a production member on two simulated threads, and its callers. */
@@ -60,6 +61,7 @@ final class Service implements Observer {
   private final Node engine;
   private final Node keeper;
   private final Assembly assembly;
+  private final boolean hasProcedures;
   private final Set<Waiting> waiting = new LinkedHashSet<>();
   private @Nullable Store store;
   private boolean admitted;
@@ -77,6 +79,7 @@ final class Service implements Observer {
     this.cluster = cluster;
     this.world = cluster.world;
     this.machine = machine;
+    hasProcedures = !oldBuild;
     machine.stallInClock(0, 0);
     machine.install(world.chance(cluster.oldReleases) ? Level.OLDEST : Level.CURRENT);
     boolean small = world.chance(cluster.mix.smallMembers());
@@ -96,7 +99,9 @@ final class Service implements Observer {
             small ? world.random().nextInt(100, 1000) : cluster.memoryBytes,
             small ? world.random().nextInt(2, 10) : cluster.maxInFlight,
             cluster.mix.policy(),
-            oldBuild ? List.of() : List.copyOf(Rules.ALL),
+            oldBuild
+                ? List.of()
+                : Stream.concat(Rules.ALL.stream(), cluster.timerRules.all().stream()).toList(),
             Mishaps::spare,
             run -> world.after(world.between(1, 30 * MILLISECOND) + sideDelayNanos, run),
             this,
@@ -137,6 +142,10 @@ final class Service implements Observer {
 
   Machine machine() {
     return machine;
+  }
+
+  boolean hasProcedures() {
+    return hasProcedures;
   }
 
   long member() {

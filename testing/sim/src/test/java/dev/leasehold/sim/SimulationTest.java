@@ -25,6 +25,11 @@ class SimulationTest {
   }
 
   @Test
+  void everyTimerRunsOnceAndNoneEarly() throws ReflectiveOperationException {
+    assertThat(Main.run("--seeds", "400", "--timers")).isZero();
+  }
+
+  @Test
   void noOutcomeLiesWhereverATurnThrows() throws ReflectiveOperationException {
     assertThat(Main.run("--seeds", "500", "--fault", "THROW")).isZero();
   }
