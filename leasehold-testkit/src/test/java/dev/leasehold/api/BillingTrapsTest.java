@@ -1,5 +1,6 @@
 package dev.leasehold.api;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.leasehold.Codecs;
@@ -9,13 +10,45 @@ import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
 import dev.leasehold.Table;
+import dev.leasehold.TableKey;
+import dev.leasehold.Transfer;
 import dev.leasehold.testkit.EmbeddedCluster;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BillingTrapsTest {
+  @Test
+  void theGuidesTransferCreditsAStoresReceiptToOneAccountOnce() {
+    Transfer<String, Long, Long, Boolean> credit =
+        new Transfer<>(
+            "credit",
+            1,
+            Codecs.int64(),
+            Codecs.bool(),
+            (receipt, purse, gems) -> {
+              if (receipt.get() == null) {
+                receipt.set(purse.key());
+                purse.set(purse.get() == null ? gems : purse.get() + gems);
+              }
+              return receipt.get().equals(purse.key());
+            });
+    try (EmbeddedCluster cluster = EmbeddedCluster.start()) {
+      Leasehold member = cluster.member(each -> each.timeout(Duration.ofSeconds(30)));
+      TableKey<String> receipt = member.table("receipts", Codecs.string()).key("1000042");
+      Table<Long> purses = member.table("purses", Codecs.int64());
+
+      assertThat(
+              Stream.of("ada", "bo", "ada")
+                  .map(name -> member.transact(credit, receipt, purses.key(name), 500L)))
+          .containsExactly(true, false, true);
+      assertThat(purses.getAll(List.of("ada", "bo"))).isEqualTo(Map.of("ada", 500L));
+    }
+  }
+
   @Test
   void aRequestThatIsTooOldSaysSoAndAPassingTimeoutDoesNot() {
     try (EmbeddedCluster cluster = EmbeddedCluster.start()) {

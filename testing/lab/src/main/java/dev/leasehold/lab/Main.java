@@ -8,6 +8,7 @@ import dev.leasehold.lab.micro.CodecCommand;
 import dev.leasehold.lab.micro.CoordinatorCommand;
 import dev.leasehold.lab.micro.ExpiryCommand;
 import dev.leasehold.lab.micro.ReadCommand;
+import dev.leasehold.lab.micro.TimersCommand;
 import dev.leasehold.lab.micro.TransportCommand;
 import dev.leasehold.lab.peers.PlotCommand;
 import dev.leasehold.lab.run.ClusterUpCommand;
@@ -53,6 +54,7 @@ public final class Main {
         CallsCommand.class,
         CodecCommand.class,
         ExpiryCommand.class,
+        TimersCommand.class,
         ReadCommand.class
       })
   static final class Lab {}

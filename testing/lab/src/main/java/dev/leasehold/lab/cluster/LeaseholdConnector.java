@@ -67,7 +67,7 @@ public record LeaseholdConnector(
     builder.hooks(new OwnHooks(watch));
     Backend backend =
         new LeaseholdBackend(
-            builder.start(),
+            TimerChains.startMember(builder),
             values.codec(),
             calls == Calls.FUTURES ? null : calls.threads(),
             keepsLoaded);

@@ -56,8 +56,8 @@ public final class ExpiryCommand implements Callable<Integer> {
     try (Processes processes = new Processes(folder, List.of(folder));
         Cluster servers =
             new Cluster(processes, cluster, Build.OWN, false, Ports::reserve, 2, null);
-        Leasehold game = builder(servers).start();
-        Leasehold other = builder(servers).start()) {
+        Leasehold game = OtherCalls.builder(servers).start();
+        Leasehold other = OtherCalls.builder(servers).start()) {
       Instant end = Instant.now().plusSeconds(seconds);
       load(game, end);
       if (Instant.now().isAfter(end.minus(STEADY).minusSeconds(10))) {

@@ -40,6 +40,9 @@ final class LocalOptions {
       description = "Has the table keep its history, and compares that with what callers saw.")
   boolean history;
 
+  @Option(names = "--timers", description = "Also runs 4,000 timers a second, and checks them.")
+  boolean timers;
+
   @Option(names = "--json", paramLabel = "FILE", description = "Writes all figures to this file.")
   @Nullable Path json;
 

@@ -2,6 +2,7 @@ package dev.leasehold.lab.run;
 
 import dev.leasehold.lab.cluster.Cluster;
 import dev.leasehold.lab.cluster.KeptHistory;
+import dev.leasehold.lab.cluster.TimerChains;
 import dev.leasehold.lab.fleet.Fleet;
 import dev.leasehold.lab.fleet.Host;
 import dev.leasehold.lab.fleet.Launcher;
@@ -67,8 +68,9 @@ final class LocalRun implements AutoCloseable {
       throw new IllegalArgumentException(
           "The floor has no transfers, so it cannot run " + world.workload());
     }
-    if (options.history && !options.backend.equals(LocalOptions.LEASEHOLD)) {
-      throw new IllegalArgumentException("--history works only with --backend leasehold");
+    if ((options.history || options.timers) && !options.backend.equals(LocalOptions.LEASEHOLD)) {
+      throw new IllegalArgumentException(
+          "--history and --timers work only with --backend leasehold");
     }
     build = options.build == null ? Build.OWN : Build.at(options.build);
     String time = FOLDER_NAME.format(LocalDateTime.now(ZoneId.systemDefault()));
@@ -112,6 +114,9 @@ final class LocalRun implements AutoCloseable {
       jvmOptions.addAll(peer.memberJvmOptions());
     }
     jvmOptions.addAll(options.load.jvmOptions);
+    if (options.timers) {
+      jvmOptions.add(TimerChains.JVM_OPTION);
+    }
     Owners owners = new Owners(records, world.keys());
     Setup setup = new Setup(connector, build, options.load.tuned, faulty, jvmOptions);
     launcher = new Launcher(processes, world, Host.ONLY, setup, records);
@@ -135,6 +140,9 @@ final class LocalRun implements AutoCloseable {
     }
     syncFiles(processes.data());
     say.accept("synced the servers' files");
+    if (options.timers) {
+      TimerChains.start(Objects.requireNonNull(cluster).access());
+    }
     fleet.begin(System.nanoTime());
     return driver;
   }
@@ -182,6 +190,13 @@ final class LocalRun implements AutoCloseable {
     Verdict verdict = Checker.check(records, world.keys(), Duration.ZERO);
     if (options.history) {
       checkHistory(members);
+    }
+    if (options.timers) {
+      TimerChains.Findings chains = TimerChains.finish(Objects.requireNonNull(cluster).access());
+      say.accept(chains.report());
+      if (!chains.broken().isEmpty()) {
+        members.tally().missedBar(chains.report());
+      }
     }
     Findings findings =
         new Findings(
