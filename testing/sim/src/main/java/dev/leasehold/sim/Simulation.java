@@ -117,7 +117,7 @@ public final class Simulation {
       // Old releases cannot keep history or timers, so their seeds show only that they need not.
       HistoryKeeper keeper =
           keepsHistory && mix.oldReleases() == 0 ? new HistoryKeeper(cluster) : null;
-      boolean hasTimers = setsTimers && mix.oldReleases() == 0;
+      boolean hasTimers = setsTimers && mix.oldReleases() == 0 && gateways == 0;
       TimerPlayers timers = new TimerPlayers(cluster);
       if (hasTimers) {
         timers.play();
