@@ -184,6 +184,7 @@ final class TimerPlayers {
     }
   }
 
+  @SuppressWarnings("NullAway") // It misses that a record of another module takes a null array.
   private List<Timer> stored(Service reader, long untilMillis) {
     List<Timer> timers = new ArrayList<>();
     for (boolean failing : new boolean[] {false, true}) {

@@ -1,12 +1,14 @@
 package dev.leasehold.lab.cluster;
 
 import dev.leasehold.Cell;
+import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdBuilder;
 import dev.leasehold.Table;
 import dev.leasehold.Timers;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -46,6 +48,27 @@ public final class TimerChains {
     STOPPING,
     ENDED
   }
+
+  private static final Codec<Chain> CHAIN_CODEC =
+      new Codec<>() {
+        @Override
+        public byte[] encode(Chain chain) {
+          return ByteBuffer.allocate(4 * Long.BYTES + 1)
+              .putLong(chain.ticks)
+              .putLong(chain.dueMillis)
+              .putLong(chain.mostLateMillis)
+              .putLong(chain.wrong)
+              .put((byte) chain.stage.ordinal())
+              .array();
+        }
+
+        @Override
+        public Chain decode(byte[] bytes) {
+          ByteBuffer in = ByteBuffer.wrap(bytes);
+          return new Chain(
+              in.getLong(), in.getLong(), in.getLong(), in.getLong(), Stage.values()[in.get()]);
+        }
+      };
 
   private static final Command<Long, Long, Void> PAY =
       command(
@@ -93,14 +116,14 @@ public final class TimerChains {
   /** Sets each chain's first timer, through a member that then leaves. */
   public static void start(Access access) {
     try (Leasehold member = LeaseholdConnector.builder(access).timeout(PATIENCE).start()) {
-      forEachChain(i -> chains(member).async().apply("" + i, START, GAP.toMillis() * i / CHAINS));
+      forEachChain(i -> chains(member).async().apply(keyOf(i), START, GAP.toMillis() * i / CHAINS));
     }
   }
 
   /** Lets each chain's waiting timer be its last, and checks what all have done. */
   public static Findings finish(Access access) {
     try (Leasehold member = takingPart(LeaseholdConnector.builder(access).timeout(PATIENCE))) {
-      forEachChain(i -> chains(member).async().update("" + i, TimerChains::stopping));
+      forEachChain(i -> chains(member).async().update(keyOf(i), TimerChains::stopping));
       Instant deadline = Instant.now().plus(PATIENCE);
       Findings findings = read(member);
       while ((hasTimers(member.timers()) || !findings.broken.isEmpty())
@@ -118,7 +141,7 @@ public final class TimerChains {
   }
 
   private static Findings read(Leasehold member) {
-    List<String> keys = IntStream.range(0, CHAINS).mapToObj(Integer::toString).toList();
+    List<String> keys = IntStream.range(0, CHAINS).mapToObj(TimerChains::keyOf).toList();
     Map<String, Chain> chains = chains(member).getAll(keys);
     Map<String, Long> purses = purses(member).getAll(keys);
     List<String> broken = new ArrayList<>();
@@ -167,18 +190,24 @@ public final class TimerChains {
         chain.ticks, chain.dueMillis, chain.mostLateMillis, chain.wrong, Stage.STOPPING);
   }
 
+  /** The lab's records of owners and epochs pass over keys whose numbers are beyond the load's. */
+  private static String keyOf(int chain) {
+    return Integer.toString(Integer.MAX_VALUE - chain);
+  }
+
   private static void forEachChain(IntFunction<CompletableFuture<?>> call) {
     IntStream.range(0, CHAINS).mapToObj(call).toList().forEach(CompletableFuture::join);
   }
 
   private static Table<Chain> chains(Leasehold member) {
-    return member.table(CHAIN_TABLE, Codecs.json(Chain.class));
+    return member.table(CHAIN_TABLE, CHAIN_CODEC);
   }
 
   private static Table<Long> purses(Leasehold member) {
     return member.table(PURSE_TABLE, Codecs.int64());
   }
 
+  @SuppressWarnings("NullAway") // A command with no result returns null.
   private static <V> Command<V, Long, Void> command(String name, BiConsumer<Cell<V>, Long> body) {
     return new Command<>(
         name,
