@@ -10,6 +10,7 @@ import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.receipt.NameChecks;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends batches to the store, and publishes and answers them once they are durable. */
 public final class Committer {
+  public final NameChecks names;
   private final Context context;
   private final OwnedKeys keys;
   private final Agenda agenda;
@@ -49,6 +51,7 @@ public final class Committer {
       Recorder recorder) {
     this.recorder = recorder;
     this.context = context;
+    names = new NameChecks(context);
     this.keys = keys;
     this.agenda = agenda;
     this.jobs = jobs;
@@ -144,30 +147,28 @@ public final class Committer {
     context.count(Counters.Counter.COMMITS);
     batch.sentNanos = context.now();
     batch.call =
-        context
-            .store()
-            .commit(
-                commit,
-                landed -> {
-                  if (context.isAbandoned()) {
-                    return;
-                  }
-                  ownership.storePace.answered(batch.jobs.get(0).shard, batch.sentNanos);
-                  recorder.answered(commit, landed);
-                  if (state == null) {
-                    sentOnLoans.remove(lead);
-                  }
-                  if (landed) {
-                    landed(batch, state, value, writes);
-                  } else if (state == null) {
-                    batch.abandon(jobs, null);
-                    // What ran next saw these changes, and may have had to follow these writes.
-                    Optional.ofNullable(openOnLoans.remove(lead))
-                        .ifPresent(next -> next.abandon(jobs, null));
-                  } else {
-                    ownership.fence(state);
-                  }
-                });
+        names.commit(
+            commit,
+            landed -> {
+              if (context.isAbandoned()) {
+                return;
+              }
+              ownership.storePace.answered(batch.jobs.get(0).shard, batch.sentNanos);
+              recorder.answered(commit, landed);
+              if (state == null) {
+                sentOnLoans.remove(lead);
+              }
+              if (landed) {
+                landed(batch, state, value, writes);
+              } else if (state == null) {
+                batch.abandon(jobs, null);
+                // What ran next saw these changes, and may have had to follow these writes.
+                Optional.ofNullable(openOnLoans.remove(lead))
+                    .ifPresent(next -> next.abandon(jobs, null));
+              } else {
+                ownership.fence(state);
+              }
+            });
   }
 
   private void landed(Batch batch, @Nullable KeyState state, Value value, List<Commit.Write> sent) {
@@ -192,6 +193,7 @@ public final class Committer {
   }
 
   private Commit.Write seal(Draft draft, long epoch, long version, Value stored) {
+    names.sealed(draft.ledger);
     Commit.Write write =
         draft.ledger.seal(
             draft.key,

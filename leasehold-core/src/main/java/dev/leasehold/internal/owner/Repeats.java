@@ -10,6 +10,7 @@ import dev.leasehold.internal.key.StorePace;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.placement.Mover;
@@ -67,7 +68,15 @@ final class Repeats {
         return false;
       }
     }
-    return !startsLookUp(job, stamp, drafts, state, wallMillis);
+    if (startsLookUp(job, stamp, drafts, state, wallMillis)) {
+      return false;
+    }
+    for (int i = 0; stamp.supplied() && i < drafts.size(); i++) {
+      if (drafts.get(i).ledger.needsLookup(stamp, wallMillis, context.retentionMillis())) {
+        drafts.get(i).ledger.leaveToCommit();
+      }
+    }
+    return true;
   }
 
   /** Whether a lease vouches for a key's ledger. None does for a key that is borrowed. */
@@ -82,7 +91,8 @@ final class Repeats {
       Job job, Stamp stamp, List<Draft> drafts, @Nullable KeyState state, long wallMillis) {
     LookUps lookUps = null;
     for (int i = 0; i < drafts.size(); i++) {
-      if (drafts.get(i).ledger.needsLookup(stamp, wallMillis, context.retentionMillis())) {
+      if (drafts.get(i).ledger.needsLookup(stamp, wallMillis, context.retentionMillis())
+          && !isLeftToCommit(job, stamp, drafts.get(i), wallMillis)) {
         lookUps = lookUps == null ? new LookUps(job, stamp) : lookUps;
         lookUps.start(drafts.get(i));
       }
@@ -92,6 +102,13 @@ final class Repeats {
       jobs.hold(job, state);
     }
     return lookUps != null;
+  }
+
+  /** A commit checks only the names of its receipts, so a write that leaves none must look. */
+  private boolean isLeftToCommit(Job job, Stamp stamp, Draft draft, long wallMillis) {
+    return (job.ask() instanceof Ask.Swap swap ? swap.leavesReceipt() : job.leavesReceipt)
+        && draft.ledger.isLikelyNew(stamp, wallMillis, context.retentionMillis())
+        && committer.names.mayLeaveToCommit(draft.key);
   }
 
   /**

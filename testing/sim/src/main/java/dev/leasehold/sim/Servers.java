@@ -8,6 +8,7 @@ import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.shard.Deliveries;
+import dev.leasehold.internal.shard.NameMessages.CommitIfNew;
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Wire;
@@ -100,9 +101,9 @@ final class Servers implements AutoCloseable {
     network.watch(
         packet -> {
           if (packet.body() instanceof ShardMessages.CommitWrites request) {
-            Commit ofRows = Deliveries.removeFrom(request.commit());
-            durable.sent(ofRows);
-            fences.sent(ofRows);
+            sent(request.commit());
+          } else if (packet.body() instanceof CommitIfNew request) {
+            sent(request.commit());
           }
         },
         World.FOREVER);
@@ -375,6 +376,12 @@ final class Servers implements AutoCloseable {
         fences.admitted(own, joined.member().id());
       }
     };
+  }
+
+  private void sent(Commit commit) {
+    Commit ofRows = Deliveries.removeFrom(commit);
+    durable.sent(ofRows);
+    fences.sent(ofRows);
   }
 
   @Override
