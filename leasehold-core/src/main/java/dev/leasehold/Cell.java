@@ -79,6 +79,16 @@ public interface Cell<V> {
     throw notTheLibrarys();
   }
 
+  /**
+   * Adds an event to a topic's {@link Feed}. It commits with this run's changes, or not at all, and
+   * comes after this key's earlier events. It is encoded now.
+   *
+   * @throws IllegalStateException if this run passes {@link Limits#MAX_EFFECTS}
+   */
+  default <E> void emit(Topic<E> topic, E event) {
+    throw notTheLibrarys();
+  }
+
   private IllegalStateException notTheLibrarys() {
     return new IllegalStateException("This cell is not the library's own, and belongs to no key");
   }

@@ -26,6 +26,12 @@ package dev.leasehold;
  * @param timersRun timers that this process has started, and that have returned or refused
  * @param timersFailed tries of timers that have failed, and will be repeated
  * @param timersLateMillis how overdue the earliest timer is that this process has yet to finish
+ * @param feedBytes about how many bytes this process has committed to {@linkplain Feed feeds}
+ * @param feedHandled items that this process's handlers have finished
+ * @param feedFailed calls in which one of those handlers threw
+ * @param feedGaps how often one was told that it may have {@linkplain Feed.Handler#missed missed}
+ *     items
+ * @param feedLagMillis how far this process's slowest subscription is behind
  */
 public record Stats(
     long ownedKeys,
@@ -54,8 +60,13 @@ public record Stats(
     long historyBytes,
     long timersRun,
     long timersFailed,
-    long timersLateMillis) {
-  /** The counters of a member that has recorded no history and run no timer. */
+    long timersLateMillis,
+    long feedBytes,
+    long feedHandled,
+    long feedFailed,
+    long feedGaps,
+    long feedLagMillis) {
+  /** The counters of a member that has used no history, timer or feed. */
   public Stats(
       long ownedKeys,
       long ownedBytes,
@@ -102,6 +113,11 @@ public record Stats(
         undecodable,
         copyReads,
         storeStallMillis,
+        0,
+        0,
+        0,
+        0,
+        0,
         0,
         0,
         0,

@@ -44,6 +44,10 @@ public final class Gate {
     /** Returns the engine's side of the watches, on its thread. */
     Watches watches();
 
+    Subscriptions subscriptions();
+
+    String clusterId();
+
     /** Whether the calling thread is in one of the engine's turns. */
     boolean mustNotBlock();
   }

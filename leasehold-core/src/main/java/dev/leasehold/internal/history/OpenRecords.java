@@ -4,9 +4,11 @@ import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The records that wait for a key's next commit. They are dropped with the writes that made them.
+ * The records, changes and events that wait for a key's next commit. They are dropped with the
+ * writes that made them.
  */
 public final class OpenRecords {
   final Key key;
@@ -21,6 +23,13 @@ public final class OpenRecords {
   /** Whether one of its writes ran while this member knew of no history, so that it has a gap. */
   boolean lacksOne;
 
+  @Nullable ChangeBody changes;
+
+  /** As {@link #lacksOne}, for the table's feed of changes. */
+  boolean lacksChange;
+
+  @Nullable OpenEvents events;
+
   /** Whether the commit erases the key. It then has records whatever the table's setting. */
   boolean erases;
 
@@ -31,14 +40,13 @@ public final class OpenRecords {
   }
 
   public boolean isEmpty() {
-    return records.isEmpty();
+    return records.isEmpty() && changes == null;
   }
 
-  /** Drops the records so far, for a write that erases the key. */
+  /** Drops all so far, for a write that erases the key. */
   public void erase(long nextLife) {
     life = nextLife;
-    records = List.of();
-    lacksOne = false;
+    clear();
     erases = true;
   }
 
@@ -53,7 +61,14 @@ public final class OpenRecords {
   void advance() {
     version++;
     erases = false;
+    clear();
+  }
+
+  private void clear() {
     records = List.of();
     lacksOne = false;
+    changes = null;
+    lacksChange = false;
+    events = null;
   }
 }

@@ -27,6 +27,7 @@ import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.timer.TimerChanges;
 import dev.leasehold.internal.value.Effect;
+import dev.leasehold.internal.value.Intent;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -372,6 +373,11 @@ final class Writer {
         return;
       }
       timers.add(stamp.timer(), effect, i -> drafts.get(i).openTimers());
+      for (Intent intent : effect.intents()) {
+        if (intent instanceof Intent.Emit emit) {
+          recorder.emit(drafts.get(emit.cell()).records, stamp.id(), emit.topic(), emit.body());
+        }
+      }
     }
     Receipt receipt = stamp.receipt(effect.outcome(), effect.result().bytes());
     long historyBytes = addToHistory(job, drafts, effect, receipt);

@@ -2,12 +2,14 @@ package dev.leasehold.internal.value;
 
 import dev.leasehold.Command;
 import dev.leasehold.Limits;
+import dev.leasehold.Topic;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.wire.Text;
 import dev.leasehold.store.Key;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,12 @@ final class RunContext {
             Text.check("A table's name", table, Limits.MAX_NAME_BYTES),
             Text.check("A key", key, Limits.MAX_KEY_BYTES));
     setTimer(cell, target, "", roundedUp(now()), command, argument);
+  }
+
+  <E> void emit(int cell, Topic<E> topic, E event) {
+    byte[] bytes = Value.encode(topic.codec(), event).bytes();
+    Objects.requireNonNull(bytes, "An event must not be null");
+    add(new Intent.Emit(cell, topic.name(), bytes));
   }
 
   private <A> void setTimer(

@@ -6,6 +6,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Command;
 import dev.leasehold.Procedure;
+import dev.leasehold.Topic;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.FieldRefusal;
 import dev.leasehold.internal.codec.FieldRefusal.Remedy;
@@ -249,6 +250,11 @@ public final class ScratchCells implements Cells {
     @Override
     public <A> void schedule(String name, Instant time, Command<V, A, ?> command, A argument) {
       run.schedule(index, name, time, command, argument);
+    }
+
+    @Override
+    public <E> void emit(Topic<E> topic, E event) {
+      run.emit(index, topic, event);
     }
 
     @Override
