@@ -4,6 +4,7 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 
 import dev.leasehold.CodecException;
 import dev.leasehold.Leasehold;
+import dev.leasehold.Procedure;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.RequestOutcome;
@@ -12,6 +13,7 @@ import dev.leasehold.Stats;
 import dev.leasehold.TableKey;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.feed.FeedCalls;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.member.MemberSettings;
@@ -24,6 +26,7 @@ import dev.leasehold.internal.wire.Level;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Rules;
+import dev.leasehold.sim.game.Shop;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Mishaps;
 import dev.leasehold.sim.world.Node;
@@ -39,6 +42,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +105,9 @@ final class Service implements Observer {
             cluster.mix.policy(),
             oldBuild
                 ? List.of()
-                : Stream.concat(Rules.ALL.stream(), cluster.timerRules.all().stream()).toList(),
+                : Stream.of(Rules.ALL, cluster.timerRules.all(), List.of(Shop.SELL, Shop.BARTER))
+                    .<Procedure<?, ?>>flatMap(List::stream)
+                    .toList(),
             Mishaps::spare,
             run -> world.after(world.between(1, 30 * MILLISECOND) + sideDelayNanos, run),
             this,
@@ -170,6 +176,10 @@ final class Service implements Observer {
   /** Calls the member's store in one of its engine's turns, if it has one and lives that long. */
   void withStore(Consumer<Store> action) {
     engine.execute(() -> Optional.ofNullable(store).ifPresent(action));
+  }
+
+  FeedCalls feedCalls(Executor thread) {
+    return assembly.subscriptions().callsOn(thread);
   }
 
   long engineTurns() {

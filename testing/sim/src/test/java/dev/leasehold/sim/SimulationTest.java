@@ -25,6 +25,11 @@ class SimulationTest {
   }
 
   @Test
+  void consumersGetEveryChangeAndEventInOrder() throws ReflectiveOperationException {
+    assertThat(Main.run("--seeds", "200", "--feed")).isZero();
+  }
+
+  @Test
   void everyTimerRunsOnceAndNoneEarly() throws ReflectiveOperationException {
     assertThat(Main.run("--seeds", "400", "--timers")).isZero();
   }

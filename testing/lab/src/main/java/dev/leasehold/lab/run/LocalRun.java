@@ -1,6 +1,7 @@
 package dev.leasehold.lab.run;
 
 import dev.leasehold.lab.cluster.Cluster;
+import dev.leasehold.lab.cluster.ConsumedChanges;
 import dev.leasehold.lab.cluster.KeptHistory;
 import dev.leasehold.lab.cluster.TimerChains;
 import dev.leasehold.lab.fleet.Fleet;
@@ -8,6 +9,7 @@ import dev.leasehold.lab.fleet.Host;
 import dev.leasehold.lab.fleet.Launcher;
 import dev.leasehold.lab.fleet.Setup;
 import dev.leasehold.lab.history.Checker;
+import dev.leasehold.lab.history.KeptWrite;
 import dev.leasehold.lab.history.KeptWrites;
 import dev.leasehold.lab.history.Recorder;
 import dev.leasehold.lab.history.Verdict;
@@ -35,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +58,7 @@ final class LocalRun implements AutoCloseable {
   private @Nullable Cluster cluster;
   private @Nullable Launcher launcher;
   private @Nullable Fleet fleet;
+  private @Nullable ConsumedChanges changes;
   private boolean passed;
 
   LocalRun(LocalOptions options, boolean faulty, long expectedOperations, Consumer<String> say)
@@ -68,9 +72,10 @@ final class LocalRun implements AutoCloseable {
       throw new IllegalArgumentException(
           "The floor has no transfers, so it cannot run " + world.workload());
     }
-    if ((options.history || options.timers) && !options.backend.equals(LocalOptions.LEASEHOLD)) {
+    if ((options.history || options.feed || options.timers)
+        && !options.backend.equals(LocalOptions.LEASEHOLD)) {
       throw new IllegalArgumentException(
-          "--history and --timers work only with --backend leasehold");
+          "--history, --feed and --timers work only with --backend leasehold");
     }
     build = options.build == null ? Build.OWN : Build.at(options.build);
     String time = FOLDER_NAME.format(LocalDateTime.now(ZoneId.systemDefault()));
@@ -132,6 +137,11 @@ final class LocalRun implements AutoCloseable {
         history.turnOn();
       }
     }
+    if (options.feed) {
+      changes =
+          new ConsumedChanges(
+              Objects.requireNonNull(cluster).access(), options.load.values, faulty);
+    }
     Driver driver = new Driver(fleet, processes, cluster, owners, say);
     if (peer == null) {
       Objects.requireNonNull(cluster).settle(expectedOperations);
@@ -189,7 +199,13 @@ final class LocalRun implements AutoCloseable {
     say.accept("checking");
     Verdict verdict = Checker.check(records, world.keys(), Duration.ZERO);
     if (options.history) {
-      checkHistory(members);
+      try (KeptHistory history = openHistory()) {
+        compare("The keys' histories", history::of, members);
+      }
+    }
+    if (changes != null) {
+      say.accept(changes.finish());
+      compare("The feed", changes::of, members);
     }
     if (options.timers) {
       TimerChains.Findings chains = TimerChains.finish(Objects.requireNonNull(cluster).access());
@@ -209,20 +225,21 @@ final class LocalRun implements AutoCloseable {
     return new KeptHistory(Objects.requireNonNull(cluster).access(), options.load.values);
   }
 
-  private void checkHistory(Fleet members) {
-    try (KeptHistory history = openHistory()) {
-      Verdict verdict = KeptWrites.check(records, world.keys(), history::of);
-      String report = "The keys' histories: " + verdict.report();
-      say.accept(report);
-      if (verdict.violations() > 0) {
-        members.tally().missedBar(report);
-      }
+  private void compare(String source, IntFunction<List<KeptWrite>> writes, Fleet members) {
+    Verdict verdict = KeptWrites.check(records, world.keys(), writes);
+    String report = source + ": " + verdict.report();
+    say.accept(report);
+    if (verdict.violations() > 0) {
+      members.tally().missedBar(report);
     }
   }
 
   @Override
   public void close() throws IOException {
     try (processes) {
+      if (changes != null) {
+        changes.close();
+      }
       if (cluster != null) {
         cluster.close();
       }
