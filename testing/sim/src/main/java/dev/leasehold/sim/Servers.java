@@ -333,7 +333,7 @@ final class Servers implements AutoCloseable {
 
   private void stop(Group<?> group) {
     groups.remove(group);
-    group.replicas().forEach(Replica::crash);
+    group.mount(false); // A restart that a fault has planned must not bring one back.
   }
 
   private <T> Group<T> add(
