@@ -3,6 +3,7 @@ package dev.leasehold.lab;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.lab.audit.AuditCommand;
+import dev.leasehold.lab.floor.FloorCommand;
 import dev.leasehold.lab.micro.CallsCommand;
 import dev.leasehold.lab.micro.CodecCommand;
 import dev.leasehold.lab.micro.CoordinatorCommand;
@@ -46,6 +47,7 @@ public final class Main {
         SweepCommand.class,
         HostCommand.class,
         MergeCommand.class,
+        FloorCommand.class,
         SendCommand.class,
         ReceiveCommand.class,
         PlotCommand.class,
