@@ -24,7 +24,10 @@ The plan was an index over history's records. But those hold backward deltas, so
 The log is cut too soon, and does not move with keys. So a feed is a log of its own, with history's settings and periods, and a small second record for `erase` to find an entry by.
 
 - A counter would do as the order until a shard goes back to an older disk, and repeats numbers that cursors have passed. So serials keep up with the commits' times.
-  If those times were in the future before the loss, a cursor can still be ahead. A reader that comes while it is so is told.
+  That alone was a guess: one time in the future before the loss left cursors ahead, and once the serials had passed them, readers skipped new entries untold.
+  The fact is that a loss needs all members stopped. So the shard notes where each newer member first filed, and a cursor names the newest that it has seen.
+  A newer one before the cursor shows both the loss and where to go on. The group's own history would serve too, but a role does not know it.
+  Only the times are left if keys move into that shard, or those keys out of it, before the reader comes.
 - After a move one shard has two shards' serials, which may tie or interleave across periods. The key's position breaks ties, and a page merges the periods.
 - "Told if the cursor is below the highest serial dropped" would repeat for ever after a merge with a shard whose serials are ahead. Moving the cursor up to there would skip
   live entries. So the cursor also holds the number of drops that it has seen.

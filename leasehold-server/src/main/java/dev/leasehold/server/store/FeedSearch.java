@@ -23,6 +23,7 @@ final class FeedSearch {
   private final HistorySetting setting;
   private final List<Long> periods;
   private final long drops;
+  private final long newestMember;
   private final boolean mayHaveMarks;
   private final boolean missed;
   private final Place start;
@@ -40,10 +41,11 @@ final class FeedSearch {
    *
    * @param next the first place that it has not read
    * @param drops the feed's {@link TableHistory#drops} when it read
+   * @param newestMember the shard's {@link Arrivals#newestMember} then
    */
-  private record Cursor(Place next, long drops) {
+  private record Cursor(Place next, long drops, long newestMember) {
     private static final int VERSION = 1;
-    private static final int BYTES = 1 + 2 * Long.BYTES + Integer.BYTES;
+    private static final int BYTES = 1 + 3 * Long.BYTES + Integer.BYTES;
 
     /** Returns null if these bytes are not a cursor of this store's. */
     static @Nullable Cursor of(byte[] bytes) {
@@ -52,12 +54,18 @@ final class FeedSearch {
       }
       Buffer in = new Buffer(bytes).skipBytes(1);
       return new Cursor(
-          new Place(in.readLong(), Integer.toUnsignedLong(in.readInt())), in.readLong());
+          new Place(in.readLong(), Integer.toUnsignedLong(in.readInt())),
+          in.readLong(),
+          in.readLong());
     }
 
     byte[] toBytes() {
       ByteBuffer out = ByteBuffer.allocate(BYTES).put((byte) VERSION);
-      return out.putLong(next.serial()).putInt((int) next.position()).putLong(drops).array();
+      return out.putLong(next.serial())
+          .putInt((int) next.position())
+          .putLong(drops)
+          .putLong(newestMember)
+          .array();
     }
   }
 
@@ -69,26 +77,33 @@ final class FeedSearch {
     this.part = Feeds.partOf(query.from());
     this.setting = feed.setting();
     this.drops = feed.drops();
+    this.newestMember = tables.arrivals().newestMember();
     this.mayHaveMarks = mayHaveMarks;
     this.present = new Place(tables.lastSerial() + 1, 0);
     this.end = present;
     byte[] after = query.after();
-    Cursor cursor = after == null ? new Cursor(Place.FIRST, drops) : Cursor.of(after);
+    Cursor cursor = after == null ? new Cursor(Place.FIRST, drops, newestMember) : Cursor.of(after);
     if (query.limit() == 0 || !setting.isOn()) {
       start = present;
       missed = false;
     } else if (cursor == null) {
       start = Place.FIRST;
       missed = true;
-    } else if (cursor.next.compareTo(present) > 0) {
+    } else if (cursor.next.compareTo(furthestFor(cursor, tables)) > 0) {
       // The shard has gone back to an older disk.
-      start = present;
+      start = furthestFor(cursor, tables);
       missed = true;
     } else {
       start = cursor.next;
       missed = cursor.drops != drops && feed.hasDroppedFrom(part, start.serial());
     }
     this.periods = feed.periodsFrom(part, start.serial());
+  }
+
+  /** Returns the first place that a cursor cannot have passed in this shard's present history. */
+  private Place furthestFor(Cursor cursor, HistoryTables tables) {
+    long unseen = tables.arrivals().firstSerialAfter(cursor.newestMember);
+    return new Place(Math.min(present.serial(), unseen), 0);
   }
 
   /** Whether the page is known to be empty, so that {@link #page} needs no {@link #run}. */
@@ -142,7 +157,7 @@ final class FeedSearch {
         entries.add(found.get(i).entry);
       }
     }
-    byte[] next = new Cursor(end, drops).toBytes();
+    byte[] next = new Cursor(end, drops, newestMember).toBytes();
     return new FeedQuery.Page(setting, to, entries, next, !end.equals(present), missed);
   }
 

@@ -18,6 +18,9 @@ final class HistoryTables {
   private static final int SERIAL_BITS_IN_MILLISECOND = 16;
   private static final long LATEST_MILLIS = Long.MAX_VALUE >> (SERIAL_BITS_IN_MILLISECOND + 1);
 
+  private static final int HAS_MERGED = 1;
+  private static final int HAS_ARRIVALS = 2;
+
   /** By the name of the table, or of the feed. */
   private final Map<String, TableHistory> tables = new LinkedHashMap<>();
 
@@ -29,6 +32,8 @@ final class HistoryTables {
    * commits of any range of keys across all the shards that have had it.
    */
   private long lastSerial;
+
+  private Arrivals arrivals = new Arrivals();
 
   /** Whether periods have come that may have been open in the time which a leader is counting. */
   private boolean hasMerged;
@@ -105,10 +110,18 @@ final class HistoryTables {
     return lastSerial;
   }
 
-  /** Serials keep up with the entries' times, so that a shard on an older disk repeats none. */
-  long nextSerial(long timeMillis) {
+  Arrivals arrivals() {
+    return arrivals;
+  }
+
+  /**
+   * Serials keep up with the entries' times, so that a shard on an older disk repeats none. That
+   * protects a reader whose {@link Arrivals} are no longer kept.
+   */
+  long nextSerial(long member, long timeMillis) {
     long least = Math.max(0, Math.min(timeMillis, LATEST_MILLIS)) << SERIAL_BITS_IN_MILLISECOND;
     lastSerial = Math.max(lastSerial + 1, least);
+    arrivals.filed(member, lastSerial);
     return lastSerial;
   }
 
@@ -116,17 +129,28 @@ final class HistoryTables {
     other.tables.forEach((name, table) -> open(name).merge(table));
     hasMerged |= other.inUse();
     lastSerial = Math.max(lastSerial, other.lastSerial);
+    // Cursors come with the keys, and another shard's serials say nothing of these arrivals.
+    arrivals = new Arrivals();
   }
 
   static void put(Buffer out, HistoryTables history) {
-    out.writeLong(history.lastSerial).writeBoolean(history.hasMerged);
+    boolean hasArrivals = history.arrivals.newestMember() != 0;
+    out.writeLong(history.lastSerial);
+    out.writeByte((history.hasMerged ? HAS_MERGED : 0) | (hasArrivals ? HAS_ARRIVALS : 0));
+    if (hasArrivals) {
+      Arrivals.put(out, history.arrivals);
+    }
     Wire.putList(out, history.tables.values(), TableHistory::put);
   }
 
   static HistoryTables get(Buffer in) {
     HistoryTables history = new HistoryTables();
     history.lastSerial = in.readLong();
-    history.hasMerged = in.readBoolean();
+    int flags = in.readUnsignedByte();
+    history.hasMerged = (flags & HAS_MERGED) != 0;
+    if ((flags & HAS_ARRIVALS) != 0) {
+      history.arrivals = Arrivals.get(in);
+    }
     Wire.getList(in, TableHistory::get).forEach(history::add);
     return history;
   }

@@ -75,7 +75,7 @@ final class ShardHistory {
   }
 
   /** Files what a write brings. One that was prepared before a setting may bring nothing. */
-  void write(Commit.Write write) {
+  void write(long member, Commit.Write write) {
     Key key = write.key();
     long version = write.row().version();
     if (write.erases() && tables.mayHold(key.table())) {
@@ -85,7 +85,7 @@ final class ShardHistory {
     for (int i = 0; i < write.attachments().size(); i++) {
       Attachment attachment = write.attachments().get(i);
       if (attachment instanceof Attachment.Published published) {
-        publish(key, version, published);
+        publish(member, key, version, published);
       } else if (attachment instanceof Attachment.Records attached) {
         TableHistory table = tables.kept(key.table());
         if (table != null && !attached.records().isEmpty()) {
@@ -95,12 +95,12 @@ final class ShardHistory {
     }
   }
 
-  private void publish(Key key, long version, Attachment.Published published) {
+  private void publish(long member, Key key, long version, Attachment.Published published) {
     if (published.body().length == 0 || !tables.of(published.feed()).setting().isOn()) {
       return;
     }
     TableHistory feed = tables.open(published.feed());
-    long serial = tables.nextSerial(published.timeMillis());
+    long serial = tables.nextSerial(member, published.timeMillis());
     long period = feed.file(published.timeMillis(), Feeds.partOf(key.position()), serial);
     storage.put(
         FeedLayout.entryKey(feed.setting(), period, serial, key, version), published.body());

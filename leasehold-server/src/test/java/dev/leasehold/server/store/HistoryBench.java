@@ -108,6 +108,7 @@ final class HistoryBench {
             Arrays.copyOf(changed, 23));
     Row row = new Row(version, now, new byte[0], null);
     history.write(
+        1,
         new Commit.Write(key(number), 1, row, List.of())
             .with(new Attachment.Records(List.of(record))));
   }

@@ -141,6 +141,26 @@ class ShardFeedTest extends ThreeShards {
   }
 
   @Test
+  void aCursorThatAWrongClockPutAheadBeforeALossHidesNothingNew() {
+    long aheadMillis = TestShards.START_MILLIS + 60_000;
+    cluster.commit(publishing(aheadMillis, 1, "old", false, a)).join();
+    Reader reader = new Reader(a).drain(cluster);
+    home.loseAllDisks();
+    cluster.pass(100);
+    cluster.claim(a, 1).join();
+    for (Commit each :
+        List.of(
+            publishing(TestShards.START_MILLIS, 1, "behind the cursor", false, a),
+            publishing(aheadMillis + 1, 2, "past it", false, a))) {
+      // Every member was stopped for the loss, so a newer one writes.
+      cluster.commit(new Commit(each.member() + 1, each.sequence(), 0, each.writes())).join();
+    }
+    assertThat(reader.drain(cluster).wordsOf(a))
+        .containsExactly("old", "behind the cursor", "past it");
+    assertThat(reader.misses).isEqualTo(1);
+  }
+
+  @Test
   void onlyAReaderThatHasMissedAnEntryIsToldAndOnlyOnce() {
     new HistoryCluster(cluster).set(new HistorySetting(EVENTS, 1, 1, KEEP_MILLIS, 0)).join();
     Reader behind = new Reader(a).drain(cluster);

@@ -192,8 +192,8 @@ class StoredFormatTest {
   /** Consumers store them. */
   @ParameterizedTest
   @CsvSource({
-    "0101a3185c50000000000000000000000000000000, 1",
-    "0101a3185c50000001000000000000000000000000, 0"
+    "0101a3185c500000000000000000000000000000000000000000000008, 1",
+    "0101a3185c500000010000000000000000000000000000000000000008, 0"
   })
   void aFeedsCursor(String cursor, int entriesAfter) throws IOException {
     restore(WITH_HISTORY.resolve("backup"));
