@@ -105,7 +105,8 @@ abstract class FeedCommand<T extends Feed.Item<byte[]>> extends MemberCommand {
     PrintWriter out = spec.commandLine().getOut();
     out.append(lines);
     lines.setLength(0);
-    if (out.checkError()) {
+    // The stream beneath the writer swallows its errors too.
+    if (out.checkError() || System.out.checkError()) {
       throw new UncheckedIOException(new IOException("The output cannot be written"));
     }
   }

@@ -10,8 +10,11 @@ import dev.leasehold.Feed;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
 import dev.leasehold.Topic;
+import dev.leasehold.server.Main;
 import dev.leasehold.server.config.Protection;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -41,10 +44,12 @@ class FeedCommandsTest {
 
   private static TestCluster cluster;
   private static Leasehold game;
+  private static String config;
 
   @BeforeAll
   static void startServers(@TempDir Path root) throws IOException {
     cluster = new TestCluster(root, 1, Protection.LOOPBACK);
+    config = root.resolve("cluster.properties").toString();
     game = cluster.member(builder -> builder.register(SHOUT));
   }
 
@@ -79,6 +84,28 @@ class FeedCommandsTest {
     assertThat(lines("events", "shouts"))
         .map(line -> line.get("text").asText())
         .containsExactly(odd);
+  }
+
+  @Test
+  void aLineThatCannotBeWrittenEndsTheCommandAndComesAgain() throws Exception {
+    cluster.run("keep-changes", "vault", "1h");
+    Table<Long> vaults = game.table("vault", Codecs.int64());
+    vaults.put("ada", 1L);
+    OutputStream broken = OutputStream.nullOutputStream();
+    broken.close();
+    PrintStream terminal = System.out;
+    System.setOut(new PrintStream(broken));
+    try {
+      assertThat(
+              Main.commandLine().execute("changes", "vault", "--consumer=pipe", "--config", config))
+          .isEqualTo(1);
+    } finally {
+      System.setOut(terminal);
+    }
+    CountDownLatch again = new CountDownLatch(1);
+    try (Feed.Subscription unused = vaults.changes().consume("pipe", all -> again.countDown())) {
+      again.await();
+    }
   }
 
   @Test
