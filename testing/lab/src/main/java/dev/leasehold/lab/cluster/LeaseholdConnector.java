@@ -58,6 +58,7 @@ public record LeaseholdConnector(
   public Backend connect(int member, World world, Watch watch) {
     LeaseholdBuilder builder =
         builder(access).register(LeaseholdBackend.ADD, LeaseholdBackend.PAY).movePolicy(policy);
+    builder.listen(access.addressOf(member));
     if (tuned) {
       builder
           .maxMemoryBytes(Runtime.getRuntime().maxMemory() / 2)

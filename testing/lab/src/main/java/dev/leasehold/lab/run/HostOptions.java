@@ -32,6 +32,12 @@ final class HostOptions {
   String listen = "127.0.0.1";
 
   @Option(
+      names = "--first-port",
+      paramLabel = "PORT",
+      description = "Member N listens on this port plus N, as a firewall may need. Default: any.")
+  int firstPort;
+
+  @Option(
       names = "--postgres",
       paramLabel = "URL",
       description = "The database's JDBC URL, if members connect to it themselves.")
@@ -90,6 +96,6 @@ final class HostOptions {
       throw new IllegalArgumentException(
           "Give --postgres if, and only if, the cluster has neither shards nor gateways");
     }
-    return toLeasehold.apply(Access.of(file, listen, postgres));
+    return toLeasehold.apply(Access.of(file, listen, firstPort, postgres));
   }
 }
