@@ -16,7 +16,7 @@ import java.util.concurrent.locks.LockSupport;
  * is off, consumed or stuck.
  */
 public class FeedLoad {
-  static final int KEYS = 20_000;
+  static final int KEYS = Integer.getInteger("keys", 20_000);
   static final int WARM_SECONDS = 4;
   static final int SECONDS = 6;
   static final Command<byte[], Long, Void> COUNT =

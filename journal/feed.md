@@ -61,3 +61,15 @@ Of five mistakes that were put in on purpose, it missed one:
 `lab run trades --faults mixed --feed --history`, at 1,500 calls a second with a consumer killed every 17 s, had all 130,804 changes agree with their callers. 919 came again. They came 203 ms after their writes at the median, and 4.4 s at most.
 
 Running the command with its output on `/dev/full` showed a loss that no test had: `changes --consumer` asked its writer for errors, but the stream beneath swallows them too, so the cursor passed lines that were never written.
+
+On PostgreSQL, with an owner and the gateways killed and an outage of the database, all 31,483 changes agreed, and 226 came again.
+
+## Speed
+
+[The docs](../docs/feed.md#cost) have the runs of [FeedLoad.java](FeedLoad.java), in which every change was checked. **100,000 changes a second within 1 s is shown only on 200 keys,** whose writes share commits.
+On 20,000 keys the four cores were full at 33,000 to 35,000 writes a second, and the consumer kept up with those. No larger machine was tried, nor PostgreSQL's rate. Nothing was profiled or tuned.
+
+The first run on cold JVMs was worse each time: on 200 keys 13,593 calls failed and the changes' p99 was 563 ms; at 25,000 a second 24,207 failed, and it was 1,005 ms.
+
+With a handler that never returns, at 25,000 a second, writes' p99 was 28, 151 and 400 ms, against 72, 162 and 46 with one that keeps up, and no call failed. The runs are too noisy to tell those apart.
+Both are well above the 6 to 17 ms without a feed: on so few cores, storing whole values is what costs.
