@@ -56,6 +56,7 @@ public final class Traffic {
   private final SplittableRandom random;
   private final long arrivalSeed;
   private final Seats seats;
+  private final Market market;
   private final DiscreteSampler ranks;
   private final IntSupplier sharedKeys;
   private final double sharedWeight;
@@ -81,6 +82,7 @@ public final class Traffic {
     random = new SplittableRandom(State.tag(world.seed()) ^ State.tag(~stream));
     arrivalSeed = random.nextLong();
     seats = new Seats(world);
+    market = new Market(world, random);
     guests = noGuests(world.members());
     UniformRandomProvider source = random::nextLong;
     double skew = workload.isEven() ? 0 : PLAYER_SKEW;
@@ -91,6 +93,11 @@ public final class Traffic {
         IntStream.range(0, workload == Workload.LOGINS ? world.rows() : 0)
             .map(rank -> seats.player(member, rank))
             .toArray();
+    if (workload.isMarket()) {
+      sharedKeys = () -> market.account(elapsedNanos);
+      sharedWeight = 1;
+      return;
+    }
     if (workload == Workload.UNSTICKY) {
       DiscreteSampler any = RejectionInversionZipfSampler.of(source, world.keys(), SHARED_SKEW);
       sharedKeys = () -> (int) ((any.sample() - 1) * SCATTERING_PRIME % world.keys());
@@ -247,6 +254,9 @@ public final class Traffic {
   }
 
   private Write transfer(int key, boolean bank) {
+    if (workload.isMarket()) {
+      return market.transfer(elapsedNanos);
+    }
     if (workload == Workload.TWOBANKS) {
       int from = random.nextInt(2);
       return new Write(Write.Kind.TRANSFER, from, 1 - from, 1);
