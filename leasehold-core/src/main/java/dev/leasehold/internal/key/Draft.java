@@ -17,8 +17,16 @@ public final class Draft {
   /** Null unless its next commit changes timers. */
   public @Nullable OpenTimers timers;
 
-  /** Names this state of an owned key, for a lambda's result that is conditional on it. */
+  /** Names this state, for a result that was computed from it and is conditional on it. */
   public long name;
+
+  /** The batch that has its unsent writes, and the one whose commit is out. */
+  @Nullable Batch open;
+
+  @Nullable Batch sent;
+
+  /** How much of the open batch's size is its. */
+  long batchBytes;
 
   Draft(Key key, Value value, byte[] ledger, long version) {
     this.key = key;
@@ -31,5 +39,10 @@ public final class Draft {
   public OpenTimers openTimers() {
     timers = timers != null ? timers : new OpenTimers(key);
     return timers;
+  }
+
+  /** Whether the store has all that is known of the key. */
+  boolean isClean() {
+    return open == null && sent == null;
   }
 }

@@ -67,6 +67,7 @@ public final class Host implements Directory.Listener {
   private final Jobs jobs;
   private final Procedures procedures;
   private final Dispatcher dispatcher;
+  private final Committer committer;
   private final Recorder recorder;
   private boolean leaving;
 
@@ -85,7 +86,7 @@ public final class Host implements Directory.Listener {
     alarms = new Alarms(context);
     keys.ringOnChange(alarms);
     agenda = new Agenda(context, keys);
-    jobs = new Jobs(context, agenda, peers);
+    jobs = new Jobs(context, keys, agenda, peers);
     ownership = new Ownership(context, keys, agenda, jobs, peers, hints, budgets, alarms);
     OldCallers oldCallers = new OldCallers(context);
     lender = new Lender(context, keys, agenda, ownership, peers, oldCallers);
@@ -97,7 +98,7 @@ public final class Host implements Directory.Listener {
     procedures = new Procedures(context.settings.procedures(), keys, oldCallers);
     recorder = new Recorder(context);
     timers = new TimerChanges(context);
-    Committer committer = new Committer(context, keys, agenda, jobs, ownership, budgets, recorder);
+    committer = new Committer(context, keys, agenda, jobs, ownership, budgets, recorder);
     Repeats repeats = new Repeats(context, jobs, committer, ownership.storePace, mover);
     Writer writer =
         new Writer(
@@ -123,7 +124,6 @@ public final class Host implements Directory.Listener {
             lender,
             new Borrower(jobs, loans),
             writer,
-            committer,
             evictor,
             coldKeys,
             copyGrants,
@@ -395,7 +395,11 @@ public final class Host implements Directory.Listener {
 
   /** Sends the turn's commits, and evicts if memory is short. */
   public void endTurn(long nowNanos) {
-    dispatcher.commit();
+    committer.sendDue();
+    if (dispatcher.hasWorkDue()) {
+      // What waited for a batch to be sent runs in a turn of its own, while that commit is out.
+      context.env.execute(() -> {});
+    }
     evictor.endTurn(nowNanos);
   }
 
@@ -403,6 +407,9 @@ public final class Host implements Directory.Listener {
     dispatcher.timeOut(state, nowNanos);
     copyGrants.timeOut(state, nowNanos);
     lender.timeOut(state, nowNanos);
+    if (state.phase() != Phase.GONE) {
+      committer.timeOut(state, nowNanos);
+    }
     if (state.phase() != Phase.GONE) {
       mover.timeOut(state, nowNanos);
     }

@@ -95,6 +95,11 @@ final class Writer {
    * One thread's writes would otherwise wait for the store one after another.
    */
   boolean looksUpEarly(Job job, @Nullable KeyState state) {
+    for (int i = 0; i < job.partners.size(); i++) {
+      if (!job.partners.get(i).isFree()) {
+        return false;
+      }
+    }
     return job.waitsForEarlier() && startsLookUp(job, state);
   }
 
@@ -140,12 +145,16 @@ final class Writer {
   /** Runs a job that has all of its loans. {@code state} is null if it has borrowed every key. */
   void run(Job job, @Nullable KeyState state) {
     Ask.Write write = (Ask.Write) job.ask();
-    if (isTooLate(job, state)) {
+    jobs.weigh(job, state == null ? Value.ABSENT : state.draft().value);
+    List<Draft> drafts = drafts(job, state);
+    job.drafts = drafts;
+    if (isTooLate(job)) {
       jobs.answer(job, Result.Plain.EXPIRED);
       return;
     }
-    jobs.weigh(job, state == null ? Value.ABSENT : state.draft().value);
-    List<Draft> drafts = drafts(job, state);
+    if (!jobs.isChainedToEarlier(job) || !committer.admits(job)) {
+      return;
+    }
     if (write instanceof Ask.Expire expire) {
       expire(job, expire, Objects.requireNonNull(state));
       return;
@@ -171,11 +180,11 @@ final class Writer {
   }
 
   /** Once its time to start is over, its caller may make a later write, which it must not undo. */
-  private boolean isTooLate(Job job, @Nullable KeyState state) {
+  private boolean isTooLate(Job job) {
     long nowNanos = context.now();
     return nowNanos >= job.expiresNanos
         || (context.steadyClock.millis(nowNanos) >= job.forward.startByMillis()
-            && (state == null || !job.hasKeptItsPlace(drafts(job, state), state.draft())));
+            && !job.hasKeptItsPlace());
   }
 
   private void invoke(Job job, Ask.Run run, List<Draft> drafts, @Nullable KeyState state) {
@@ -270,23 +279,25 @@ final class Writer {
       List<Draft> drafts,
       List<Value> inputs,
       Supplier<Effect> code) {
+    List<KeyState> owned = new ArrayList<>(job.partners);
+    if (state != null) {
+      owned.add(0, state);
+      job.beginAside(drafts);
+      jobs.hold(job, state);
+    }
     Runnable goOn =
         () -> {
           job.onAnswer = null;
           job.computing = false;
-          if (state != null) {
-            state.endComputing();
-            agenda.wake(state);
-          }
+          owned.forEach(KeyState::endComputing);
+          owned.forEach(agenda::wake);
         };
-    if (state != null) {
-      job.beginAside(drafts, state.draft());
-      jobs.hold(job, state);
-      state.compute();
-      state.computedFor = call.id();
-      // If the turn was taken from the code, the writes before it have yet to be committed.
-      agenda.wake(state);
+    for (KeyState held : owned) {
+      held.compute();
+      held.computedFor = call.id();
+      agenda.wake(held);
     }
+    jobs.loans.reserveFor(job);
     jobs.expireIfWaiting(job);
     job.onAnswer = goOn;
     job.computing = true;
@@ -384,6 +395,7 @@ final class Writer {
     for (int i = 0; i < drafts.size(); i++) {
       Draft draft = drafts.get(i);
       draft.value = effect.values().get(i);
+      draft.name = job.forward.call();
       // A retry looks at all of its keys, so one receipt would do; a caller's id is on each key so
       // that its reuse is noticed on any of them.
       if (job.leavesReceipt
@@ -393,8 +405,10 @@ final class Writer {
       }
     }
     if (state != null) {
-      state.draft().name = job.forward.call();
       state.overwritten();
+    }
+    for (int i = 0; i < job.partners.size(); i++) {
+      job.partners.get(i).overwritten();
     }
     committer.add(job, result, resultBytes(effect) + historyBytes, state);
   }
@@ -436,9 +450,11 @@ final class Writer {
     }
     List<Key> keys = job.neededKeys();
     List<Draft> drafts = new ArrayList<>(keys.size());
-    for (Key key : keys) {
-      Borrowed borrowed = job.loan(key);
-      drafts.add(borrowed != null ? borrowed.draft : Objects.requireNonNull(state).draft());
+    for (int i = 0; i < keys.size(); i++) {
+      Borrowed borrowed = job.loan(keys.get(i));
+      KeyState partner = job.partner(keys.get(i));
+      KeyState owned = partner != null ? partner : state;
+      drafts.add(borrowed != null ? borrowed.draft : Objects.requireNonNull(owned).draft());
     }
     return drafts;
   }

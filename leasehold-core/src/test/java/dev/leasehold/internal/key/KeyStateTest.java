@@ -90,7 +90,7 @@ class KeyStateTest {
     steps.put("computed", KeyState::endComputing);
     steps.put("share", KeyState::share);
     steps.put("unshare", KeyState::endSharing);
-    steps.put("open", KeyState::openBatch);
+    steps.put("open", state -> state.openBatch(new Batch()));
     steps.put("send", KeyState::sendBatch);
     steps.put("land", KeyState::batchLanded);
     steps.put("bequeath", state -> state.bequeath(SELF, Reason.TRAFFIC));
