@@ -46,10 +46,13 @@ public final class WriteCall extends PendingCall {
   final long thread;
   final WriteOrder.Place[] places;
 
-  /** The forward that its last copy was to follow, and one that an owner did not have. */
+  /** The forwards that its last copy was to follow, on its own key and on the others. */
   long afterNumber;
 
-  long missedNumber;
+  List<Long> alsoAfter = List.of();
+
+  /** Those of a copy that was turned away, since its owner lacked one of them. */
+  List<Long> missed = List.of();
 
   /** Whether it may end {@linkplain FailFast long before its deadline} with a copy unanswered. */
   boolean failsFast;
@@ -166,9 +169,7 @@ public final class WriteCall extends PendingCall {
     } else if (awaitsExpiry()) {
       router.expiry.holdBack(this);
     } else if (earlier != null
-        && ((runsHere && !borrowsAll())
-            || !earlier.isAt(Step.SENT)
-            || !keys.contains(earlier.runsAt()))) {
+        && ((runsHere && !borrowsAll()) || !router.order.areEarlierSent(this))) {
       block();
     } else if (borrowsAll()) {
       router.send(this, router.context.self(), true);
@@ -414,7 +415,8 @@ public final class WriteCall extends PendingCall {
     } else if (result == Result.Plain.CONFLICT) {
       attempt();
     } else if (result == Result.Plain.OUT_OF_ORDER) {
-      missedNumber = afterNumber;
+      missed = new ArrayList<>(alsoAfter);
+      missed.add(afterNumber);
       tryAgainInOrder();
     } else if (result == Result.Plain.NO_PROCEDURE && change.logic() != null) {
       if (secondChance != null) {

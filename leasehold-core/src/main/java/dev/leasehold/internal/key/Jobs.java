@@ -112,6 +112,9 @@ public final class Jobs {
       if (forward.after() != 0) {
         follow(job, forward.after());
       }
+      for (int i = 0; i < forward.alsoAfter().size(); i++) {
+        follow(job, forward.alsoAfter().get(i));
+      }
     }
     if (job.ask() instanceof Ask.Run run && !run.loans().isEmpty()) {
       for (Loan loan : run.loans()) {

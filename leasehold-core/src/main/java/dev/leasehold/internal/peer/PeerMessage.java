@@ -24,7 +24,7 @@ public sealed interface PeerMessage extends Message {
 
   private static @Nullable Message read(int tag, Buffer in) {
     return switch (tag) {
-      case Forward.TAG, Forward.SHORT_TAG -> inForm(tag, Forward.get(in, tag == Forward.TAG));
+      case Forward.TAG, Forward.SHORT_TAG, Forward.LONG_TAG -> inForm(tag, Forward.get(in, tag));
       case Response.TAG -> new Response(in.readLong(), Result.get(in), Wire.getNumber(in));
       case Response.QUEUED_TAG ->
           new Response(
@@ -65,6 +65,7 @@ public sealed interface PeerMessage extends Message {
    * @param startByMillis the receiver's steady clock at which a write must have started, however
    *     long it was on its way. A sender that does not know that clock gives 0, and learns it.
    * @param retry whether an earlier try may have hung the member that ran its code
+   * @param alsoAfter as {@code after}, for a transaction whose keys have different earlier writes
    */
   record Forward(
       long call,
@@ -79,16 +80,53 @@ public sealed interface PeerMessage extends Message {
       Ask ask,
       long after,
       long startByMillis,
-      boolean retry)
+      boolean retry,
+      List<Long> alsoAfter)
       implements PeerMessage {
     public static final long ANY_TIME = Long.MAX_VALUE;
 
     static final int TAG = 23;
 
-    /** The form without the last three fields, which most calls do not need. */
+    /** The form that ends with the ask, which is all that most calls need. */
     static final int SHORT_TAG = 16;
 
-    static Forward get(Buffer in, boolean whole) {
+    /** The form with the last field. Only level 0.9 reads it. */
+    static final int LONG_TAG = 236;
+
+    /** Makes one that follows one write at most. */
+    public Forward(
+        long call,
+        long sequence,
+        long fromMember,
+        long toMember,
+        Key key,
+        boolean confirmed,
+        boolean wantsKey,
+        int load,
+        int budgetMillis,
+        Ask ask,
+        long after,
+        long startByMillis,
+        boolean retry) {
+      this(
+          call,
+          sequence,
+          fromMember,
+          toMember,
+          key,
+          confirmed,
+          wantsKey,
+          load,
+          budgetMillis,
+          ask,
+          after,
+          startByMillis,
+          retry,
+          List.of());
+    }
+
+    static Forward get(Buffer in, int tag) {
+      boolean whole = tag != SHORT_TAG;
       return new Forward(
           in.readLong(),
           Wire.getNumber(in),
@@ -102,11 +140,15 @@ public sealed interface PeerMessage extends Message {
           Ask.get(in),
           whole ? Wire.getNumber(in) : 0,
           whole ? Wire.getNumber(in) : ANY_TIME,
-          whole && in.readBoolean());
+          whole && in.readBoolean(),
+          tag == LONG_TAG ? Wire.getList(in, Wire::getNumber) : List.of());
     }
 
     @Override
     public int tag() {
+      if (!alsoAfter.isEmpty()) {
+        return LONG_TAG;
+      }
       return after == 0 && startByMillis == ANY_TIME && !retry ? SHORT_TAG : TAG;
     }
 
@@ -115,7 +157,8 @@ public sealed interface PeerMessage extends Message {
     public @Nullable Message at(Level level) {
       if (level.has(Level.V0_9)) {
         return this;
-      } else if (ask instanceof Ask.Write write && write.stamp().timer() != null) {
+      } else if (!alsoAfter.isEmpty()
+          || (ask instanceof Ask.Write write && write.stamp().timer() != null)) {
         return null;
       } else if (ask instanceof Ask.Run run && run.procedure().isBeyond(level)) {
         return asking(
@@ -171,10 +214,13 @@ public sealed interface PeerMessage extends Message {
       Wire.putNumber(out, load);
       Wire.putNumber(out, budgetMillis);
       ask.put(out);
-      if (tag() == TAG) {
+      if (tag() != SHORT_TAG) {
         Wire.putNumber(out, after);
         Wire.putNumber(out, startByMillis);
         out.writeBoolean(retry);
+      }
+      if (!alsoAfter.isEmpty()) {
+        Wire.putList(out, alsoAfter, Wire::putNumber);
       }
     }
   }
