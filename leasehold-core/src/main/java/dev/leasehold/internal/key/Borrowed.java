@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 public final class Borrowed {
   public final Draft draft;
 
-  final Address lender;
+  public final Address lender;
+
+  /** Whether its lender has been asked for the key itself. */
+  public boolean invited;
+
   final Loan loan;
 
   /** The one lead whose transactions may share it, or null; see {@link Job#soleLead}. */

@@ -32,6 +32,7 @@ import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.placement.ColdKeys;
 import dev.leasehold.internal.placement.Evictor;
+import dev.leasehold.internal.placement.Meetings;
 import dev.leasehold.internal.placement.Mover;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
@@ -54,6 +55,7 @@ public final class Host implements Directory.Listener {
   public final Ownership ownership;
   public final Lender lender;
   public final Mover mover;
+  public final Meetings meetings;
   public final Evictor evictor;
   public final ColdKeys coldKeys;
   public final CopyGrants copyGrants;
@@ -91,6 +93,7 @@ public final class Host implements Directory.Listener {
     OldCallers oldCallers = new OldCallers(context);
     lender = new Lender(context, keys, agenda, ownership, peers, oldCallers);
     mover = new Mover(context, keys, agenda, ownership);
+    meetings = new Meetings(context, keys, agenda, ownership, mover);
     evictor = new Evictor(context, keys, ownership, alarms);
     coldKeys = new ColdKeys(context, keys, ownership, hints);
     copyGrants = new CopyGrants(context, keys, agenda, mover::gather);
@@ -111,6 +114,7 @@ public final class Host implements Directory.Listener {
             sideThread,
             turnGuard,
             repeats,
+            meetings,
             recorder,
             timers);
     dispatcher =

@@ -24,6 +24,7 @@ import dev.leasehold.internal.peer.Cause;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.placement.Meetings;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.timer.TimerChanges;
 import dev.leasehold.internal.value.Effect;
@@ -55,6 +56,7 @@ final class Writer {
   private final SideThread sideThread;
   private final TurnGuard turnGuard;
   private final Repeats repeats;
+  private final Meetings meetings;
   private final Recorder recorder;
   private final TimerChanges timers;
 
@@ -68,6 +70,7 @@ final class Writer {
       SideThread sideThread,
       TurnGuard turnGuard,
       Repeats repeats,
+      Meetings meetings,
       Recorder recorder,
       TimerChanges timers) {
     this.timers = timers;
@@ -81,6 +84,7 @@ final class Writer {
     this.sideThread = sideThread;
     this.turnGuard = turnGuard;
     this.repeats = repeats;
+    this.meetings = meetings;
   }
 
   /** Whether a job may start in a turn that a caller's thread takes, which it must not hold up. */
@@ -409,6 +413,9 @@ final class Writer {
     }
     for (int i = 0; i < job.partners.size(); i++) {
       job.partners.get(i).overwritten();
+    }
+    if (state != null && job.isTransaction()) {
+      meetings.ran(job, state);
     }
     committer.add(job, result, resultBytes(effect) + historyBytes, state);
   }

@@ -2,6 +2,7 @@ package dev.leasehold.internal.peer;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.QueueTime;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
@@ -311,6 +312,22 @@ public sealed interface PeerMessage extends Message {
    */
   @Tag(151)
   record UsedTogether(Key key, long member, int calls) implements PeerMessage {}
+
+  /**
+   * Asks for a key that transactions use together with one of the host's.
+   *
+   * @param uses how many have done so since the last invitation
+   * @param company how busy the keys are that it would join
+   * @param lead the host's key, which the receiver may invite in turn; null in such an answer
+   */
+  @Tag(237)
+  record Invitation(Key key, Member host, int uses, int company, @Nullable Key lead)
+      implements PeerMessage {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_9) ? this : null;
+    }
+  }
 
   /** Tells a borrower that other calls are waiting for the key, so that it ends the loan soon. */
   @Tag(152)
