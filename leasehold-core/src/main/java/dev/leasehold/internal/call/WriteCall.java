@@ -247,8 +247,7 @@ public final class WriteCall extends PendingCall {
   }
 
   private List<Loan> lendAhead(Member owner) {
-    // A key that is only being looked up here is not worth lending to.
-    if (router.context.isSelf(owner.address()) && !router.host.keys.serves(key)) {
+    if (router.context.isSelf(owner.address())) {
       return List.of();
     }
     List<Loan> loans = new ArrayList<>(keys.size() - 1);
