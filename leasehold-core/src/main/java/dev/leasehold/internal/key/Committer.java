@@ -32,6 +32,9 @@ public final class Committer {
 
   private long lastNumber;
 
+  /** The largest open batch of keys that are in busy company. */
+  private @Nullable Batch crowd;
+
   public Committer(
       Context context,
       OwnedKeys keys,
@@ -78,12 +81,44 @@ public final class Committer {
       }
     }
     if (batch == null) {
+      batch = joinsCrowd(job, state) ? crowd : null;
+    }
+    if (batch == null) {
       batch = new Batch();
       due.add(batch);
+    }
+    if (isInBusyCompany(job, state)
+        && (crowd == null || !crowd.isOpen || crowd.jobs.size() < batch.jobs.size())) {
+      crowd = batch;
     }
     batch.grow(job, resultBytes, state, budgets);
     job.batch = batch;
     jobs.answerAfter(batch, job, result);
+  }
+
+  /**
+   * Whether a write that could have a commit of its own shares a market's next one instead. The
+   * market would soon use one of its keys, and then have to wait for that commit too.
+   */
+  private boolean joinsCrowd(Job job, @Nullable KeyState lead) {
+    if (crowd == null || !crowd.isOpen || crowd.isFull() || !isInBusyCompany(job, lead)) {
+      return false;
+    }
+    for (int i = 0; i < job.drafts.size(); i++) {
+      Batch sent = job.drafts.get(i).sent;
+      if (sent != null && sent.number > crowd.awaitsUpTo) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isInBusyCompany(Job job, @Nullable KeyState lead) {
+    return job.isTransaction()
+        && lead != null
+        && lead.entry.traffic != null
+        && lead.entry.traffic.hasBusyCompany()
+        && !lead.entry.standsIn();
   }
 
   /** Sends what waits for no commit. It comes last in a turn, so that the turn's writes fold in. */
@@ -104,6 +139,7 @@ public final class Committer {
 
   private void send(Batch batch) {
     batch.isOpen = false;
+    crowd = crowd == batch ? null : crowd;
     List<Commit.Write> writes = new ArrayList<>(batch.keyCount());
     List<Value> values = new ArrayList<>(batch.owned.size());
     boolean showsOld = batch.isUnclaimable();

@@ -31,6 +31,8 @@ public final class Traffic {
   private static final int VOTES_TO_MOVE = 16;
   private static final int MOST_VOTES_TO_STAY = 64;
 
+  private static final int BUSY_COMPANY = 1000;
+
   private long candidate;
   private int lead;
 
@@ -148,6 +150,11 @@ public final class Traffic {
   public int company(long nowNanos) {
     fade(nowNanos);
     return meetings == 0 ? 0 : company;
+  }
+
+  /** Whether that key had a transaction for every commit, as of this one's last call. */
+  boolean hasBusyCompany() {
+    return company >= BUSY_COMPANY;
   }
 
   /** Whether it meets other keys here in so many of its calls that it must not leave them. */

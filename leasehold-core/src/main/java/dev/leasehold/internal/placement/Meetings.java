@@ -28,7 +28,7 @@ import java.util.Set;
  */
 public final class Meetings {
   /** A key is invited once this many recent transactions have had it on loan. */
-  private static final int USES_TO_INVITE = 3;
+  private static final int USES_TO_INVITE = 2;
 
   /** However large the table, a member keeps only so many of the keys that it has invited. */
   private static final int MOST_INVITED = 32_768;
