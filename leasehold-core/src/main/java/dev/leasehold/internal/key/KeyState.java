@@ -208,6 +208,7 @@ public final class KeyState extends Timer {
 
   /** Notes the batch that has its unsent writes from now on. */
   void openBatch(Batch batch) {
+    Invariant.check(phase == Phase.SERVING, "only a served key commits");
     draft().open = batch;
     justLoaded = false;
     make(Transition.OPEN_BATCH);

@@ -139,7 +139,9 @@ public final class Traffic {
   public void ranWith(Traffic other, long nowNanos) {
     fade(nowNanos);
     other.fade(nowNanos);
-    int busier = Math.max(++meetings, ++other.meetings);
+    meetings++;
+    other.meetings++;
+    int busier = Math.max(meetings, other.meetings);
     company = Math.max(company, busier);
     other.company = Math.max(other.company, busier);
     voteToStay(1);

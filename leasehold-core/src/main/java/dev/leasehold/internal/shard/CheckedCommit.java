@@ -23,12 +23,24 @@ final class CheckedCommit implements Call {
   private final List<Call> calls = new ArrayList<>(1);
   private int absent;
 
-  CheckedCommit(RemoteStore store, Commit commit, Consumer<Boolean> reply) {
+  CheckedCommit(RemoteStore store, Commit given, Consumer<Boolean> reply) {
     this.store = store;
-    this.commit = commit;
+    this.commit = withANameFirst(given);
     this.reply = reply;
     lookUps = NameMessages.lookUpsFor(commit);
     send(lookUps.isEmpty() ? new CommitWrites(commit) : new CommitIfNew(commit));
+  }
+
+  /** The commit goes to the shard of its first key, which must be able to do the first look-up. */
+  private static Commit withANameFirst(Commit commit) {
+    List<Commit.Write> writes = new ArrayList<>(commit.writes());
+    for (int i = 0; i < writes.size(); i++) {
+      if (writes.get(i).archive().stream().anyMatch(receipt -> !receipt.id().generated())) {
+        writes.add(0, writes.remove(i));
+        break;
+      }
+    }
+    return new Commit(commit.member(), commit.sequence(), commit.showOldMillis(), writes);
   }
 
   private void send(Message request) {

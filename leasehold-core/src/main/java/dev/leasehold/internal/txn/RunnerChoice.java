@@ -95,7 +95,8 @@ public final class RunnerChoice {
     Traffic traffic = entry.traffic;
     if (traffic != null && (traffic.isContended(context.now()) || traffic.isTied(context.now()))) {
       // To lend it would hold up its other callers, and those of the keys that it meets here.
-      long calls = Math.max(traffic.recentCalls(), traffic.company(context.now())) + heat.of(key);
+      long calls =
+          (long) Math.max(traffic.recentCalls(), traffic.company(context.now())) + heat.of(key);
       return (int) Math.min(Integer.MAX_VALUE, (calls + 1) * LIKELY_USERS * RANKS);
     }
     KeyState state = entry.state();

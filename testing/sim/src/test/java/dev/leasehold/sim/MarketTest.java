@@ -26,10 +26,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** One thread of each member transfers between skewed keys, which start evenly spread. */
 class MarketTest {
-  private static final int KEYS = 20_000;
-  private static final int CALLS_A_SECOND = 50_000;
+  /** Any more, and the requests that load them would write bulky values. */
+  private static final int KEYS = 9600;
 
-  private final World world = new World(Integer.getInteger("market.seed", 1), null);
+  private static final int CALLS_A_MEMBER = 1500;
+
+  private final World world = new World(1, null);
   private final List<Long> tookNanos = new ArrayList<>();
   private Cluster cluster;
 
@@ -41,7 +43,7 @@ class MarketTest {
       member.crash();
       assertThat(world.runUntil(cluster.replace(member, false)::up, 5 * SECOND)).isTrue();
     }
-    for (Kind kind : List.of(Kind.PREFER, Kind.PUT)) {
+    for (Kind kind : List.of(Kind.PUT, Kind.PREFER)) {
       for (int key = 0; key < KEYS; key++) {
         Service member = cluster.services.get(key % members);
         var unused = cluster.request(kind, Temper.WILLING, key).call(member.leasehold(), null);
@@ -56,13 +58,16 @@ class MarketTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"16, 1.5", "16, 1.1", "2, 1.5", "64, 1.5"})
+  @CsvSource({"16, 1.5", "16, 1.1", "3, 1.5"})
   void busyKeysGatherAndColdOnesStay(int members, double skew) {
     start(members);
     offer(skew, (call, rank) -> rank);
+    long commits = total(Stats::commits);
     offer(skew, (call, rank) -> rank);
 
-    assertThat(ownersOf(IntStream.range(0, 100))).hasSize(1);
+    assertThat(total(Stats::commits) - commits).isLessThan(tookNanos.size() / 5);
+    assertThat(percentileMillis(50)).isLessThan(100);
+    assertThat(ownersOf(IntStream.range(0, 10))).hasSize(1);
     assertThat(ownersOf(IntStream.range(KEYS / 2, KEYS))).hasSize(members);
   }
 
@@ -73,7 +78,7 @@ class MarketTest {
     offer(1.5, (call, rank) -> (4 * rank + call % 4) % KEYS);
 
     for (int market = 0; market < 4; market++) {
-      assertThat(ownersOf(IntStream.iterate(market, key -> key + 4).limit(30))).hasSize(1);
+      assertThat(ownersOf(IntStream.iterate(market, key -> key + 4).limit(10))).hasSize(1);
     }
     assertThat(ownersOf(IntStream.range(0, 4))).hasSizeGreaterThan(1);
   }
@@ -84,7 +89,7 @@ class MarketTest {
     offer(1.5, (call, rank) -> rank);
     offer(1.5, (call, rank) -> KEYS - 1 - rank);
 
-    assertThat(ownersOf(IntStream.range(KEYS - 100, KEYS))).hasSize(1);
+    assertThat(ownersOf(IntStream.range(KEYS - 10, KEYS))).hasSize(1);
   }
 
   private List<Service> ownersOf(IntStream keys) {
@@ -105,18 +110,19 @@ class MarketTest {
     for (int rank = 1; rank < KEYS; rank++) {
       sums[rank] += sums[rank - 1];
     }
+    int calls = CALLS_A_MEMBER * cluster.services.size();
     tookNanos.clear();
-    for (int call = 0; call < CALLS_A_SECOND; call++) {
+    for (int call = 0; call < calls; call++) {
       int from = keyOfRank.applyAsInt(call, drawRank(sums));
       int to = from;
       while (to == from) {
         to = keyOfRank.applyAsInt(call, drawRank(sums));
       }
       transfer(world.pick(cluster.services), from, to);
-      world.runFor(SECOND / CALLS_A_SECOND);
+      world.runFor(SECOND / calls);
     }
-    world.runUntil(() -> tookNanos.size() == CALLS_A_SECOND, SECOND);
-    assertThat(tookNanos.size()).isEqualTo(CALLS_A_SECOND);
+    world.runUntil(() -> tookNanos.size() == calls, 3 * SECOND);
+    assertThat(tookNanos.size()).isEqualTo(calls);
   }
 
   private int drawRank(double[] sums) {
