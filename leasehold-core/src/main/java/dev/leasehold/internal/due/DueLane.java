@@ -29,6 +29,9 @@ final class DueLane extends dev.leasehold.internal.member.Timer {
   /** How many runs it keeps under way, not counting those that wait for something, as a lease. */
   private static final int WINDOW = 128;
 
+  /** Runs that start together make one long turn at each owner, for which other calls wait. */
+  private static final long START_GAP_NANOS = 80_000;
+
   private static final long MOST_BYTES_UNDER_WAY = 8 << 20;
 
   /** About the heap that a run takes, besides its timer. */
@@ -58,6 +61,7 @@ final class DueLane extends dev.leasehold.internal.member.Timer {
   private byte @Nullable [] after;
   private long untilMillis;
   private long nextPassNanos;
+  private long nextStartNanos;
   private long lateMillis;
   private boolean stopped;
 
@@ -93,9 +97,9 @@ final class DueLane extends dev.leasehold.internal.member.Timer {
     while (oldest.hasNext() && nowNanos - oldest.next() > Tuning.YOUNG_RUN_NANOS) {
       oldest.remove();
     }
-    for (int room = WINDOW - young.size();
-        room > 0 && !unstarted.isEmpty() && bytesUnderWay < MOST_BYTES_UNDER_WAY;
-        room--) {
+    while (hasRoomToStart() && nextStartNanos <= nowNanos) {
+      nextStartNanos =
+          Math.max(nextStartNanos, nowNanos - Tuning.FIRST_PAUSE_NANOS) + START_GAP_NANOS;
       start(unstarted.remove(), nowNanos);
     }
     boolean wantsPage = reading == null && unstarted.size() <= WINDOW;
@@ -105,8 +109,13 @@ final class DueLane extends dev.leasehold.internal.member.Timer {
       context.timers.setBy(this, nextPassNanos);
     }
     if (!unstarted.isEmpty()) {
-      context.timers.setBy(this, nowNanos + Tuning.DUE_POLL_NANOS);
+      context.timers.setBy(
+          this, hasRoomToStart() ? nextStartNanos : nowNanos + Tuning.DUE_POLL_NANOS);
     }
+  }
+
+  private boolean hasRoomToStart() {
+    return !unstarted.isEmpty() && young.size() < WINDOW && bytesUnderWay < MOST_BYTES_UNDER_WAY;
   }
 
   private void start(Timer timer, long nowNanos) {
