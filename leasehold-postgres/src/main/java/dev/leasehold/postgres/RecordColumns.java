@@ -6,9 +6,9 @@ import dev.leasehold.History;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.postgres.BatchedWrite.Brought;
 import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.HistoryRecord.Partner;
-import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -26,27 +26,35 @@ final class RecordColumns {
 
   private RecordColumns() {}
 
-  /** A record, with its key and its commit's number in the batch. */
-  record Filed(int commit, Key key, HistoryRecord record) {}
-
-  static List<Object> of(List<Filed> all) {
-    List<HistoryRecord> records = all.stream().map(Filed::record).toList();
+  static List<Object> of(List<BatchedWrite> writes) {
+    List<BatchedWrite> recorded = writes.stream().filter(RecordColumns::isRecorded).toList();
+    if (recorded.isEmpty()) {
+      return List.of();
+    }
+    List<Brought<HistoryRecord>> all =
+        BatchedWrite.gather(recorded, write -> Objects.requireNonNull(write.records()).records());
+    List<HistoryRecord> records = all.stream().map(Brought::item).toList();
     return List.of(
-        Columns.numbers(all, Filed::commit),
-        Columns.bytes(all, filed -> filed.key.table().getBytes(UTF_8)),
-        Columns.bytes(all, filed -> filed.key.name().getBytes(UTF_8)),
+        Columns.flags(writes, RecordColumns::isRecorded),
+        Columns.numbers(all, Brought::commit),
+        Columns.texts(all, record -> record.by().write().key().table()),
+        Columns.texts(all, record -> record.by().write().key().name()),
         Columns.numbers(records, record -> record.id().version()),
         Columns.numbers(records, record -> record.id().index()),
         Columns.numbers(records, HistoryRecord::timeMillis),
         Columns.numbers(records, record -> KINDS.indexOf(record.kind())),
         Columns.bytes(records, record -> requestBytes(record.request())),
-        Columns.bytes(records, record -> record.procedure().getBytes(UTF_8)),
+        Columns.texts(records, HistoryRecord::procedure),
         Columns.numbers(records, HistoryRecord::procedureVersion),
         Columns.numbers(records, record -> STATUSES.indexOf(record.argumentStatus())),
         Columns.bytes(records, HistoryRecord::argument),
         Columns.bytes(records, record -> array(record, RecordColumns::hexKeys)),
         Columns.bytes(records, record -> array(record, RecordColumns::numbers)),
         Columns.bytes(records, HistoryRecord::undo));
+  }
+
+  private static boolean isRecorded(BatchedWrite each) {
+    return each.write().records() != null;
   }
 
   private static byte @Nullable [] requestBytes(@Nullable RequestId id) {
@@ -86,7 +94,7 @@ final class RecordColumns {
         STATUSES.get(in.readInt()),
         Columns.getSized(in),
         getPartners(in),
-        Objects.requireNonNull(Columns.getSized(in)));
+        Columns.getBytes(in));
   }
 
   private static @Nullable RequestId getRequest(Buffer in) {
@@ -97,8 +105,7 @@ final class RecordColumns {
   private static List<Partner> getPartners(Buffer in) {
     List<Partner> partners = new ArrayList<>();
     for (int count = in.readInt(); partners.size() < count; ) {
-      partners.add(
-          new Partner(Schema.keyOf(in.readBytes(in.readInt())), in.readLong(), in.readLong()));
+      partners.add(new Partner(Schema.keyOf(Columns.getBytes(in)), in.readLong(), in.readLong()));
     }
     return partners;
   }
