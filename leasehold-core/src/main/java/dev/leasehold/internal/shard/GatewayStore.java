@@ -59,6 +59,16 @@ final class GatewayStore extends RemoteStore {
   }
 
   @Override
+  public boolean keepsFeeds() {
+    return true;
+  }
+
+  @Override
+  public boolean keepsTimers() {
+    return true;
+  }
+
+  @Override
   Call call(Key key, Message request, Consumer<Message> reply) {
     return call(request, reply);
   }
