@@ -200,7 +200,7 @@ class GameServiceTest {
         .hasStatus(409)
         .bodyJson()
         .isLenientlyEqualTo(json("{'code':'BID_TOO_LOW'}"));
-    assertThat(post("/auctions/a/bids", "rash", "{'bidder':'fay','gold':901}")).hasStatus(409);
+    assertThat(post("/auctions/a/bids", "rash", "{'bidder':'fay','gold':1001}")).hasStatus(409);
     assertThat(post("/auctions/a/bids", "nobody", "{'gold':200}")).hasStatus(400);
     cluster.awaitTimers();
     assertShows("/players/fay", "{'gold':1000}");
