@@ -35,20 +35,6 @@ public interface Store extends AutoCloseable {
    */
   Call commit(Commit commit, Consumer<Boolean> reply);
 
-  /** Whether it has {@link #commitIfNew}. If not, a write under an id waits for a look-up. */
-  default boolean checksNames() {
-    return false;
-  }
-
-  /**
-   * As {@link #commit}, but it also rejects a commit that archives a caller's id for which {@link
-   * #findReceipt} would find a receipt, or which was issued less than a second after the horizon.
-   * The check sees every commit that the writes follow.
-   */
-  default Call commitIfNew(Commit commit, Consumer<Boolean> reply) {
-    throw new UnsupportedOperationException("This store cannot check names in a commit");
-  }
-
   /**
    * Reads a key without claiming it. It sees every commit that anyone could see before this call.
    */

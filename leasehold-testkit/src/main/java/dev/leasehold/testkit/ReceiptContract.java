@@ -60,31 +60,6 @@ abstract class ReceiptContract extends RowContract {
   }
 
   @Test
-  void aCheckedCommitLandsOnlyIfAllItsNamesAreNewToTheirKeys() throws Exception {
-    StoreClient store = connect(LONG);
-    assumeTrue(store.store().checksNames());
-    Instant now = Instant.now();
-    Write write = firstWrite(store, ada, "sword");
-    Commit first = commit(archiving(write, receipt("order", now)));
-    assertThat(store.commitIfNew(first)).isTrue();
-    assertThat(store.commitIfNew(first)).as("a resend").isTrue();
-
-    Write second = next(write, "axe");
-    Receipt again = receipt("order", now.plusSeconds(60));
-    assertThat(store.commitIfNew(commit(archiving(second, receipt("new", now), again)))).isFalse();
-    assertThat(
-            store.commitIfNew(commit(archiving(second, receipt("old", Instant.ofEpochMilli(5))))))
-        .isFalse();
-    // Some of these are on another shard.
-    for (int i = 0; i < 8; i++) {
-      Write other = archiving(firstWrite(store, key("bo" + i), "bow"), again);
-      assertThat(store.commitIfNew(commit(other, archiving(second, again)))).isFalse();
-      assertThat(store.commitIfNew(commit(other))).isTrue();
-    }
-    assertThat(store.commitIfNew(commit(archiving(second, receipt("new", now))))).isTrue();
-  }
-
-  @Test
   void aCallersReceiptIsFoundByItsNameWhateverTheTime() throws Exception {
     StoreClient store = connect(LONG);
     Instant now = Instant.now();

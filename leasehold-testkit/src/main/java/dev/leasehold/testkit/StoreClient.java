@@ -71,10 +71,6 @@ public record StoreClient(Store store, Executor engine) {
     return this.<Boolean>call(reply -> store.commit(commit, reply));
   }
 
-  boolean commitIfNew(Commit commit) {
-    return this.<Boolean>call(reply -> store.commitIfNew(commit, reply));
-  }
-
   public Store.Reading read(Key key) {
     return call(reply -> store.read(key, reply));
   }

@@ -8,7 +8,6 @@ import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.internal.receipt.NameChecks;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Commit;
 import java.util.ArrayList;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends batches to the store, and publishes and answers them once they are durable. */
 public final class Committer {
-  public final NameChecks names;
   private final Context context;
   private final OwnedKeys keys;
   private final Agenda agenda;
@@ -45,7 +43,6 @@ public final class Committer {
       Recorder recorder) {
     this.recorder = recorder;
     this.context = context;
-    names = new NameChecks(context);
     this.keys = keys;
     this.agenda = agenda;
     this.jobs = jobs;
@@ -159,7 +156,7 @@ public final class Committer {
     int showOldMillis = showsOld ? Timing.SHOW_OLD_VALUE_MILLIS : 0;
     Commit commit = new Commit(context.self().id(), batch.number, showOldMillis, writes);
     context.count(Counters.Counter.COMMITS);
-    batch.call = names.commit(commit, landed -> answered(batch, commit, values, landed));
+    batch.call = context.store().commit(commit, landed -> answered(batch, commit, values, landed));
   }
 
   private Commit.Write sealOwned(KeyState state, Batch batch, boolean showsOld) {
@@ -258,7 +255,6 @@ public final class Committer {
   }
 
   private Commit.Write seal(Draft draft, long epoch, long version, Value stored) {
-    names.sealed(draft.ledger);
     Commit.Write write =
         draft.ledger.seal(
             draft.key,

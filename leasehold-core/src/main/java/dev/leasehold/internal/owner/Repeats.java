@@ -10,7 +10,6 @@ import dev.leasehold.internal.key.StorePace;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
-import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.placement.Mover;
@@ -68,15 +67,7 @@ final class Repeats {
         return false;
       }
     }
-    if (startsLookUp(job, stamp, drafts, state, wallMillis)) {
-      return false;
-    }
-    for (int i = 0; stamp.supplied() && i < drafts.size(); i++) {
-      if (drafts.get(i).ledger.needsLookup(stamp, wallMillis, context.retentionMillis())) {
-        drafts.get(i).ledger.leaveToCommit();
-      }
-    }
-    return true;
+    return !startsLookUp(job, stamp, drafts, state, wallMillis);
   }
 
   /** Whether a lease vouches for a key's ledger. None does for a key that is borrowed. */
@@ -91,8 +82,7 @@ final class Repeats {
       Job job, Stamp stamp, List<Draft> drafts, @Nullable KeyState state, long wallMillis) {
     LookUps lookUps = null;
     for (int i = 0; i < drafts.size(); i++) {
-      if (drafts.get(i).ledger.needsLookup(stamp, wallMillis, context.retentionMillis())
-          && !isLeftToCommit(job, stamp, drafts.get(i), wallMillis)) {
+      if (drafts.get(i).ledger.needsLookup(stamp, wallMillis, context.retentionMillis())) {
         lookUps = lookUps == null ? new LookUps(job, stamp) : lookUps;
         lookUps.start(drafts.get(i));
       }
@@ -102,13 +92,6 @@ final class Repeats {
       jobs.hold(job, state);
     }
     return lookUps != null;
-  }
-
-  /** A commit checks only the names of its receipts, so a write that leaves none must look. */
-  private boolean isLeftToCommit(Job job, Stamp stamp, Draft draft, long wallMillis) {
-    return (job.ask() instanceof Ask.Swap swap ? swap.leavesReceipt() : job.leavesReceipt)
-        && draft.ledger.isLikelyNew(stamp, wallMillis, context.retentionMillis())
-        && committer.names.mayLeaveToCommit(draft.key);
   }
 
   /**

@@ -239,12 +239,7 @@ final class Writer {
       }
       Result done = new Result.Done(effect.outcome(), effect.result(), effect.cause());
       job.leavesReceipt = !run.stamp().outlives(effect.cause());
-      if (job.leavesReceipt || repeats.isFirstRun(job, run.stamp(), drafts, state)) {
-        record(job, drafts, effect, state, done);
-      } else {
-        // It runs again after the look-up, and may end otherwise.
-        job.leavesReceipt = true;
-      }
+      record(job, drafts, effect, state, done);
     }
   }
 

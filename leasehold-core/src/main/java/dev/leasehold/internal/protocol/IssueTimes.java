@@ -25,11 +25,6 @@ public final class IssueTimes {
     return id.issuedAtMillis() - (id.generated() ? 0 : COARSEST_UNIT_MILLIS - 1);
   }
 
-  /** Returns the earliest time of which this id's may be a rounding. */
-  public static long unrounded(RequestId id) {
-    return id.issuedAtMillis() - Math.max(1, unit(id) - 1);
-  }
-
   /**
    * Returns the time from which the retention of an id's name is counted back. A clock that is far
    * ahead must not free a name.

@@ -85,7 +85,6 @@ public final class Ledger {
   private @Nullable ArchiveCache archive;
   private Margins margins = Margins.NONE;
   private boolean erasing;
-  private boolean hasUnchecked;
   private long life;
 
   /** The receipts, in the row or not yet sent to the archive, that hold a large value. */
@@ -149,30 +148,6 @@ public final class Ledger {
             || (archive != null && archive.mayHaveDropped(id, fromMillis))
             || (stamp.supplied() && id.issuedAtMillis() < wallMillis - IssueTimes.FRESH_MILLIS);
     return possible && (archive == null || !archive.knownAbsent(id));
-  }
-
-  /**
-   * Whether a caller's id is later than all that {@link #find} does not know. Its name can then be
-   * in the archive only if the caller has not kept the time of its first try.
-   */
-  public boolean isLikelyNew(Stamp stamp, long wallMillis, long retentionMillis) {
-    RequestId id = stamp.id();
-    long fromMillis = IssueTimes.unrounded(id);
-    return !id.generated()
-        && id.issuedAtMillis() >= wallMillis - Math.min(IssueTimes.FRESH_MILLIS, retentionMillis)
-        && fromMillis > archivedEarlierMillis
-        && (archive == null || !archive.mayHaveDropped(id, fromMillis));
-  }
-
-  /** Notes that the next commit must check the names that it archives. */
-  public void leaveToCommit() {
-    hasUnchecked = true;
-  }
-
-  boolean takeUnchecked() {
-    boolean had = hasUnchecked;
-    hasUnchecked = false;
-    return had;
   }
 
   /**

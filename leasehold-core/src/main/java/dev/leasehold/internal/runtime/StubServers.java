@@ -23,7 +23,6 @@ import dev.leasehold.internal.shard.HistoryMessages.HistoryRead;
 import dev.leasehold.internal.shard.HistoryMessages.HistorySettings;
 import dev.leasehold.internal.shard.HistoryMessages.ListHistory;
 import dev.leasehold.internal.shard.HistoryMessages.ReadHistory;
-import dev.leasehold.internal.shard.NameMessages.CommitIfNew;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.Claimed;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
@@ -75,7 +74,7 @@ final class StubServers implements Actor {
       return new Placed(place(look.acquire()));
     } else if (request instanceof ClaimKey claim) {
       return new Claimed(new Store.Claim(BLANK, claim.epoch(), 0));
-    } else if (request instanceof CommitWrites || request instanceof CommitIfNew) {
+    } else if (request instanceof CommitWrites) {
       return new Verdict(true);
     } else if (request instanceof ReadKey) {
       return new KeyRead(new Store.Reading(BLANK, 0, 0));

@@ -69,16 +69,6 @@ public abstract class RemoteStore implements Store {
   }
 
   @Override
-  public boolean checksNames() {
-    return true;
-  }
-
-  @Override
-  public Call commitIfNew(Commit commit, Consumer<Boolean> reply) {
-    return new CheckedCommit(this, commit, reply);
-  }
-
-  @Override
   public Call read(Key key, Consumer<Reading> reply) {
     return call(key, new ReadKey(key), m -> reply.accept(((KeyRead) m).reading()));
   }

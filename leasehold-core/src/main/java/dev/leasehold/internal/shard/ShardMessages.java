@@ -32,7 +32,6 @@ public final class ShardMessages {
   private static final Message.Reader DECLARED =
       ScanMessages.READER
           .or(WitnessMessages.READER)
-          .or(NameMessages.READER)
           .or(HistoryMessages.READER)
           .or(FeedMessages.READER)
           .or(TimerMessages.READER);

@@ -46,11 +46,6 @@ public final class ShardedStore extends RemoteStore {
   }
 
   @Override
-  public Call commitIfNew(Commit commit, Consumer<Boolean> reply) {
-    return super.commitIfNew(Deliveries.addTo(commit), reply);
-  }
-
-  @Override
   public Call scan(Scan scan, Consumer<Scan.Page> reply) {
     return MergedScan.start(shards, scan, reply);
   }

@@ -19,7 +19,6 @@ import dev.leasehold.internal.rpc.Question;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Rpc;
-import dev.leasehold.internal.shard.NameMessages.CommitIfNew;
 import dev.leasehold.internal.shard.ScanMessages.KeysScanned;
 import dev.leasehold.internal.shard.ScanMessages.ScanKeys;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
@@ -162,7 +161,6 @@ public final class GatewayRole implements Actor {
       return;
     }
     long size = REQUEST_BYTES + (body instanceof CommitWrites commit ? commit.commit().bytes() : 0);
-    size += body instanceof CommitIfNew checked ? checked.commit().bytes() : 0;
     if (!waiting.isEmpty() && (bytes + size > maxBytes || isBehind())) {
       refuse(caller);
       return;
@@ -195,10 +193,6 @@ public final class GatewayRole implements Actor {
         return null;
       }
       return open.commit(commit.commit(), landed -> reply(caller, new Verdict(landed)));
-    } else if (body instanceof CommitIfNew checked) {
-      return open.checksNames() && (open.canErase() || !checked.commit().erases())
-          ? open.commitIfNew(checked.commit(), landed -> reply(caller, new Verdict(landed)))
-          : pass(open, caller, checked.firstLookUp());
     } else if (body instanceof ReadKey read) {
       return open.read(read.key(), reading -> reply(caller, new KeyRead(reading)));
     } else if (body instanceof ClaimKey claim) {

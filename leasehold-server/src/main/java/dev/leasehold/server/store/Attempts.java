@@ -92,11 +92,6 @@ final class Attempts {
     state.summary.staged.forEach(this::inherit);
   }
 
-  /** Whether this leader has applied all that earlier ones committed. */
-  boolean reigns() {
-    return reign != 0;
-  }
-
   private void inherit(Attempt attempt, List<Integer> others) {
     Commit own = Objects.requireNonNull(state.summary.prepared.get(attempt));
     Open inherited = add(new Open(attempt, own, others, bytesIn(own), clock.nanos()));

@@ -10,7 +10,6 @@ import dev.leasehold.internal.shard.HistoryMessages.EraseArguments;
 import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
 import dev.leasehold.internal.shard.HistoryMessages.ListHistory;
 import dev.leasehold.internal.shard.HistoryMessages.ReadHistory;
-import dev.leasehold.internal.shard.NameMessages.CommitIfNew;
 import dev.leasehold.internal.shard.ScanMessages.ScanKeys;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.Claimed;
@@ -203,8 +202,6 @@ final class Leader implements Leadership {
     } else if (request instanceof CommitWrites commit) {
       commits++;
       commit(caller, commit);
-    } else if (request instanceof CommitIfNew checked) {
-      commitIfNew(caller, checked);
     } else if (request instanceof ClaimKey claim) {
       claims++;
       if (!state.holdings.serves(claim.key())) {
@@ -356,25 +353,6 @@ final class Leader implements Leadership {
                         state.rows.claimed(claim.key(), claim.epoch(), upkeep.horizonMillis())));
           }
         });
-  }
-
-  private void commitIfNew(Caller caller, CommitIfNew request) {
-    NameCheck names = checkNames(request.commit());
-    if (names == NameCheck.NEW) {
-      handle(caller, new CommitWrites(request.commit()));
-    } else if (state.rows.landed(request.commit())) {
-      caller.verdict(true);
-    } else if (names == NameCheck.USED) {
-      caller.verdict(false);
-    } else {
-      handle(caller, request.firstLookUp());
-    }
-  }
-
-  private NameCheck checkNames(Commit commit) {
-    return attempts.reigns()
-        ? NameCheck.of(commit, state, upkeep.horizonMillis())
-        : NameCheck.UNKNOWN;
   }
 
   private void commit(Caller caller, CommitWrites request) {

@@ -8,7 +8,6 @@ import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.shard.Deliveries;
-import dev.leasehold.internal.shard.NameMessages.CommitIfNew;
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Wire;
@@ -101,9 +100,9 @@ final class Servers implements AutoCloseable {
     network.watch(
         packet -> {
           if (packet.body() instanceof ShardMessages.CommitWrites request) {
-            sent(request.commit());
-          } else if (packet.body() instanceof CommitIfNew request) {
-            sent(request.commit());
+            Commit ofRows = Deliveries.removeFrom(request.commit());
+            durable.sent(ofRows);
+            fences.sent(ofRows);
           }
         },
         World.FOREVER);
@@ -376,12 +375,6 @@ final class Servers implements AutoCloseable {
         fences.admitted(own, joined.member().id());
       }
     };
-  }
-
-  private void sent(Commit commit) {
-    Commit ofRows = Deliveries.removeFrom(commit);
-    durable.sent(ofRows);
-    fences.sent(ofRows);
   }
 
   @Override
