@@ -120,7 +120,6 @@
               <failIfNoTests>true</failIfNoTests>
               <includes>
                 <include>**/CodecsTest.java</include>
-                <include>**/FormsTest.java</include>
                 <include>**/internal/codec/**/*Test.java</include>
                 <include>**/internal/value/*Test.java</include>
               </includes>

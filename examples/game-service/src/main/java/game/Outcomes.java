@@ -26,9 +26,7 @@ class Outcomes {
 
   @ExceptionHandler
   ProblemDetail refused(RefusedException e) {
-    ProblemDetail problem = ProblemDetail.forStatusAndDetail(HttpStatus.CONFLICT, e.getMessage());
-    problem.setProperty("code", e.code());
-    return problem;
+    return ProblemDetail.forStatusAndDetail(HttpStatus.CONFLICT, e.getMessage());
   }
 
   @ExceptionHandler
@@ -64,7 +62,6 @@ class Outcomes {
 
   @ExceptionHandler
   ProblemDetail unknown(OutcomeUnknownException e) {
-    HttpStatus status = e.isTooOld() ? HttpStatus.GONE : HttpStatus.GATEWAY_TIMEOUT;
-    return ProblemDetail.forStatusAndDetail(status, e.getMessage());
+    return ProblemDetail.forStatusAndDetail(HttpStatus.GATEWAY_TIMEOUT, e.getMessage());
   }
 }

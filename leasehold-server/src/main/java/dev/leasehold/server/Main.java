@@ -2,9 +2,6 @@ package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.wire.Release;
-import dev.leasehold.server.inspect.ChangesCommand;
-import dev.leasehold.server.inspect.ConsumersCommand;
-import dev.leasehold.server.inspect.EventsCommand;
 import dev.leasehold.server.inspect.EvictCommand;
 import dev.leasehold.server.inspect.ExplainCommand;
 import dev.leasehold.server.inspect.ExportCommand;
@@ -12,7 +9,6 @@ import dev.leasehold.server.inspect.GetCommand;
 import dev.leasehold.server.inspect.HistoryCommand;
 import dev.leasehold.server.inspect.HotKeysCommand;
 import dev.leasehold.server.inspect.ImportCommand;
-import dev.leasehold.server.inspect.KeepChangesCommand;
 import dev.leasehold.server.inspect.KeepHistoryCommand;
 import dev.leasehold.server.inspect.KeysCommand;
 import dev.leasehold.server.inspect.MembersCommand;
@@ -23,7 +19,6 @@ import dev.leasehold.server.inspect.SchemaCommand;
 import dev.leasehold.server.inspect.StatusCommand;
 import dev.leasehold.server.inspect.TablesCommand;
 import dev.leasehold.server.inspect.Terminal;
-import dev.leasehold.server.inspect.TimersCommand;
 import dev.leasehold.server.replication.log.DamagedDiskException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,12 +53,7 @@ import picocli.CommandLine;
       RepairCommand.Erase.class,
       HistoryCommand.class,
       KeepHistoryCommand.class,
-      ChangesCommand.class,
-      KeepChangesCommand.class,
-      EventsCommand.class,
-      ConsumersCommand.class,
       RestoreKeyCommand.class,
-      TimersCommand.class,
       ExportCommand.class,
       ImportCommand.class,
       ReplaceCommand.class,

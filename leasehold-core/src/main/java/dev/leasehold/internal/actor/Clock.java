@@ -42,10 +42,7 @@ public interface Clock {
     return expiryMillis();
   }
 
-  /**
-   * Returns the time for a key's history and its procedures. If clocks disagree, it is the
-   * coordinator's.
-   */
+  /** Returns the time for a key's history. If clocks disagree, it is the coordinator's. */
   default long historyMillis() {
     return expiryMillis();
   }
@@ -60,9 +57,8 @@ public interface Clock {
 
   /** Returns the present readings, for code that runs on another thread than its actor's. */
   default Clock stopped() {
-    record Stopped(
-        long nanos, long wallMillis, long expiryMillis, long birthMillis, long historyMillis)
+    record Stopped(long nanos, long wallMillis, long expiryMillis, long birthMillis)
         implements Clock {}
-    return new Stopped(nanos(), wallMillis(), expiryMillis(), birthMillis(), historyMillis());
+    return new Stopped(nanos(), wallMillis(), expiryMillis(), birthMillis());
   }
 }

@@ -73,12 +73,13 @@ final class PastWrite<V> implements History.Entry<V> {
 
   @Override
   public History.State<V> before() {
-    return PastState.before(calls, key, write.before(), id());
+    return new PastState<>(calls, key, write.before(), id(), "before " + id());
   }
 
   @Override
   public History.State<V> after() {
-    return PastState.after(calls, key, write.after(), id());
+    History.Id end = new History.Id(id().version(), id().index() + 1);
+    return new PastState<>(calls, key, write.after(), end, "after " + id());
   }
 
   @Override

@@ -497,9 +497,7 @@ final class TableCalls<V> {
           if (change.stamp().supplied() && arguments != null && arguments.hadOtherForms()) {
             call.earlierReceipt =
                 new EarlierReceipt(
-                    first ->
-                        OutdatedTypes.excusing(
-                            Excuse.ALL, () -> arguments.judge(first.fingerprint(), first.proof())));
+                    () -> OutdatedTypes.excusing(Excuse.ALL, arguments::earlierFingerprints));
           }
           return gate.failsFast ? FailFast.guard(call) : call;
         },

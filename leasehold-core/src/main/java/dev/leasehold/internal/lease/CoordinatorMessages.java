@@ -10,7 +10,6 @@ public final class CoordinatorMessages {
           .or(MarkMessages.READER)
           .or(ExpiryMessages.READER)
           .or(HistoryPermitMessages.READER)
-          .or(TimerMessages.READER)
           .or(FleetMessages.READER)
           .or(GatewayMessages.READER);
 

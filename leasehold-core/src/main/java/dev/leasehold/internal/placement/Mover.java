@@ -214,13 +214,8 @@ public final class Mover {
       case NEVER_MOVE -> null;
       case ADAPTIVE -> {
         if (entry.loaded() && isTooSlowFor(traffic, forward)) {
-          if (traffic.isTied(nowNanos)) {
-            // Or the keys that it has met here would draw it back.
-            unhealthyUntilNanos = nowNanos + Tuning.UNHEALTHY_NANOS;
-          }
           yield Reason.LOAD;
-        } else if (behind
-            || (traffic.isTied(nowNanos) && !traffic.hasMajority(forward.fromMember()))) {
+        } else if (behind) {
           yield null;
         } else if (won) {
           yield Reason.TRAFFIC;
@@ -281,7 +276,7 @@ public final class Mover {
     }
   }
 
-  static Traffic trafficOf(Entry entry, long nowNanos) {
+  private static Traffic trafficOf(Entry entry, long nowNanos) {
     if (entry.traffic == null) {
       entry.traffic = new Traffic(0, nowNanos);
     }

@@ -99,8 +99,7 @@ public final class Receipts {
             receipt.id(),
             Fingerprints.markDigest(receipt.fingerprint()),
             receipt.outcome(),
-            digest(ExpiryHeader.strip(result)),
-            receipt.proof());
+            digest(ExpiryHeader.strip(result)));
   }
 
   /** Two checksums with different polynomials, which processors compute at memory speed. */

@@ -41,8 +41,6 @@ final class EntryMerge {
   /** Where one build has an enum, and this one takes any text. */
   private final Set<Pair> mixesTexts = new HashSet<>();
 
-  private final Forms forms = new Forms();
-
   private boolean changed;
 
   private EntryMerge(SchemaEntry entry, BuildFields build) {
@@ -59,7 +57,6 @@ final class EntryMerge {
   static SchemaEntry of(SchemaEntry entry, BuildFields build) {
     EntryMerge merge = new EntryMerge(entry, build);
     merge.place(new Pair(SchemaEntry.TOP, SchemaEntry.TOP), "", false);
-    merge.forms.requireAccepted(entry);
     return merge.changed ? new SchemaEntry(merge.places, entry.rollout()) : entry;
   }
 
@@ -86,9 +83,7 @@ final class EntryMerge {
       }
     }
     for (Line known : entry.at(pair.known)) {
-      if (known.step() != Step.DEFAULT
-          && known.step() != Step.FORM
-          && !(known.step() == Step.RENAMED && names.parts(known))) {
+      if (known.step() != Step.DEFAULT && !(known.step() == Step.RENAMED && names.parts(known))) {
         keep(names, known, path, isRetired(pair, known, converts), lines);
       }
     }
@@ -97,7 +92,7 @@ final class EntryMerge {
       if (isNew && own.step() == Step.CONSTANT && !converts) {
         names.requireFormerText(own, own.pathBelow(path));
       }
-      if (isNew && own.step() != Step.DEFAULT && own.step() != Step.FORM) {
+      if (isNew && own.step() != Step.DEFAULT) {
         changed = true;
         add(pair, own, path, isRetired(pair, own, converts), lines);
       }
@@ -105,44 +100,12 @@ final class EntryMerge {
         names.renaming(own).ifPresent(lines::add);
       }
     }
-    addForms(pair, path, converts, lines);
     Line any = Line.bare(Step.ANY, "");
     if (mixesTexts.contains(pair) && !lines.contains(any)) {
       changed = true;
       lines.add(any);
     }
     return place;
-  }
-
-  /** A line with a new name is held to the forms that it has had under its others. */
-  private void addForms(Pair pair, String above, boolean converts, List<Line> lines) {
-    List<Line> known = entry.at(pair.known);
-    known.stream()
-        .filter(line -> line.step() == Step.FORM)
-        .filter(line -> build.entry.find(pair.own, Step.FORM, line.name()) == null)
-        .forEach(lines::add);
-    for (Line own : build.entry.at(pair.own)) {
-      Line form = own.isStored() ? build.entry.find(pair.own, Step.FORM, own.name()) : null;
-      if (form == null) {
-        continue;
-      }
-      Line same = entry.find(pair.known, Step.FORM, own.name());
-      List<Line> earlier =
-          same != null
-              ? List.of(same)
-              : known.stream()
-                  .filter(own::isAliasOf)
-                  .flatMap(
-                      each -> Stream.ofNullable(entry.find(pair.known, Step.FORM, each.name())))
-                  .toList();
-      boolean isMeant = isRetired(pair, own, converts);
-      if (same != null && !isMeant) {
-        forms.compareSources(known, same, form, own.pathBelow(above));
-      }
-      Line merged = forms.merge(earlier, form, own.pathBelow(above), isMeant);
-      changed |= !merged.equals(same);
-      lines.add(merged);
-    }
   }
 
   private static boolean hasConstants(List<Line> lines) {
@@ -173,9 +136,7 @@ final class EntryMerge {
         && !hasConstants(build.entry.at(own.holds()))) {
       mixesTexts.add(below(known, own));
     }
-    Line reader = own != null || converts ? own : names.readerOf(known);
-    boolean isMeant = converts || (reader != null && isRetired(pair, reader, false));
-    lines.add(line.holding(place(below(known, reader), path, isMeant)));
+    lines.add(line.holding(place(below(known, own), path, converts)));
     Stream.ofNullable(remark).forEach(lines::add);
   }
 
@@ -250,7 +211,7 @@ final class EntryMerge {
     if (!converts && own.step() == Step.CONSTANT) {
       names.requireSameConstant(known, own, path);
     } else if (!converts && own.step() == Step.CLASS) {
-      names.requireSameClass(known, own, path);
+      names.requireNoSwap(known, own, path);
     } else if (!converts && !isKindOfSamples(names.pair(), known, own)) {
       requireSameKind(known, own, path);
     }

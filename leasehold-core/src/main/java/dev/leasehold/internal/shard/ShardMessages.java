@@ -12,7 +12,6 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
-import org.jspecify.annotations.Nullable;
 
 /** What members and the bundled store's shards say to each other. */
 public final class ShardMessages {
@@ -30,11 +29,7 @@ public final class ShardMessages {
   private static final int COMMIT_ATTACHED = 103;
 
   private static final Message.Reader DECLARED =
-      ScanMessages.READER
-          .or(WitnessMessages.READER)
-          .or(HistoryMessages.READER)
-          .or(FeedMessages.READER)
-          .or(TimerMessages.READER);
+      ScanMessages.READER.or(WitnessMessages.READER).or(HistoryMessages.READER);
 
   /** Reads these messages. A shard needs its role's reader, which reads more. */
   public static final Message.Reader READER =
@@ -117,11 +112,10 @@ public final class ShardMessages {
     }
 
     @Override
-    public @Nullable Message at(Level level) {
-      if (CommitForm.isReadable(commit, level)) {
-        return this;
-      }
-      return CommitForm.canDetach(commit) ? new CommitWrites(CommitForm.detached(commit)) : null;
+    public Message at(Level level) {
+      return CommitForm.isReadable(commit, level)
+          ? this
+          : new CommitWrites(CommitForm.detached(commit));
     }
 
     @Override
@@ -192,11 +186,6 @@ public final class ShardMessages {
     @Override
     public int tag() {
       return RECEIPT_FOUND;
-    }
-
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_9) ? this : new ReceiptFound(Proofs.removeFrom(lookup));
     }
 
     @Override

@@ -186,9 +186,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   public List<Figure> figures() {
     return leader == null
         ? List.of()
-        : Stream.of(leader.figures(), state.history.figures(), state.timers.figures())
-            .flatMap(List::stream)
-            .toList();
+        : Stream.concat(leader.figures().stream(), state.history.figures().stream()).toList();
   }
 
   @Override

@@ -55,37 +55,16 @@ class HistoryTest {
         .isEqualTo(List.of(trade(2, 0)));
   }
 
-  /** A member takes any answer of such a gateway to mean that no table keeps its history. */
   @Test
-  void aProcessOf080GetsNoQuickReadOnceATableKeepsHistory() throws Exception {
-    TestMember member = SERVER.member("member");
-    String isAnswered =
-        "select leasehold.read_old_3(lineage, 0, 0, leasehold.server() || ' ' || pg_current_snapshot(),"
-            + " 999, array['players\\377ada'::bytea]) <> '' from leasehold.store";
-    assertThat(SERVER.sql(isAnswered)).containsExactly("t");
-
-    member.client().setHistory(ON);
-
-    assertThat(SERVER.sql(isAnswered)).containsExactly("f");
-  }
-
-  @Test
-  void theStoredSampleOpensWithItsRecordsEntriesAndTimers() throws Exception {
+  void theStoredSampleOpensWithItsRecords() throws Exception {
     SERVER.sql(Files.readString(Path.of("src/test/resources/postgres-v4.sql")));
     TestMember member = SERVER.member("member");
 
     assertThat(member.read("ada").get()).isEqualTo("sword");
-    assertThat(member.client().historySettings())
-        .containsExactlyInAnyOrder(ON, new HistorySetting(TestFeed.NAME, 1, 1, ON.keepMillis(), 1));
+    assertThat(member.client().historySettings()).containsExactly(ON);
     assertThat(newest(member, "ada"))
         .usingRecursiveComparison()
         .isEqualTo(List.of(trade(1, 1), trade(1, 0)));
-    TestFeed feed = new TestFeed(member).drain();
-    assertThat(feed.versionsOf("ada")).containsExactly(1L);
-    assertThat(feed.entries.get(0).body()).asString().isEqualTo("bought");
-    assertThat(member.timers())
-        .usingRecursiveComparison()
-        .isEqualTo(List.of(TimerQueueTest.timer("auction", 9000)));
   }
 
   @Test
@@ -125,7 +104,7 @@ class HistoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"records", "history_tables", "feed_entries", "feed_round", "timer_queue"})
+  @ValueSource(strings = {"records", "history_tables"})
   void aTableTakesNoChangeByHandAndIsRefusedOnceEmptied(String table) throws Exception {
     TestMember running = withTrades(1);
     String emptying = "delete from leasehold." + table;
@@ -179,11 +158,7 @@ class HistoryTest {
   void anErasureReachesMoreArgumentsThanOneStepTakes() throws Exception {
     TestMember member = withTrades(2 * HistoryRemovals.STEP_RECORDS + 1);
 
-    member.client().eraseArguments(TestMember.key("zed"), 2);
-    assertThat(SERVER.sql("select distinct argument_status from leasehold.history"))
-        .containsExactly("kept");
-
-    member.client().eraseArguments(TestMember.key("zed"), 3);
+    member.client().eraseArguments(TestMember.key("zed"), 5);
 
     assertThat(
             SERVER.sql(

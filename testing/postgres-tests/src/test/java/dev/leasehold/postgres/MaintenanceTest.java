@@ -12,7 +12,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -69,7 +68,7 @@ class MaintenanceTest {
       TestServer.await(() -> member.client().read(TestMember.key("bo")).waitNanos() == 0);
       CompletableFuture<String> read;
       CompletableFuture<Boolean> commit;
-      try (Connection operator = SERVER.transaction("select")) {
+      try (Connection operator = transaction("select")) {
         member.claim("cy", 1).get();
         operator.createStatement().execute(rewrite);
         read = member.read("bo");
@@ -96,7 +95,7 @@ class MaintenanceTest {
     Past.FORMAT_2.load(SERVER);
     // With these timeouts, it is always the operator who finds a deadlock, and fails.
     try (Connection operator =
-        SERVER.transaction(
+        transaction(
             "set transaction isolation level repeatable read; set deadlock_timeout = '30s'; select")) {
       SERVER.connect(PostgresStore.at(SERVER.postgres.url() + "&options=-c%20deadlock_timeout=1h"));
       String waitsForOperator =
@@ -131,18 +130,16 @@ class MaintenanceTest {
   void aQuickReadThatWaitedForARewriteGivesNoAnswer(Past past, String level) throws Exception {
     past.load(SERVER);
     SERVER.member("member").create("bo", "sword");
-    SERVER.awaitAlterations();
     String read =
-        "select length(leasehold.read_old_4(lineage, 0, 0, leasehold.server() || ' '"
+        "select length(leasehold.read_old_3(lineage, 0, 0, leasehold.server() || ' '"
             + " || pg_current_snapshot(), 999, array['players\\377bo'::bytea])) from leasehold.store";
     String url = SERVER.postgres.url() + "&options=-c%20default_transaction_isolation=" + level;
     try (Session reader =
         new Session(new Database(() -> DriverManager.getConnection(url), "", false))) {
       assertThat(reader.query(Integer.class, read)).isPositive();
-      int pid = reader.query(Integer.class, "select pg_backend_pid()");
       try (Connection operator =
-          SERVER.transaction("alter table leasehold.rows add noise float default random()")) {
-        var committed = CompletableFuture.runAsync(() -> commitOnceAwaited(operator, pid));
+          transaction("alter table leasehold.rows add noise float default random()")) {
+        var committed = CompletableFuture.runAsync(() -> commitOnceAwaited(operator));
         assertThat(reader.query(Integer.class, read)).isZero();
         committed.get();
       }
@@ -150,9 +147,9 @@ class MaintenanceTest {
     }
   }
 
-  private static void commitOnceAwaited(Connection operator, int waiter) {
+  private static void commitOnceAwaited(Connection operator) {
     try {
-      TestServer.await(() -> !SERVER.sql(WAITING + " and pid = " + waiter).isEmpty());
+      TestServer.await(() -> !SERVER.sql(WAITING + " and locktype = 'relation'").isEmpty());
       operator.commit();
     } catch (Exception e) {
       throw new IllegalStateException(e);
@@ -165,8 +162,7 @@ class MaintenanceTest {
       throws Exception {
     past.load(SERVER);
     TestMember member = SERVER.member("member");
-    try (Connection dump =
-        SERVER.transaction("set transaction isolation level repeatable read; select")) {
+    try (Connection dump = transaction("set transaction isolation level repeatable read; select")) {
       member.commit(write("ada", 7, 2, "later")).get();
       SERVER.sql("call leasehold.finish_upgrade()");
 
@@ -175,27 +171,6 @@ class MaintenanceTest {
       assertThat(rows.getBytes(1)).asString().isEqualTo("sword");
     }
     assertThat(SERVER.sql("select indexrelid from pg_index where indcheckxmin")).isEmpty();
-  }
-
-  @Test
-  void finishingTheUpgradeWaitsForTheLastStepOfAnIndexsBuild() throws Exception {
-    Past.FORMAT_1.load(SERVER);
-    SERVER.member("member");
-    SERVER.awaitAlterations();
-    String mark =
-        "update pg_index set indisvalid = %s where indexrelid = 'leasehold.rows_by_name'::regclass";
-    SERVER.sql(mark.formatted(false));
-
-    var finished = new FutureTask<>(() -> SERVER.sql("call leasehold.finish_upgrade()"));
-    try (Connection lastStep = SERVER.transaction(mark.formatted(true))) {
-      new Thread(finished).start();
-      String waits =
-          "select 1 from pg_stat_activity where query like 'call%' and wait_event in ('PgSleep', 'transactionid')";
-      TestServer.await(() -> finished.isDone() || !SERVER.sql(waits).isEmpty());
-      lastStep.commit();
-    }
-
-    assertThatCode(finished::get).doesNotThrowAnyException();
   }
 
   @ParameterizedTest
@@ -244,7 +219,7 @@ class MaintenanceTest {
         WAITING + " and locktype = 'relation' and mode <> 'ShareUpdateExclusiveLock'";
     TestMember member;
     try (Connection holder =
-        SERVER.transaction(
+        transaction(
             "lock leasehold.rows, leasehold.receipts, leasehold.store in " + mode + " mode")) {
       var starting = CompletableFuture.supplyAsync(() -> SERVER.member("member"));
       while (!starting.isDone()) {
@@ -289,5 +264,13 @@ class MaintenanceTest {
     member.create("ada", "sword");
 
     assertThat(member.read("ada").get()).isEqualTo("sword");
+  }
+
+  /** Runs a statement, and leaves its transaction open. */
+  private static Connection transaction(String sql) throws SQLException {
+    Connection connection = DriverManager.getConnection(SERVER.postgres.url());
+    connection.setAutoCommit(false);
+    connection.createStatement().execute(sql);
+    return connection;
   }
 }

@@ -88,15 +88,16 @@ class OwnDatabaseTest {
   void aCopyThatLacksNothingYetIsRefusedWhileTheOriginalIsInUse(boolean declaredARestore)
       throws Exception {
     // With its connections ended, the running member makes no call until the copy is asked about.
-    SERVER.shutAndCopy("game", "copy");
+    SERVER.sql("alter database game allow_connections false");
+    SERVER.sql(
+        "select pg_terminate_backend(pid, 9000) from pg_stat_activity where datname = 'game'");
+    SERVER.sql("create database copy template game");
     if (declaredARestore) {
       afterRestore("copy");
     }
-    SERVER.allowConnections("game");
+    SERVER.sql("alter database game allow_connections true");
 
-    var copy = new TimelyHeartbeats(PostgresStore.at(SERVER.postgres.url("copy")));
-    assertThatThrownBy(() -> cluster.member(builder -> builder.store(copy)))
-        .hasMessageContaining("Check the URL");
+    assertThatThrownBy(() -> memberOn("copy")).hasMessageContaining("Check the URL");
 
     gold(first).put("ada", 2L);
     assertThat(gold(cluster.member()).get("ada")).isEqualTo(2);

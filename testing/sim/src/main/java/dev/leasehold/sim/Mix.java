@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * @param callerIds the share of writes that bring their own id
  * @param echoes the share of answers that a read at the owner follows at once
  * @param expiring whether writes give keys a time to live
- * @param market whether most calls are transfers between any two keys, some far busier than others
  */
 record Mix(
     int members,
@@ -55,8 +54,7 @@ record Mix(
     double callerIds,
     double echoes,
     List<Faults.Kind> faults,
-    boolean expiring,
-    boolean market) {
+    boolean expiring) {
   static final Duration DAY = Duration.ofHours(24);
 
   private static final long TIMEOUT_NANOS = 3 * SECOND;
@@ -68,10 +66,8 @@ record Mix(
         List.of(
             Request.Kind.GET,
             world.pick(List.of(Request.Kind.LAMBDA, Request.Kind.COMMAND, Request.Kind.TRANSFER))));
-    double lot = random.nextDouble();
-    boolean market = lot >= 0.1 && lot < 0.25;
-    if (lot < 0.25) {
-      // Loans and commits are shared only while transactions crowd in.
+    if (world.chance(0.1)) {
+      // Loans are shared only while transactions crowd in.
       calls.addAll(Collections.nCopies(4 * calls.size(), Request.Kind.TRANSFER));
     }
     List<Faults.Kind> faults =
@@ -102,8 +98,7 @@ record Mix(
         world.pick(List.of(0.0, 0.2, 0.8)),
         world.pick(List.of(0.0, 0.3, 1.0)),
         faults,
-        expiring,
-        market);
+        expiring);
   }
 
   /** A plain cluster, for a scenario that brings its own traffic and faults. */
@@ -136,7 +131,6 @@ record Mix(
         0,
         0,
         List.of(),
-        false,
         false);
   }
 

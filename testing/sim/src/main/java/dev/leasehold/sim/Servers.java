@@ -7,7 +7,6 @@ import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.AddressBook;
-import dev.leasehold.internal.shard.Deliveries;
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Wire;
@@ -100,9 +99,8 @@ final class Servers implements AutoCloseable {
     network.watch(
         packet -> {
           if (packet.body() instanceof ShardMessages.CommitWrites request) {
-            Commit ofRows = Deliveries.removeFrom(request.commit());
-            durable.sent(ofRows);
-            fences.sent(ofRows);
+            durable.sent(request.commit());
+            fences.sent(request.commit());
           }
         },
         World.FOREVER);
@@ -332,7 +330,7 @@ final class Servers implements AutoCloseable {
 
   private void stop(Group<?> group) {
     groups.remove(group);
-    group.mount(false); // A restart that a fault has planned must not bring one back.
+    group.replicas().forEach(Replica::crash);
   }
 
   private <T> Group<T> add(

@@ -58,7 +58,6 @@ public record LeaseholdConnector(
   public Backend connect(int member, World world, Watch watch) {
     LeaseholdBuilder builder =
         builder(access).register(LeaseholdBackend.ADD, LeaseholdBackend.PAY).movePolicy(policy);
-    builder.listen(access.addressOf(member));
     if (tuned) {
       builder
           .maxMemoryBytes(Runtime.getRuntime().maxMemory() / 2)
@@ -68,7 +67,7 @@ public record LeaseholdConnector(
     builder.hooks(new OwnHooks(watch));
     Backend backend =
         new LeaseholdBackend(
-            TimerChains.startMember(builder),
+            builder.start(),
             values.codec(),
             calls == Calls.FUTURES ? null : calls.threads(),
             keepsLoaded);

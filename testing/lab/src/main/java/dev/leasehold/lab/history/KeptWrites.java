@@ -107,10 +107,8 @@ public final class KeptWrites {
     }
     write.placed = true;
     int partner = call.key() == key ? call.toKey() : call.key();
-    boolean isUnnamed =
-        kept.operation() == KeptWrite.UNTOLD || (kept.operation() == 0 && !call.isTransfer());
     if (kept.partner() != partner
-        || (kept.operation() != call.operation() && !isUnnamed)
+        || (kept.operation() != call.operation() && (kept.operation() != 0 || call.isTransfer()))
         || (write.isAcknowledged() && !call.state(key).equals(kept.after()))) {
       throw new Broken(Kind.FORKED_KEY, "its history tells a write as " + kept, call);
     }
