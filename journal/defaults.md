@@ -113,5 +113,4 @@ Of the first 35 cases of `DefaultsTest`, `ConstantsTest` and `FieldsInLeavesTest
 
 - Behind an application's serializer, three things are still unguarded: what an earlier release has left out there, what a class that Jackson writes itself leaves out, and an enum that the serializer's type does not declare.
 - A default that differs between JVMs in more than its order is refused as changed. One that differs in order counts as set in objects that another JVM has made.
-- A subtype that takes the id of one that is removed looks like a renamed class. Only a swap of two ids is refused.
 - An argument or a result has no entry, so each build reads a missing field there by its own code.

@@ -136,7 +136,9 @@ final class EntryMerge {
         && !hasConstants(build.entry.at(own.holds()))) {
       mixesTexts.add(below(known, own));
     }
-    lines.add(line.holding(place(below(known, own), path, converts)));
+    Line reader = own != null || converts ? own : names.readerOf(known);
+    boolean isMeant = converts || (reader != null && isRetired(pair, reader, false));
+    lines.add(line.holding(place(below(known, reader), path, isMeant)));
     Stream.ofNullable(remark).forEach(lines::add);
   }
 
@@ -211,7 +213,7 @@ final class EntryMerge {
     if (!converts && own.step() == Step.CONSTANT) {
       names.requireSameConstant(known, own, path);
     } else if (!converts && own.step() == Step.CLASS) {
-      names.requireNoSwap(known, own, path);
+      names.requireSameClass(known, own, path);
     } else if (!converts && !isKindOfSamples(names.pair(), known, own)) {
       requireSameKind(known, own, path);
     }

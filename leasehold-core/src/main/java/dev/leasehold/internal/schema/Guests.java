@@ -78,12 +78,19 @@ final class Guests {
 
   private Map<String, Guest> guestsAt(Pair pair) {
     Map<String, Guest> guests = new LinkedHashMap<>();
+    Names names = new Names(entry, build.entry, pair);
     for (Line known : entry.at(pair.known())) {
-      if (known.isField()
-          && !build.retired(pair.own()).contains(known.name())
-          && !EntryMerge.hasUnderAnyName(entry, build, pair, known)) {
+      if (!known.isField() || build.retired(pair.own()).contains(known.name())) {
+        continue;
+      }
+      if (!EntryMerge.hasUnderAnyName(entry, build, pair, known)) {
         lacked.add(known);
         guests.put(known.name(), known.asGuest());
+      }
+      Line own = names.underOtherName(known).orElse(null);
+      if (own != null && !own.aliases().contains(known.name())) {
+        String unset = guests.getOrDefault(known.name(), Guest.NEVER_UNSET).json();
+        guests.put(known.name(), new Guest(unset, own.name()));
       }
     }
     return guests;

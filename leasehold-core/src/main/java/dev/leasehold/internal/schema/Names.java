@@ -1,9 +1,11 @@
 package dev.leasehold.internal.schema;
 
+import dev.leasehold.CodecException;
 import dev.leasehold.internal.schema.EntryMerge.Pair;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -24,9 +26,12 @@ record Names(SchemaEntry entry, SchemaEntry build, Pair pair) {
     return build.find(pair.own(), line.step(), line.name()) != null;
   }
 
-  private Stream<Line> others(List<Line> lines, Line own) {
-    return lines.stream()
-        .filter(each -> each.step() == own.step() && !each.name().equals(own.name()));
+  private static Stream<Line> alike(List<Line> lines, Line own) {
+    return lines.stream().filter(each -> each.step() == own.step());
+  }
+
+  private static Stream<Line> others(List<Line> lines, Line own) {
+    return alike(lines, own).filter(each -> !each.name().equals(own.name()));
   }
 
   /** Throws if two lines are one thing to one build, and two things to another. */
@@ -38,15 +43,80 @@ record Names(SchemaEntry entry, SchemaEntry build, Pair pair) {
             .findFirst()
             .orElse(null);
     if (other != null) {
-      throw EntryMerge.refusal(
-          "One build would read %s as %s. %s",
-          own.pathBelow(above),
-          other.pathBelow(above),
-          own.isField()
-              ? "Give a new field a name that no build has as an alias, and in an array the last place"
-              : "Give a new constant or subtype a name that no build has had as an alias. If stored ones are"
-                  + " meant to change, list the field in its class's @Retired");
+      throw confusion(own, other, above);
     }
+    if (own.step() != Step.COLUMN && !isOnlyName(own)) {
+      requireOneChain(own, above);
+    }
+  }
+
+  private boolean isOnlyName(Line own) {
+    Line listed = listed(own);
+    return own.aliases().isEmpty()
+        && (listed == null || listed.aliases().isEmpty())
+        && entry.at(pair.known()).stream().noneMatch(own::isAliasOf);
+  }
+
+  /** Renames may pass through any number of builds, so their ends must be compared too. */
+  private void requireOneChain(Line own, String above) {
+    Synonyms known = knownSynonyms(own);
+    List<Line> joined =
+        alike(entry.at(pair.known()), own)
+            .filter(each -> !Collections.disjoint(known.of(each.name()), namesOf(own)))
+            .toList();
+    for (Line each : joined) {
+      if (!known.of(joined.get(0).name()).contains(each.name())) {
+        throw confusion(joined.get(0), each, above);
+      }
+    }
+    Synonyms renamed =
+        new Synonyms(
+            entry.at(pair.known()).stream()
+                .filter(each -> each.step() == Step.RENAMED)
+                .filter(each -> each.kinds().contains(own.step().name())));
+    for (Line other : others(build.at(pair.own()), own).toList()) {
+      Set<String> former = new HashSet<>(renamed.of(other.name()));
+      former.remove(other.name());
+      if (!Collections.disjoint(former, namesOf(own))) {
+        throw confusion(own, other, above);
+      }
+    }
+  }
+
+  private static Set<String> namesOf(Line line) {
+    return new Synonyms(Stream.of(line)).of(line.name());
+  }
+
+  private Synonyms knownSynonyms(Line like) {
+    return new Synonyms(alike(entry.at(pair.known()), like));
+  }
+
+  /** Returns the build's field that has a line's name as an alias, or null. */
+  @Nullable Line readerOf(Line known) {
+    return underOtherName(known).filter(own -> own.aliases().contains(known.name())).orElse(null);
+  }
+
+  /** Returns the build's field that another build has under a line's name. */
+  Optional<Line> underOtherName(Line known) {
+    if (known.step() != Step.FIELD || isInBuild(known)) {
+      return Optional.empty();
+    }
+    List<Line> own = alike(build.at(pair.own()), known).toList();
+    Set<String> names =
+        new Synonyms(Stream.concat(alike(entry.at(pair.known()), known), own.stream()))
+            .of(known.name());
+    return own.stream().filter(each -> names.contains(each.name())).findFirst();
+  }
+
+  private static CodecException confusion(Line one, Line other, String above) {
+    return EntryMerge.refusal(
+        "One build would read %s as %s. %s",
+        one.pathBelow(above),
+        other.pathBelow(above),
+        one.isField()
+            ? "Give a field no name or alias that another has had, and a new one in an array the last place"
+            : "Give a new constant or subtype a name that no build has had as an alias. If stored ones are"
+                + " meant to change, list the field in its class's @Retired");
   }
 
   private boolean clashes(Line own, @Nullable Line listed, Line known) {
@@ -60,7 +130,7 @@ record Names(SchemaEntry entry, SchemaEntry build, Pair pair) {
                     known.aliases().contains(alias)
                         && (listed == null || !listed.aliases().contains(alias)));
     if (listed != null && !listed.isAliasOf(known) && own.isAliasOf(known)) {
-      return !known.notes().contains(Note.RETIRED);
+      return !knownSynonyms(own).of(own.name()).contains(known.name());
     }
     boolean wereOne =
         listed == null
@@ -123,11 +193,31 @@ record Names(SchemaEntry entry, SchemaEntry build, Pair pair) {
     }
   }
 
+  /** A class that takes the id of a removed one looks like a renamed one, so that is declared. */
+  void requireSameClass(Line known, Line own, String path) {
+    requireNoSwap(known, own, path);
+    Line subtype = build.find(pair.own(), Step.SUBTYPE, own.name());
+    if (subtype != null
+        && !known.kinds().containsAll(own.kinds())
+        && !declaresNewName(known, own.withAliases(subtype.aliases()))) {
+      throw EntryMerge.refusal(
+          "%s is %s in this build, and %s in an earlier one. Give a new subtype a new id. If its class only has"
+              + " a new name, say names = {\"%s\", \"%3$s\"} in @JsonSubTypes.Type",
+          path, String.join("", own.kinds()), Collections.min(known.kinds()), own.name());
+    }
+  }
+
+  private static boolean declaresNewName(Line known, Line own) {
+    return !Collections.disjoint(own.aliases(), known.kinds())
+        || Stream.concat(known.kinds().stream(), own.kinds().stream())
+            .anyMatch(own.name()::equalsIgnoreCase);
+  }
+
   /**
    * A class may take the name of one that is renamed in turn. But two that swap names have more
    * likely swapped ids.
    */
-  void requireNoSwap(Line known, Line own, String path) {
+  private void requireNoSwap(Line known, Line own, String path) {
     for (Line other : others(build.at(pair.own()), own).toList()) {
       Line listed = listed(other);
       if (listed != null
@@ -154,11 +244,7 @@ record Names(SchemaEntry entry, SchemaEntry build, Pair pair) {
                 .anyMatch(other -> other.kinds().containsAll(own.kinds()))
             || others(build.at(pair.own()), own)
                 .anyMatch(other -> known.kinds().containsAll(other.kinds()));
-    boolean isDeclared =
-        !Collections.disjoint(own.aliases(), known.kinds())
-            || Stream.concat(known.kinds().stream(), own.kinds().stream())
-                .anyMatch(own.name()::equalsIgnoreCase);
-    if (moved || !isDeclared) {
+    if (moved || !declaresNewName(known, own)) {
       throw EntryMerge.refusal(
           "%s is %s in this build, and %s in an earlier one. Keep each constant's place and code, and add"
               + " new ones at the end. If it only has a new name, put the former in @JsonAlias",

@@ -301,12 +301,11 @@ class SchemaEntryTest {
         "{'format':1,'places':[[{'step':'VALUE','name':'','holds':1,'kinds':['object']}],"
             + "[{'step':'FIELD','name':'spell','holds':2,'kinds':['text'],'unset':'null'},"
             + ("{'step':'IGNORED','name':'DEFAULT:spell'," + remark)
-            + "{'step':'FIELD','name':'charm','holds':3,'kinds':['text'],'aliases':['spell'],'unset':'null'},"
+            + "{'step':'FIELD','name':'charm','holds':2,'kinds':['text'],'aliases':['spell'],'unset':'null'},"
             + ("{'step':'IGNORED','name':'DEFAULT:charm'," + remark)
             + "{'step':'IGNORED','name':'RENAMED:charm','kinds':['FIELD'],'aliases':['spell']}]"
-            + (",[{'step':'IGNORED','name':'CONSTANT:FIRE','kinds':['FIRE']},"
-                    + "{'step':'IGNORED','name':'CONSTANT:ICE','kinds':['ICE']}]")
-                .repeat(2)
+            + ",[{'step':'IGNORED','name':'CONSTANT:FIRE','kinds':['FIRE']},"
+            + "{'step':'IGNORED','name':'CONSTANT:ICE','kinds':['ICE']}]"
             + "]}";
     openAll(Mage.class, Wizard.class);
     assertThat(SchemaEntry.of(json(sample))).isEqualTo(entry);

@@ -149,12 +149,14 @@ final class Assembly {
     return false;
   }
 
-  private void takeUnknown(Node field) {
+  private void takeUnknown(Node field) throws IOException {
     Guest guest = in.view == null ? null : in.view.guests.apply(shape).get(field.name);
     if (guest == null || !guest.isUnsetAs(field)) {
       extras().unknown.add(field);
     }
-    if (guest == null && !shape.isRow) {
+    if (guest != null) {
+      guest.requireNoRename(shape.type, field);
+    } else if (!shape.isRow) {
       extras().strangers.add(field);
     }
   }

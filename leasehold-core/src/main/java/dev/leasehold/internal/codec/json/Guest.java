@@ -1,16 +1,32 @@
 package dev.leasehold.internal.codec.json;
 
 import dev.leasehold.internal.codec.Setting;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A field that only other builds have.
  *
  * @param json what it holds until one of them sets it
+ * @param ownName the name under which this build has the same field, if it does
  */
-public record Guest(String json) {
+public record Guest(String json, @Nullable String ownName) {
   /** One whose default is no constant. All that is known is that it is no renamed field. */
   public static final Guest NEVER_UNSET = new Guest("");
+
+  public Guest(String json) {
+    this(json, null);
+  }
+
+  /** Throws if passing over a stored one would show this build's field as unset. */
+  void requireNoRename(Class<?> holder, Node stored) throws IOException {
+    if (ownName != null && !isUnsetAs(stored)) {
+      throw new IOException(
+          "A stored %s has '%s' under the name '%s'. Put @JsonAlias(\"%3$s\") on it"
+              .formatted(holder.getName(), ownName, stored.name));
+    }
+  }
 
   /** Returns it as a read notes it. Two classes may have one name with different defaults. */
   public Setting in(Class<?> holder, String name) {

@@ -85,6 +85,11 @@ final class LeafCheck {
           Renames.refuse(each.seen.type(), known.name(), known.type(), each.fields);
         }
       }
+      for (Node field : each.fields) {
+        for (Guest guest : guests(each.seen.type(), field)) {
+          guest.requireNoRename(each.seen.type(), field);
+        }
+      }
       // With a serializer, JSON does not show which class has a field.
       in.unknown(in.binding.types(), each.seen.type(), each.fields);
     }
@@ -255,13 +260,18 @@ final class LeafCheck {
   }
 
   private boolean isUnsetGuest(Class<?> holder, Node field) {
-    List<ObjectShape> outlines = in.binding.outlined.get(holder);
+    List<Guest> guests = guests(holder, field);
+    return !guests.isEmpty() && guests.stream().allMatch(guest -> guest.isUnsetAs(field));
+  }
+
+  /** Returns what each outline of a class takes a field for. */
+  private List<Guest> guests(Class<?> holder, Node field) {
     TableView view = in.view;
-    return view != null
-        && outlines != null
-        && outlines.stream()
-            .map(outline -> view.guests.apply(outline).get(field.name))
-            .allMatch(guest -> guest != null && guest.isUnsetAs(field));
+    return view == null
+        ? List.of()
+        : in.binding.outlined.getOrDefault(holder, List.of()).stream()
+            .map(outline -> view.guests.apply(outline).getOrDefault(field.name, Guest.NEVER_UNSET))
+            .toList();
   }
 
   /** A map's key or the id in a wrapper may have been spelled otherwise. */
