@@ -87,10 +87,15 @@ public final class LocalPostgres implements AutoCloseable {
     return url("postgres");
   }
 
-  /** Returns the JDBC URL of a database, on whichever server is primary. */
+  /**
+   * Returns the JDBC URL of a database, on whichever server is primary.
+   *
+   * <p>The driver skips a host that has refused anyone in this JVM within {@code
+   * hostRecheckSeconds}. With 0 that still covers the present millisecond, so the time is negative.
+   */
   public String url(String database) {
     List<String> hosts = servers.stream().map(server -> "127.0.0.1:" + server.port).toList();
-    return "jdbc:postgresql://%s/%s?user=postgres&targetServerType=primary&hostRecheckSeconds=0"
+    return "jdbc:postgresql://%s/%s?user=postgres&targetServerType=primary&hostRecheckSeconds=-86400"
         .formatted(String.join(",", hosts), database);
   }
 

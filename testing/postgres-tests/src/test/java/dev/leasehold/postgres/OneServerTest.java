@@ -34,8 +34,8 @@ class OneServerTest {
     TestMember first = on("game");
     first.create("ada", "1");
     first.client().store().close();
-    disconnect("datname = 'game'");
-    SERVER.sql("create database copy template game");
+    SERVER.shutAndCopy("game", "copy");
+    SERVER.allowConnections("game");
   }
 
   @Test
@@ -71,7 +71,9 @@ class OneServerTest {
     makeTheCopyFollow();
     TestMember real = on("game");
 
-    assertThatThrownBy(() -> on("copy")).hasMessageContaining("using another server");
+    var copy = new TimelyHeartbeats(PostgresStore.at(SERVER.postgres.url("copy")));
+    assertThatThrownBy(() -> SERVER.connect(memory.of(copy)))
+        .hasMessageContaining("using another server");
 
     assertThat(real.commit(write("ada", 1, 2, "2")).get()).isTrue();
   }
@@ -82,7 +84,8 @@ class OneServerTest {
     on("game");
     PGSimpleDataSource source = new PGSimpleDataSource();
     source.setUrl(SERVER.postgres.url("game") + "&ApplicationName=stray");
-    TestMember stray = new TestMember(SERVER.connect(memory.of(PostgresStore.from(source))));
+    TestMember stray =
+        new TestMember(SERVER.connect(memory.of(new TimelyHeartbeats(PostgresStore.from(source)))));
     List<String> calls = SERVER.sql("copy", "select count(*) from leasehold.calls");
 
     source.setDatabaseName("copy");
@@ -232,10 +235,8 @@ class OneServerTest {
 
   private static void copyAgain() throws SQLException {
     SERVER.sql("drop database copy");
-    SERVER.sql("alter database game allow_connections false");
-    disconnect("datname = 'game'");
-    SERVER.sql("create database copy template game");
-    SERVER.sql("alter database game allow_connections true");
+    SERVER.shutAndCopy("game", "copy");
+    SERVER.allowConnections("game");
   }
 
   /** It then seems to have every call of the original's, as a replica without lag does. */

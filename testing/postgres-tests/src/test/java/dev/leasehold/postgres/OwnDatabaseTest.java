@@ -88,16 +88,15 @@ class OwnDatabaseTest {
   void aCopyThatLacksNothingYetIsRefusedWhileTheOriginalIsInUse(boolean declaredARestore)
       throws Exception {
     // With its connections ended, the running member makes no call until the copy is asked about.
-    SERVER.sql("alter database game allow_connections false");
-    SERVER.sql(
-        "select pg_terminate_backend(pid, 9000) from pg_stat_activity where datname = 'game'");
-    SERVER.sql("create database copy template game");
+    SERVER.shutAndCopy("game", "copy");
     if (declaredARestore) {
       afterRestore("copy");
     }
-    SERVER.sql("alter database game allow_connections true");
+    SERVER.allowConnections("game");
 
-    assertThatThrownBy(() -> memberOn("copy")).hasMessageContaining("Check the URL");
+    var copy = new TimelyHeartbeats(PostgresStore.at(SERVER.postgres.url("copy")));
+    assertThatThrownBy(() -> cluster.member(builder -> builder.store(copy)))
+        .hasMessageContaining("Check the URL");
 
     gold(first).put("ada", 2L);
     assertThat(gold(cluster.member()).get("ada")).isEqualTo(2);

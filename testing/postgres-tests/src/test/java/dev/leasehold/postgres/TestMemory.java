@@ -49,7 +49,7 @@ final class TestMemory implements ClusterMemory, AnchorKeeper {
     state = other.state;
   }
 
-  Store.Provider of(PostgresStore store) {
+  Store.Provider of(Store.Provider store) {
     return (cluster, retention, engine) -> store.open(cluster, retention, engine, this);
   }
 

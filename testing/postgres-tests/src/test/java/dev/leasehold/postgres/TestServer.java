@@ -26,7 +26,6 @@ import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.postgresql.ds.PGSimpleDataSource;
-import org.postgresql.util.PSQLState;
 
 /**
  * A primary, by default with a synchronous standby, for a test class, with an empty store for each
@@ -61,17 +60,14 @@ final class TestServer
 
   @Override
   public void beforeEach(ExtensionContext context) throws SQLException {
-    // An index that the last test's member began goes on being built, and can deadlock with this.
-    while (true) {
-      try {
-        sql("drop schema if exists leasehold cascade");
-        return;
-      } catch (SQLException e) {
-        if (!PSQLState.DEADLOCK_DETECTED.getState().equals(e.getSQLState())) {
-          throw e;
-        }
-      }
-    }
+    dropSchema();
+  }
+
+  void dropSchema() throws SQLException {
+    // An index that a member began goes on being built, and can collide with this.
+    runDespite(
+        "deadlock detected|tuple concurrently (updated|deleted)",
+        "drop schema if exists leasehold cascade");
   }
 
   @Override
@@ -153,6 +149,35 @@ final class TestServer
     return run(postgres.url(database), sql);
   }
 
+  /** Copies a database, which takes no connection from then until {@link #allowConnections}. */
+  void shutAndCopy(String database, String copy) throws SQLException {
+    sql("alter database " + database + " allow_connections false");
+    // A connection that was let in just before may not be listed yet, and then outlives one round.
+    runDespite(
+        ".* is being accessed by other users",
+        "select pg_terminate_backend(pid) from pg_stat_activity where datname = '" + database + "'",
+        "create database " + copy + " template " + database);
+  }
+
+  void allowConnections(String database) throws SQLException {
+    sql("alter database " + database + " allow_connections true");
+  }
+
+  private void runDespite(String passing, String... statements) throws SQLException {
+    while (true) {
+      try {
+        for (String statement : statements) {
+          sql(statement);
+        }
+        return;
+      } catch (SQLException e) {
+        if (!Link.reason(e).matches(passing)) {
+          throw e;
+        }
+      }
+    }
+  }
+
   /** Waits until a process has made the changes that it makes in the background. */
   void awaitAlterations() throws Exception {
     String indexes =
@@ -165,8 +190,8 @@ final class TestServer
     List<String> column = new ArrayList<>();
     try (Connection connection = DriverManager.getConnection(url);
         Statement statement = connection.createStatement()) {
-      if (sql.matches("(?s)\\s*(create database|create user|grant) .*")) {
-        // A store that opens next asks the standby too, where it must exist by then.
+      if (sql.matches("(?s)\\s*((create|alter) (database|user|role)|grant|revoke) .*")) {
+        // A store that opens next asks the standby too, where this must hold by then.
         statement.execute("set synchronous_commit = remote_apply");
       }
       if (statement.execute(sql)) {

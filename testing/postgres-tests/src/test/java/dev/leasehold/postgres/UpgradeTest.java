@@ -24,7 +24,7 @@ class UpgradeTest {
   void theDataIsKeptAndNoOldProcedureIsLeft(Past past) throws Exception {
     SERVER.member("new").client().store().close();
     List<String> present = routines();
-    SERVER.sql("drop schema leasehold cascade");
+    SERVER.dropSchema();
     past.load(SERVER);
 
     assertThat(open().read("ada").get()).isEqualTo("sword");
