@@ -145,6 +145,11 @@ IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'leasehold.rows'::regcl
     -- The build of an index gives way to this, and no call queues behind it.
     SET LOCAL lock_timeout = '2s';
     LOCK leasehold.rows IN SHARE UPDATE EXCLUSIVE MODE;
+    -- A build lets the table go before its last commit, and a rewrite would then fail on the index's entry.
+    WHILE EXISTS (SELECT FROM pg_index i JOIN pg_locks l ON l.transactionid = i.xmax
+                  WHERE i.indrelid = 'leasehold.rows'::regclass AND NOT i.indisvalid) LOOP
+      PERFORM pg_sleep(0.01);
+    END LOOP;
     SET LOCAL lock_timeout = '1s';
     PERFORM leasehold.lock_table('leasehold.rows');
     DROP FUNCTION leasehold.era;
