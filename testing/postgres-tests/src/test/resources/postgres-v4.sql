@@ -931,7 +931,7 @@ BEGIN
   COMMIT;
 END $$;
 
-CREATE FUNCTION leasehold.read_old_3(known_lineage uuid, caller_now_millis bigint, retention_millis bigint, old_snapshot text, max_row_bytes integer, keys bytea[]) RETURNS bytea
+CREATE FUNCTION leasehold.read_old_4(known_lineage uuid, caller_now_millis bigint, retention_millis bigint, old_snapshot text, max_row_bytes integer, keys bytea[]) RETURNS bytea
     LANGUAGE plpgsql STABLE
     SET search_path TO 'leasehold'
     SET enable_seqscan TO 'off'

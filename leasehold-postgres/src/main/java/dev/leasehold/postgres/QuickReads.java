@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads old rows through the function {@code read_old_3}, which waits for no disk, standby or
+ * Reads old rows through the function {@code read_old_4}, which waits for no disk, standby or
  * coordinator. A read that it cannot answer is passed on, to be answered by a call that does wait.
  */
 final class QuickReads implements Lane.Work<QuickReads.Read> {
@@ -42,7 +42,7 @@ final class QuickReads implements Lane.Work<QuickReads.Read> {
       byte[] answer =
           session.query(
               byte[].class,
-              "SELECT leasehold.read_old_3(?, ?, ?, ?, ?, ?)",
+              "SELECT leasehold.read_old_4(?, ?, ?, ?, ?, ?)",
               database.lineage(),
               System.currentTimeMillis(),
               retention.get().toMillis(),

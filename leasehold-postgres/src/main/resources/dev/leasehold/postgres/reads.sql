@@ -8,7 +8,7 @@
 --
 -- It is one plain query, so its snapshot is older than its locks at any isolation level. If the rows
 -- have been rewritten in between, the snapshot shows their former file, and it answers nothing.
-CREATE OR REPLACE FUNCTION leasehold.read_old_3(
+CREATE OR REPLACE FUNCTION leasehold.read_old_4(
   known_lineage uuid, caller_now_millis bigint, retention_millis bigint, old_snapshot text,
   max_row_bytes integer, keys bytea[]) RETURNS bytea LANGUAGE plpgsql STABLE
 SET search_path = leasehold SET enable_seqscan = off SET enable_bitmapscan = off
@@ -43,6 +43,20 @@ BEGIN
       AND EXISTS (SELECT FROM leasehold.rows WHERE key = '\xffff')
       AND (SELECT relfilenode = pg_relation_filenode(oid) FROM pg_class
            WHERE oid = 'leasehold.rows'::regclass)), '');
+END $$;
+
+-- What a process of 0.8.0 calls. A member takes any answer of such a gateway to mean that the database
+-- has nothing of format 4. So it is then sent on to load_3, where only_in refuses it.
+CREATE OR REPLACE FUNCTION leasehold.read_old_3(
+  known_lineage uuid, caller_now_millis bigint, retention_millis bigint, old_snapshot text,
+  max_row_bytes integer, keys bytea[]) RETURNS bytea LANGUAGE plpgsql STABLE
+SET lock_timeout = '2s'
+AS $$
+BEGIN
+  IF (SELECT format FROM leasehold.store WHERE only_row) <= 3 THEN
+    RETURN leasehold.read_old_4(known_lineage, caller_now_millis, retention_millis, old_snapshot, max_row_bytes, keys);
+  END IF;
+  RETURN '';
 END $$;
 
 -- Answers the last key looked at, unless the range has ended, and then the rows that have a value.

@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -130,16 +131,18 @@ class MaintenanceTest {
   void aQuickReadThatWaitedForARewriteGivesNoAnswer(Past past, String level) throws Exception {
     past.load(SERVER);
     SERVER.member("member").create("bo", "sword");
+    SERVER.awaitAlterations();
     String read =
-        "select length(leasehold.read_old_3(lineage, 0, 0, leasehold.server() || ' '"
+        "select length(leasehold.read_old_4(lineage, 0, 0, leasehold.server() || ' '"
             + " || pg_current_snapshot(), 999, array['players\\377bo'::bytea])) from leasehold.store";
     String url = SERVER.postgres.url() + "&options=-c%20default_transaction_isolation=" + level;
     try (Session reader =
         new Session(new Database(() -> DriverManager.getConnection(url), "", false))) {
       assertThat(reader.query(Integer.class, read)).isPositive();
+      int pid = reader.query(Integer.class, "select pg_backend_pid()");
       try (Connection operator =
           transaction("alter table leasehold.rows add noise float default random()")) {
-        var committed = CompletableFuture.runAsync(() -> commitOnceAwaited(operator));
+        var committed = CompletableFuture.runAsync(() -> commitOnceAwaited(operator, pid));
         assertThat(reader.query(Integer.class, read)).isZero();
         committed.get();
       }
@@ -147,9 +150,9 @@ class MaintenanceTest {
     }
   }
 
-  private static void commitOnceAwaited(Connection operator) {
+  private static void commitOnceAwaited(Connection operator, int waiter) {
     try {
-      TestServer.await(() -> !SERVER.sql(WAITING + " and locktype = 'relation'").isEmpty());
+      TestServer.await(() -> !SERVER.sql(WAITING + " and pid = " + waiter).isEmpty());
       operator.commit();
     } catch (Exception e) {
       throw new IllegalStateException(e);
@@ -171,6 +174,27 @@ class MaintenanceTest {
       assertThat(rows.getBytes(1)).asString().isEqualTo("sword");
     }
     assertThat(SERVER.sql("select indexrelid from pg_index where indcheckxmin")).isEmpty();
+  }
+
+  @Test
+  void finishingTheUpgradeWaitsForTheLastStepOfAnIndexsBuild() throws Exception {
+    Past.FORMAT_1.load(SERVER);
+    SERVER.member("member");
+    SERVER.awaitAlterations();
+    String mark =
+        "update pg_index set indisvalid = %s where indexrelid = 'leasehold.rows_by_name'::regclass";
+    SERVER.sql(mark.formatted(false));
+
+    var finished = new FutureTask<>(() -> SERVER.sql("call leasehold.finish_upgrade()"));
+    try (Connection lastStep = transaction(mark.formatted(true))) {
+      new Thread(finished).start();
+      String waits =
+          "select 1 from pg_stat_activity where query like 'call%' and wait_event in ('PgSleep', 'transactionid')";
+      TestServer.await(() -> finished.isDone() || !SERVER.sql(waits).isEmpty());
+      lastStep.commit();
+    }
+
+    assertThatCode(finished::get).doesNotThrowAnyException();
   }
 
   @ParameterizedTest
