@@ -5,20 +5,32 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 
 ## Members and their calls
 
+- ["Reused" is said only on proof](argument-forms.md)
 - [What callers do with their threads](callers-threads.md)
+- [Checks on the way to 0.9.0](checks-0.9.0.md)
 - [What no rule on clocks can mend](clocks-that-cannot-tell.md)
+- [The member sends each shard its part (not released)](direct-commit.md)
 - [The member's engine, rebuilt](engine.md)
 - [Which clock ends a key](expiry-clock.md)
 - [Expiry](expiry.md)
+- [The feed: the members' half](feed.md)
+- [How a shard keeps feeds and timers](feeds-and-timers-in-the-shard.md)
 - [The first touch of a key](first-touch.md)
+- [Refusing every change that is not known to be safe](forms.md)
 - [Forward or move](forward-or-move.md)
+- [What was built after 0.9.0's candidate, and held back](held-back.md)
 - [Leases, and what fences an old owner](lease-fencing.md)
 - [Reading a key while a transaction commits on it](loan-promises.md)
+- [Transfers among several busy keys](market.md)
+- [A caller's name is checked inside its commit (not released)](names-in-the-commit.md)
 - [Outcomes: never telling a caller what is not so](outcomes.md)
 - [Showing that a process cannot work](problems.md)
 - [Copies of keys that everyone reads](read-copies.md)
 - [Receipts: where a write's outcome is kept](receipts.md)
 - [Shared loans: two hot keys, and many keys at once](shared-loans.md)
+- [Checking a history that fits on no host](split-check.md)
+- [1,000 members, 20 million keys and 2 million calls a second](thousand-members.md)
+- [Timers that apply once](timers.md)
 - [Transactions: lending, and the order of keys](transactions.md)
 - [A suspension that the wall clock hides](two-clocks.md)
 - [Watching a key](watches.md)
@@ -48,6 +60,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 ## PostgreSQL
 
 - [Recording every call to PostgreSQL](anchor.md)
+- [Feeds and timers on PostgreSQL](feeds-and-timers-on-postgres.md)
 - [Where a call through a gateway waits](gateway-batches.md)
 - [Gaps that grow with the batch](gateway-gaps.md)
 - [Sixteen busy members through a gateway](gateway-rate.md)
@@ -101,6 +114,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 ## Overload
 
 - [Waiting must cost less than working](closed-loop.md)
+- [Where a cold fleet's calls fail](cold-fleet-traced.md)
 - [A fleet that starts cold at full rate](cold-fleet.md)
 - [Many owners at once, and a rolling restart](mass-takeover.md)
 - [Overload](overload.md)

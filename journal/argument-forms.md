@@ -1,0 +1,53 @@
+# "Reused" is said only on proof
+
+## The problem
+
+A retry and a reused id are told apart by a checksum of the arguments' bytes, and a deploy can change those bytes. Four fixes ([1](bugs/retry-says-reused.md), [2](bugs/retry-still-reused.md), [3](added-fields.md), [4](bugs/retry-by-name.md))
+each guessed at a *lasting* form that no deploy would change, and each left cases. The last were a renamed constant, an alias and a field added in one deploy, a fraction as a map's key on another JDK, and any receipt of an earlier release.
+A true retry was then told that its id was reused.
+
+## The design
+
+Different sums prove different arguments only if both were made in the same form. So a receipt now says which form that was (`FormMark`), in the 33 bits that the lasting sum had. The canonical sum stays, because members of earlier releases compare it.
+An owner still answers "reused" whenever the sums differ. The caller then reads the receipt, and judges (`Arguments.judge`).
+If a deploy can change the form, the receipt also has a *proof* of 8 bytes: 32 bits of the call and its keys, and 32 of the arguments' Java state. Both stores keep it after the bytes that earlier releases read.
+
+| The receipt has | The call is |
+|---|---|
+| The same canonical sum | A retry |
+| Another time, procedure or key | Reused |
+| The same form | Reused. If the application's code writes any part, the state must differ too |
+| This form less up to three neighbouring fields of one class | Reused if the other fields differ, and otherwise a retry |
+| Any other form | A retry |
+| No form, or no proof where one is needed, since an earlier release had a hand in it | A retry if one of its sums is this argument's without some fields, or under its aliases. Otherwise it hears the first outcome with no result, as after `erase` |
+
+The form (`ArgumentForm`) is a digest of a JSON type's names, order, kinds, constants and defaults, and of its mapper's settings. It has the JDK's and Jackson's versions if the type has a fraction, a map or a converted leaf.
+Where the application's code writes a part, it has the class files that this code reaches. The plain codecs and Protocol Buffers have one form for ever.
+A fact too many in the form costs only the detection of a reused id across that deploy. In a lasting form, a mistake either way was a wrong answer.
+
+Some bytes differ within one build: a cipher's, a hashed order that a getter shows, or whatever follows a setting, such as a key that has been changed. The state covers all of those.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A fifth lasting form, with a first name for constants | It mends one case |
+| Keep the argument in the receipt, and let the retry's build decode it | Exact for every change that stored values survive. But each `put` would store its value twice, for a day |
+| A digest of each field in the receipt | It compares any fields that two builds share, at 8 bytes for each field of each receipt |
+| Share the 33 bits among the call (14), the form (18) and, where needed, the state (12) | Built first, since no message or store changes. A retry was called reused once in 4,000 to 15,000 changes of class, some reuses were missed as often, and a changed setting was not covered. A review refused it |
+| The proof as a second receipt, under a derived id | No store changes, but PostgreSQL would insert two rows for one |
+| A sum of the texts and numbers alone, with no names | One more guess: a removed or a derived field changes it. |
+| Withhold the result whenever the forms differ | No request passes for another, but a correct program loses its result to a renamed field, which 0.7.2 gave it |
+| Give the result of any earlier release's receipt | It records no procedure, so a refund could return what a charge had |
+| **The form's digest, and the narrower forms tried by the caller** | Chosen |
+
+## What it costs
+
+- Another request of the same procedure, on the same keys, under the same name and time, passes for the retry if a deploy between them has changed the form other than by adding fields. It does not run.
+  0.7.2 noticed more of these. With a changed default no design can: the true retry and the other request are the same object (`ReuseAfterChangedClassPassesAsRetry`).
+- Two canonical sums have 28 bits, where plain arguments had 32.
+- An argument with a part that reflection cannot read has no digest of its state, and goes by its bytes.
+
+A write under an id no longer builds a tree of its JSON argument, unless that has a set or a map. It encodes it a second time only where the application's code takes part.
+
+`LastingForm`, `Trimming` and `ShownSets` are gone. `SampledDefault` stays, since the canonical bytes of a class with `@JsonInclude` depend on it.

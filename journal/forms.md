@@ -1,0 +1,50 @@
+# Refusing every change that is not known to be safe
+
+## The problem
+
+A table's [entry](table-entries.md) listed what we thought could change, and admitted all else. Three testers in a row found 10, 13 and 17 ways past it or its neighbours
+([their finds](testers-0.9.0.md)). The last open ones: a changed time zone read each instant nine hours early, a changed pattern read 2 January as 1 February,
+a default behind a serializer went from 3 to 5, and an ordinal that a getter stored named another constant.
+
+A reading is checked by encoding it again. That proves it right only if the reader encodes as the writer did. So the entry must know all that decides how a build encodes.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Add the pattern and the zone to the list | The next tester takes a mix-in or a module |
+| One digest of the mapper and all classes | Adding a field would be refused, and the message could name nothing |
+| Keep a real value in the entry, and have each new build read it | It sees outside settings too. But it copies a player's data to where `erase` does not reach, comes after `table(...)`, and 1 January passes a swap of day and month |
+| Record handlers by class name | Refuses a move, and admits an edit: wrong both ways |
+| Record the mapper's settings and modules for the whole table | Refuses a module that no field uses. It also misses `new LocalDateSerializer(formatter)`, which no setting shows |
+| **A form for each field: follow its type through all that it can hold, and stop only where the entry has lines** | Chosen (`FormSurvey`) |
+
+The first five were rejected on paper.
+
+## What a form has
+
+- **Annotations,** but for a list of safe ones. An unknown one counts. Attributes at their defaults do not, so a newer Jackson changes nothing.
+- **Leaves that Jackson writes:** the format in effect, and what it writes for a fixed value. So modules count by their effect. Only the digits are kept, since JDKs differ in "Sep" and "Sept".
+- **The application's code:** a digest of its instructions with calls followed in place, and with no names of its classes or methods. It leaves out what compilers differ in:
+  `String.valueOf` before a concatenation, the exception of an exhaustive switch, and whether a switch on an enum has a table. Cases go by their constants' names, since a swap of two cases changes only that table.
+- **What is behind that code,** one fact for each field, default and constant. A build may add facts or lack some. Both at once may be a rename that hides a change.
+  These classes are described with a second mapper, since a serializer may write them by hand and must not be refused for rules that do not concern it.
+
+This replaced the list of enums that a closed leaf's type declares, which went by both path and simple name in the hope that a deploy would keep one.
+A default that has no JSON now has a digest of its fields in the entry. Before, two such defaults were equal in being unknown.
+
+## Accepting a change
+
+`@Retired` already excused a field, but for good, with its read checks, and never for a whole value. An annotation with a code would travel with the build, but needs a class to stand on.
+`schema --accept CODE` serves for every type, and for exactly the changes that were named. Its price is one command in each cluster after each edit of a serializer, or of a library's method that one calls.
+
+## Tests
+
+`FormsTest` compiles 35 pairs of builds that must be refused and 15 that must be admitted. Each refused one is also compiled into another package, which must change nothing.
+One sample of each sort of fact is fixed in `stored.txt`. It came out the same when compiled and run on JDK 17 and on 25, and with Jackson 2.16.
+
+## What is left
+
+- [What an earlier release never recorded](bugs/unrecorded-by-earlier-release.md).
+- A setting that the application's code fetches from outside as it runs. A unit from a file and a cipher's key from a file are the same code, and the key must be free to change.
+- A change in the meaning of a plain number, which is in no class that the codec sees.

@@ -1,0 +1,24 @@
+# What was built after 0.9.0's candidate, and held back
+
+The commit cf6acddc has the feed, timers, shared commits for markets, fields' forms, receipts with a proof, the lab's split check, and fixes for erasure, history's ageing and old callers.
+None of that is in 0.9.0. The journal's pages on those subjects describe that commit. To go on, restore its tree.
+
+It was held back for these reasons. The programs are in [a patch](held-back-programs.patch).
+
+| Find | Cause, and an untried fix |
+|---|---|
+| `RetryIsAnsweredByAnotherKeysCommit`: a retry succeeds before its write is sent | A batch now has several leads, and `KeyState.committing` goes by the id alone. Ask the open batch first |
+| `NewConsumerIsNotToldOfLoss`, `ForEachSkipsItemsThatLeave` | A part with no cursor reports no gap. Pin a cursor before delivering |
+| Four changed classes are admitted and misread: a serializer's setting that is no scalar, code behind an interface, a transient format, a zone with summer time | The form still skips what it cannot describe. It should refuse |
+| `SubtypeTakesIdOfLivingOne`, which 0.9.0 has too | An id that spells a class's name counts as a declared rename, even while that class is still there |
+| `HungTimersStopTheirCommand`, `SendToDownShardHoldsOthers`, `RemovedShardRaisesFalseGap` | They lose nothing |
+| `SlowStoreTest` fails 3 of its 8 seeds | The test had passed by its seeds: an earlier commit that passes them fails 3 of 10 others. In the one trace read, a transfer waited 1.3 s before it borrowed from a table of which its owner had seen no value. `Host.bytesToGather` counts such a value as 1 MiB. Let `LikelySize.admitsProbe` pass a trickle |
+| `sim --feed` ended with "no history" for seed 88 of 136e75a2 | Not traced |
+| The first timer during a roll from a gateway of 0.8.0 stalled for 22 s once, and a read lacked a send | Not traced. A loss is not ruled out |
+
+Most of these were found late, because the changes had landed without the whole of the simulation's scenarios.
+
+The lab's scripts ran on nine machines of 2 cores with TLS: 303,838 calls at 3,000 a second, checked in parts, with no violation. [The large run](thousand-members.md) was not made.
+
+Two records of clients' requests were taken on that code. An upgrade from 0.8.0 on PostgreSQL (seed 93702) had no wrong answer in 677,279 calls, and one spell of unavailability after all coordinators were paused.
+One from 0.7.2 (93701) did not finish: a shard that it added before the upgrade never began.

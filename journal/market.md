@@ -1,0 +1,78 @@
+# Transfers among several busy keys
+
+## The problem
+
+On the lab's `market`, 0.7.2 holds 1,000 transfers a second and does about 5,000 at most, though it holds 50,000 into one key. The target was 150,000 at a p99 of 25 ms. **It was missed:** the peak is now about 75,000, at a p99 of over a second.
+
+Each lead had its own chain of commits, and [borrowed](transactions.md) the other key for a whole commit, even from its own member. P9 held a thread's next transfer meanwhile, unless both had the same lead.
+A throw-away build of 0.7.2 told the causes apart, in single runs of 4 s on 12 or 24 shared cores, with no faults, reads or moves:
+
+| Change | Transfers a second |
+|---|---|
+| None | 5,300 |
+| All keys at one owner | 5,100 |
+| The truly hotter key leads | 6,700 |
+| One shard | 6,500 |
+| P9 off | 15,000, at a p99 of 1.2 s |
+| P9 off, one owner and the hotter lead | 33,800 |
+| One owner with one chain, P9 off | 49,700 of 50,000 |
+| The same, with P9 kept as an ordered stream | 80,000 at a p99 of 24 ms; 96,000 at most |
+
+So the three changes below pay only together. They were not measured apart again.
+
+## Keys of one owner share commits
+
+| Option | Verdict |
+|---|---|
+| One chain for each member | The simplest. But a dead shard or a rejected commit would stop all of its transactions, and a busy key is never clean enough to join. Not built |
+| **A transaction merges the open batches of its keys** | Chosen. A batch is sent once none of its keys has a commit out |
+
+- Once the first commit that a batch waits for has landed, it takes no key with a later one out. Newcomers could otherwise keep it waiting for ever.
+- Batches that share a key are given up together, and all their owned keys are fenced (`Chain`). So is a chain that is stuck for a second while calls wait.
+- All keys of a commit are hidden before the first is published, or a reader could see half of a transfer.
+- A transaction does not hold its other owned keys. It queues at whichever is busy, and after 12 turns borrows them in their order.
+- A loan is a key of the chain like any other, so all leads share it. That replaced the separate chains of transactions that borrow every key.
+
+## A forward names an earlier write on each key
+
+The owner runs it once those have run, and only if it shares a key's draft with each one's batch, so that they fail together. Otherwise it waits for their outcome.
+An owner of an earlier release is sent such a write as before. The ring of 1,024 ended writes became an exact set of bits, since at these rates callers' numbers would overwrite each other.
+
+## Keys meet at one owner
+
+| Option | Verdict |
+|---|---|
+| One home for a table | Gathers at once, but takes players from their processes, and joins separate markets. Not built |
+| A key goes where most of its transactions run | On paper the second busiest key never moves, since it leads most of its own |
+| **A borrower invites the key, and the one in less busy company moves** | Chosen (`Meetings`). Its owner's own calls vote against. A member keeps 32,768 invited keys at most |
+
+In the simulation, at 50,000 a second on 9,600 keys that start spread over 16 members, the first second's p99 was 185 ms and the next one's 49. With Zipf 1.1 they were 827 and 69, with four markets 219 and 108, and with 64 members 316 and 32.
+The second after the busy set changed had 469. Its logs stall for up to 100 ms now and then, and CPU is free.
+
+## Figures
+
+    ./leasehold lab sweep market --members 16 --rate 40000 --warm-up 20 --seconds 4 --rates 75000,110000,150000
+
+Single sweeps on 32 cores with two shards. The warm-up was short, and 0.7.2 was not run beside them. No violation was found, but the check of the `market` sweep was cut off by a time limit.
+
+| Workload | Offered | Achieved | Write p50 and p99, ms |
+|---|---|---|---|
+| `market`, the warm-up's last 5 s | 40,000 | 40,000 | p99 135 |
+| `market` | 75,000 | 75,300 | 872, 1,212 |
+| | 110,000 | 68,900 | Calls fail |
+| | 150,000 | 28,400 | Calls fail |
+| `market-shifting`, 12 s | 75,000 | 62,900 | Calls fail |
+| `market-flat` | 50,000 | 16,400 | Calls fail |
+| | 75,000 | 12,800 | Calls fail |
+
+An earlier build, which still lent keys to itself, achieved 75,000, 83,800 and 18,600 on `market`, and 19,100 and 13,000 on `market-flat`.
+All processes together used 8 cores on `market`, so the limit is probably the owner's one thread. It was not profiled, and nothing was done about its cost.
+The throw-away build spent 9 µs on a transfer there: 23% in the function and codec, 19% on receipts, 16% in decoding and look-ups, and 6% on the clock.
+In a small run of `market-flat`, three transfers in ten still needed a loan. `markets` and 128 members were not run on real processes.
+
+## What went wrong
+
+- The owner's own threads still lent their keys ahead, to itself, which stopped the chain several hundred times a second.
+- Transfers between two cooler keys took about 2,000 commits a second of their own, at 12,000 transfers. They now join the market's open batch. That change's gain was not measured.
+- A commit that checks names went to its first key's shard, which could not look up a name on another shard, and redirected it for ever. With one owned key in a commit, the first key had always had the name.
+- The simulated market seemed to collapse, because its loading wrote the simulation's bulky values.
