@@ -111,6 +111,6 @@ Of the first 35 cases of `DefaultsTest`, `ConstantsTest` and `FieldsInLeavesTest
 
 ## What is left
 
-- Behind an application's serializer, three things are still unguarded: what an earlier release has left out there, what a class that Jackson writes itself leaves out, and an enum that the serializer's type does not declare.
+- What is behind an application's serializer was left unguarded here. [Forms](forms.md) cover it, and have replaced the list of a closed leaf's enums.
 - A default that differs between JVMs in more than its order is refused as changed. One that differs in order counts as set in objects that another JVM has made.
 - An argument or a result has no entry, so each build reads a missing field there by its own code.

@@ -87,7 +87,7 @@ An entry for Protocol Buffers would mend that. What the checks add to an ordinar
 | A caller on 0.8.0 sends no terms, which was taken for "missed nothing" | Its call is returned to it if it removes a value or an added field. Returning every change of one would move hot keys all through an upgrade, so a procedure that overwrites one still runs. So does one that removes a nested field which no entry lists as added |
 | An old member read an unset field before its watch had shown the entry, and its puts were refused: for good, if two classes had the name | Such a write goes to the engine, which reads the entry first. A missed field is noted with its class |
 | Beside a member of 0.8.0, each held write waited a second for its answer | Only the first does |
-| A retry after `--retire` gets its first result, which counts as a read in part again (`RetryUndoesRetirement`) | Open. A response does not say whether it comes from a receipt that is older than the retirement. Retiring again ends it |
+| A retry after `--retire` gets its first result, which counts as a read in part again (`RetryUndoesRetirement`) | A response does not say how old its receipt is. So the member then reads the entry, and a field that is still held after its retirement is excused. Its writes are refused only during that read. The entry that it already has may be older than the result, and so proves nothing |
 | A result was booked as a read of the first table with its class, so retiring the field in the second ended nothing | The number of spaces after a result says which key keeps it |
 
 ## Wrong guesses

@@ -29,11 +29,11 @@ The writes that share a commit share one stored record, so a hot key pays for it
 
 `HistoryBench` files commands that change 8 bytes. 50 million take 122 B each, and 51 B in RocksDB's files. 100 million were not tried, for lack of disk.
 
-**For the feed,** each stored record has a *position*: a counter of the shard, which a move or a restore raises to its source's. So within any range of keys the positions
-rise in the order of commit, through every change of shape, and a cursor can be one position for each range. The byte after the period says what a record is.
-A third kind there, keyed by position, would be the feed's index. It can be derived from the records that exist, and would be dropped with their period.
+The feed was to be an index of these records, by a counter in each. It became [a log of its own](feeds-and-timers-in-the-shard.md), and the counter went.
 
 ## Age
+
+The clocks of this section were later [replaced by counting](bugs/history-aged-by-another-clock.md). The periods stayed.
 
 The first idea was to file by the shard's time, as receipts are. That time catches up at twice the real rate after an outage, so a record filed just after a long one
 would have had half of its time. The leader's wall clock alone is worse: a moment in next year would drop everything. The owner's time need not rise from record to record,

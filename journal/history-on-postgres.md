@@ -23,8 +23,7 @@ The B-tree bounds a name's length, so an escaped name is now cut at 2,600 charac
 A record's filing time is never before that of its key's last one. So a clock that goes back drops nothing out of order, at the price of one look-up for each record.
 A read hides whatever is at or below the horizon, so a slow commit that files behind the purge shows no gap.
 
-**For the feed.** The index by table, era and filing time gives each key's records in order, with ties broken by their ids. A reader raises `sealed_millis`, which commits already obey, waits for the running transactions, and can then read up to it with none missing.
-Transaction ids would need no seal, but do not survive a dump. No such reader has been built or tested.
+Feeds were meant to read these records by their time of filing. They got [entries of their own](feeds-and-timers-on-postgres.md).
 
 ## Figures
 

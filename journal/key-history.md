@@ -66,7 +66,8 @@ Splitting each argument into one share for each key would have made that atomic,
 
 | Guess | What showed it | Now |
 |---|---|---|
-| The key's version just after an erasure bounds which arguments go | 8 of the first 241 seeds: a late retry read a later version, and took the arguments of later transactions | The erasure's receipt holds its version. A retry whose receipt a second erasure has emptied still uses the present one |
+| The key's version just after an erasure bounds which arguments go | 8 of the first 241 seeds: a late retry read a later version, and took the arguments of later transactions | The erasure's receipt held its version, which was not enough: see the next row |
+| The erasure's own version bounds them | Real processes: after `trust-disk` versions start again, and lost transactions kept their arguments. And a second erasure emptied the first one's receipt | The key's [life](bugs/erasure-by-version.md) does |
 | Settings can be ordered by revision alone | Reading: `discard` racing a change of the time could bring an era back, with a gap | They are ordered by era first |
 | Times rise within one commit | Reading, then a test: the search repeated until its stack overflowed | It starts from a record that it has seen to be later |
 | The store's horizon says how far back a value can be told | Likewise: not if the store's clock is behind | The reader's clock bounds it too |

@@ -12,7 +12,7 @@ Of the tests that are new in 0.9.0, it read only the changes that their authors 
 |---|---|---|
 | `ArgumentsTest.storedFingerprintsMatchTheirRetries` | Retries were now matched by the earlier fingerprints, but another request was told apart only by today's. An earlier form that ignored a set's elements would have passed | Mended: it checks both ways |
 | `sim --recovery` in `SimulationTest`. Unlisted | It draws from 11 disasters where it had 7, so 300 seeds met each old one 36% less often | Mended: 480 seeds |
-| `FullMachineTest`, first case | It is new, but its load was made milder after it had failed: probes took all the CPU, and no write was answered. Only [the journal](queue-times.md) said so | Now a known issue. The milder test stays, and no test has the first load |
+| `FullMachineTest`, first case | It is new, but its load was made milder after it had failed: probes took all the CPU, and no write was answered. Only [the journal](queue-times.md) said so | Now a known issue. The milder test stays, and a further case has the first load |
 
 ## Allowed
 

@@ -49,6 +49,14 @@ tests:
         exp_samples: [{labels: '{alertname="LeaseholdValueUnwritable"}', value: 1}]
   - interval: 1m
     input_series:
+      - {series: 'leasehold_timers_failed_total', values: 4x5 5x24 6+1x28}
+    promql_expr_test:
+      - {eval_time: 17m, expr: 'ALERTS{alertstate="firing"}'}
+      - eval_time: 45m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="LeaseholdTimersFailing"}', value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'leasehold_store_stall_millis', values: 2000x30 15000x29}
     promql_expr_test:
       - {eval_time: 30m, expr: 'ALERTS{alertstate="firing"}'}

@@ -39,6 +39,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refused to write a value."
           description: Its log names the key. For a field that its build lacks, bring the newer build back, or run `leasehold schema --retire`.
+      - alert: LeaseholdTimersFailing
+        # A timer that keeps failing is tried every 5 minutes. One bad moment does not last so long.
+        expr: sum by (namespace) (increase(leasehold_timers_failed_total[7m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Timers keep failing.
+          description: "`leasehold timers --failing` lists them, with their errors."
       - alert: LeaseholdStoreStalled
         expr: max by (namespace) (leasehold_store_stall_millis) > 10000
         labels: {severity: critical}

@@ -120,6 +120,7 @@
               <failIfNoTests>true</failIfNoTests>
               <includes>
                 <include>**/CodecsTest.java</include>
+                <include>**/FormsTest.java</include>
                 <include>**/internal/codec/**/*Test.java</include>
                 <include>**/internal/value/*Test.java</include>
               </includes>

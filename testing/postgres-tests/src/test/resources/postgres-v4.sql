@@ -3,6 +3,18 @@ SET check_function_bodies = false;
 
 CREATE SCHEMA leasehold;
 
+CREATE FUNCTION leasehold.add_setting(wanted bytea, first_era bigint, first_keep bigint) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM leasehold.history_tables WHERE name = wanted) THEN
+    -- This also takes the lock under which ids are given out.
+    PERFORM leasehold.begin_format_4();
+    INSERT INTO leasehold.history_tables (name, id, era, keep_millis)
+      SELECT wanted, max(id) + 1, first_era, first_keep FROM leasehold.history_tables ON CONFLICT DO NOTHING;
+  END IF;
+END $$;
+
 CREATE PROCEDURE leasehold.adopt(IN generation integer)
     LANGUAGE plpgsql
     AS $_$
@@ -24,16 +36,18 @@ BEGIN
 END $_$;
 
 CREATE PROCEDURE leasehold.after_restore()
-    LANGUAGE sql
+    LANGUAGE plpgsql
     AS $$
-  SELECT set_config('leasehold.entered', 'yes', true);
+BEGIN
+  PERFORM set_config('leasehold.entered', 'yes', true);
   UPDATE leasehold.store SET
     lineage = gen_random_uuid(),
     halted = false,
     horizon_millis = greatest(horizon_millis, leasehold.now_millis());
   -- The note of the coordinator is as old as the backup.
-  SELECT leasehold.set_coordinator_note(leasehold.coordinator_note() || 'restored'::text);
-$$;
+  PERFORM leasehold.set_coordinator_note(leasehold.coordinator_note() || 'restored'::text);
+  PERFORM leasehold.open_round();
+END $$;
 
 CREATE FUNCTION leasehold.alter_rows() RETURNS boolean
     LANGUAGE plpgsql
@@ -96,17 +110,46 @@ BEGIN
   END;
 END $$;
 
-CREATE FUNCTION leasehold.begin_history() RETURNS void
+CREATE FUNCTION leasehold.begin_format_4() RETURNS void
     LANGUAGE plpgsql
     AS $$
 BEGIN
+  -- Whoever adds a setting takes this first, and may then come here.
+  PERFORM pg_advisory_xact_lock(1818583411, 6);
   UPDATE leasehold.store SET format = 4 WHERE only_row AND format < 4;
   IF FOUND THEN
     INSERT INTO leasehold.history_tables (name, id) VALUES ('\xff', 0);
     INSERT INTO leasehold.records (version, era, filed_millis, time_millis, table_id, place, procedure_version,
                                    kind, argument_status, key, procedure, undo)
       VALUES (0, 0, 0, 0, 0, 0, 0, 0, 0, '', '', '');
+    INSERT INTO leasehold.feed_entries (filed_millis, feed_id, part, place, key, body) VALUES (0, 0, 0, '', '', '');
+    INSERT INTO leasehold.feed_round (round, previous) VALUES (leasehold.now_millis() * 1000, 0);
+    INSERT INTO leasehold.timer_queue (due_millis, key_position, token, writer, failures, key, name, command, body)
+      VALUES (-1, 0, 0, '0', 0, '', '', '', '');
+    INSERT INTO leasehold.timer_floors (failing) VALUES (false), (true);
   END IF;
+  PERFORM set_config('leasehold.has_format_4', 'yes', true);
+END $$;
+
+CREATE FUNCTION leasehold.changes_of(table_name bytea) RETURNS bytea
+    LANGUAGE sql IMMUTABLE
+    RETURN ('\x6c65617365686f6c642e6368616e6765732f'::bytea || table_name);
+
+CREATE PROCEDURE leasehold.close_round(INOUT bound bigint)
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  rounds record;
+BEGIN
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  SET LOCAL synchronous_commit = off;
+  rounds := leasehold.open_round();
+  COMMIT;
+  SET LOCAL lock_timeout = '2s';
+  PERFORM pg_advisory_xact_lock(1818583412, leasehold.round_lock(rounds.ended));
+  bound := coalesce(rounds.opened, 0);
+  COMMIT;
 END $$;
 
 CREATE PROCEDURE leasehold.commit_3(IN ticket bigint[], IN known_lineage uuid, IN declared text, IN commits bigint[], IN members bigint[], IN sequences bigint[], IN show_olds bigint[], IN keys bytea[], IN epochs bigint[], IN versions bigint[], IN newest_requests bigint[], IN ledgers bytea[], IN new_values bytea[], IN heads bigint[], IN tails bigint[], IN claims boolean[], IN erases boolean[], IN receipt_commits bigint[], IN receipt_keys bytea[], IN receipt_issues bigint[], IN requests bytea[], IN new_receipts bytea[], INOUT answer text)
@@ -118,7 +161,7 @@ BEGIN
     receipt_issues, requests, new_receipts, answer => answer);
 END $$;
 
-CREATE PROCEDURE leasehold.commit_4(IN ticket bigint[], IN known_lineage uuid, IN declared text, IN commits bigint[], IN members bigint[], IN sequences bigint[], IN show_olds bigint[], IN keys bytea[], IN epochs bigint[], IN versions bigint[], IN newest_requests bigint[], IN ledgers bytea[], IN new_values bytea[], IN heads bigint[], IN tails bigint[], IN claims boolean[], IN erases boolean[], IN receipt_commits bigint[], IN receipt_keys bytea[], IN receipt_issues bigint[], IN requests bytea[], IN new_receipts bytea[], IN recorded boolean[] DEFAULT NULL::boolean[], IN record_commits bigint[] DEFAULT NULL::bigint[], IN record_tables bytea[] DEFAULT NULL::bytea[], IN record_names bytea[] DEFAULT NULL::bytea[], IN record_versions bigint[] DEFAULT NULL::bigint[], IN record_places bigint[] DEFAULT NULL::bigint[], IN times bigint[] DEFAULT NULL::bigint[], IN kinds bigint[] DEFAULT NULL::bigint[], IN record_requests bytea[] DEFAULT NULL::bytea[], IN procedures bytea[] DEFAULT NULL::bytea[], IN procedure_versions bigint[] DEFAULT NULL::bigint[], IN statuses bigint[] DEFAULT NULL::bigint[], IN arguments bytea[] DEFAULT NULL::bytea[], IN partner_lists bytea[] DEFAULT NULL::bytea[], IN version_lists bytea[] DEFAULT NULL::bytea[], IN undos bytea[] DEFAULT NULL::bytea[], INOUT answer text DEFAULT NULL::text)
+CREATE PROCEDURE leasehold.commit_4(IN ticket bigint[], IN known_lineage uuid, IN declared text, IN commits bigint[], IN members bigint[], IN sequences bigint[], IN show_olds bigint[], IN keys bytea[], IN epochs bigint[], IN versions bigint[], IN newest_requests bigint[], IN ledgers bytea[], IN new_values bytea[], IN heads bigint[], IN tails bigint[], IN claims boolean[], IN erases boolean[], IN receipt_commits bigint[], IN receipt_keys bytea[], IN receipt_issues bigint[], IN requests bytea[], IN new_receipts bytea[], IN recorded boolean[] DEFAULT NULL::boolean[], IN record_commits bigint[] DEFAULT NULL::bigint[], IN record_tables bytea[] DEFAULT NULL::bytea[], IN record_names bytea[] DEFAULT NULL::bytea[], IN record_versions bigint[] DEFAULT NULL::bigint[], IN record_places bigint[] DEFAULT NULL::bigint[], IN times bigint[] DEFAULT NULL::bigint[], IN kinds bigint[] DEFAULT NULL::bigint[], IN record_requests bytea[] DEFAULT NULL::bytea[], IN procedures bytea[] DEFAULT NULL::bytea[], IN procedure_versions bigint[] DEFAULT NULL::bigint[], IN statuses bigint[] DEFAULT NULL::bigint[], IN arguments bytea[] DEFAULT NULL::bytea[], IN partner_lists bytea[] DEFAULT NULL::bytea[], IN number_lists bytea[] DEFAULT NULL::bytea[], IN undos bytea[] DEFAULT NULL::bytea[], IN with_changes boolean[] DEFAULT NULL::boolean[], IN feeds bytea[] DEFAULT NULL::bytea[], IN first_eras bigint[] DEFAULT NULL::bigint[], IN first_keeps bigint[] DEFAULT NULL::bigint[], IN entry_commits bigint[] DEFAULT NULL::bigint[], IN entry_feeds bigint[] DEFAULT NULL::bigint[], IN entry_parts bigint[] DEFAULT NULL::bigint[], IN entry_keys bytea[] DEFAULT NULL::bytea[], IN entry_versions bigint[] DEFAULT NULL::bigint[], IN entry_times bigint[] DEFAULT NULL::bigint[], IN entry_bodies bytea[] DEFAULT NULL::bytea[], IN required_commits bigint[] DEFAULT NULL::bigint[], IN required_keys bytea[] DEFAULT NULL::bytea[], IN required_names bytea[] DEFAULT NULL::bytea[], IN required_tokens bigint[] DEFAULT NULL::bigint[], IN removed_commits bigint[] DEFAULT NULL::bigint[], IN removed_keys bytea[] DEFAULT NULL::bytea[], IN removed_names bytea[] DEFAULT NULL::bytea[], IN timer_commits bigint[] DEFAULT NULL::bigint[], IN timer_keys bytea[] DEFAULT NULL::bytea[], IN timer_names bytea[] DEFAULT NULL::bytea[], IN timer_tokens bigint[] DEFAULT NULL::bigint[], IN timer_dues bigint[] DEFAULT NULL::bigint[], IN timer_positions bigint[] DEFAULT NULL::bigint[], IN timer_failures bigint[] DEFAULT NULL::bigint[], IN timer_commands bytea[] DEFAULT NULL::bytea[], IN timer_bodies bytea[] DEFAULT NULL::bytea[], INOUT answer text DEFAULT NULL::text)
     LANGUAGE plpgsql
     AS $$
 DECLARE
@@ -149,11 +192,32 @@ BEGIN
       SELECT ctid, epoch, version, commit_member, commit_sequence, octet_length(value) AS bytes
       FROM leasehold.rows r WHERE key = w.key ORDER BY r.era DESC LIMIT 1 FOR NO KEY UPDATE) r ON true;
   -- The setting needs no lock. A key's next commit is sent after this one has ended, and so finds none older.
-  IF leasehold.has_history() THEN
+  IF leasehold.has_format_4() THEN
     unfit := unfit || ARRAY(
-      SELECT w.commit FROM (SELECT unnest(commits), unnest(keys), unnest(recorded)) AS w(commit, key, has_records)
-      WHERE w.has_records IS NOT TRUE AND leasehold.table_of(w.key) = ANY (ARRAY(
-        SELECT name FROM leasehold.history_tables WHERE name < '\xff' AND keep_millis > 0)));
+      SELECT w.commit FROM (SELECT unnest(commits), unnest(keys), unnest(recorded), unnest(with_changes), unnest(erases))
+          AS w(commit, key, has_records, has_changes, is_erasure),
+        (SELECT array_agg(name) FILTER (WHERE NOT leasehold.is_feed(name)) AS histories,
+                array_agg(name) FILTER (WHERE leasehold.is_feed(name)) AS open_feeds
+         FROM leasehold.history_tables WHERE name < '\xff' AND keep_millis > 0) kept
+      WHERE w.has_records IS NOT TRUE AND histories IS NOT NULL
+          AND (w.is_erasure OR leasehold.table_of(w.key) = ANY (histories))
+        OR w.has_changes IS NOT TRUE AND open_feeds IS NOT NULL
+          AND leasehold.changes_of(leasehold.table_of(w.key)) = ANY (open_feeds));
+  END IF;
+  IF required_commits IS NOT NULL THEN
+    unfit := unfit || leasehold.lacking_timers(required_commits, required_keys, required_names, required_tokens);
+  END IF;
+  IF feeds IS NOT NULL THEN
+    PERFORM leasehold.add_setting(feeds[i], first_eras[i], first_keeps[i])
+      FROM generate_subscripts(feeds, 1) i WHERE first_keeps[i] > 0;
+  END IF;
+  IF removed_commits IS NOT NULL THEN
+    PERFORM leasehold.remove_timers(unfit, removed_commits, removed_keys, removed_names);
+  END IF;
+  IF timer_commits IS NOT NULL THEN
+    PERFORM leasehold.begin_format_4() WHERE NOT leasehold.has_format_4();
+    PERFORM leasehold.put_timers(unfit, timer_commits, timer_keys, timer_names, timer_tokens, timer_dues,
+      timer_positions, timer_failures, timer_commands, timer_bodies);
   END IF;
   UPDATE leasehold.rows r SET
     epoch = w.epoch,
@@ -190,23 +254,27 @@ BEGIN
   END IF;
   IF cardinality(undos) > 0 THEN
     INSERT INTO leasehold.records (version, era, filed_millis, time_millis, table_id, place, procedure_version, kind,
-                                   argument_status, key, request, procedure, argument, undo, partners, partner_versions)
+                                   argument_status, key, request, procedure, argument, undo, partners, partner_numbers)
       SELECT r.version, t.era,
-             greatest((SELECT leasehold.now_millis()), t.horizon_millis + 1, t.sealed_millis + 1, (
+             greatest((SELECT leasehold.now_millis()), r.time, t.horizon_millis + 1, (
                SELECT filed_millis FROM leasehold.records last
                WHERE key = leasehold.record_key(r.name) AND table_id = t.id AND last.version < r.version
                ORDER BY last.version DESC, last.place DESC LIMIT 1)),
              r.time, t.id, r.place, r.procedure_version, r.kind, r.status, leasehold.record_key(r.name),
              r.request, r.procedure, r.argument, r.undo,
-             convert_from(r.partners, 'UTF8')::bytea[], convert_from(r.partner_versions, 'UTF8')::bigint[]
+             convert_from(r.partners, 'UTF8')::bytea[], convert_from(r.partner_numbers, 'UTF8')::bigint[]
       FROM (SELECT unnest(record_commits), unnest(record_tables), unnest(record_names), unnest(record_versions),
                    unnest(record_places), unnest(times), unnest(kinds), unnest(record_requests), unnest(procedures),
                    unnest(procedure_versions), unnest(statuses), unnest(arguments), unnest(partner_lists),
-                   unnest(version_lists), unnest(undos))
+                   unnest(number_lists), unnest(undos))
         AS r(commit, table_name, name, version, place, time, kind, request, procedure,
-             procedure_version, status, argument, partners, partner_versions, undo),
+             procedure_version, status, argument, partners, partner_numbers, undo),
         LATERAL (SELECT * FROM leasehold.history_tables WHERE name = r.table_name LIMIT 1) t
       WHERE t.keep_millis > 0 AND r.commit <> ALL (unfit);
+  END IF;
+  IF cardinality(entry_commits) > 0 THEN
+    PERFORM leasehold.file_entries(unfit, feeds, entry_commits, entry_feeds, entry_parts, entry_keys, entry_versions,
+      entry_times, entry_bodies);
   END IF;
   answer := concat(array_to_string(unfit, ','), ';', array_to_string(earlier, ','), ';', answer);
   COMMIT;
@@ -233,6 +301,18 @@ CREATE FUNCTION leasehold.define_entries() RETURNS void
          leasehold.without_header(r.value) AS bytes
   FROM leasehold.rows r, LATERAL (SELECT position('\xff'::bytea IN r.key) AS at) split
   WHERE r.value IS NOT NULL AND NOT leasehold.has_expired(r.value) $view$) $_$;
+
+CREATE FUNCTION leasehold.emptied_table() RETURNS text
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN CASE
+    WHEN NOT EXISTS (SELECT FROM leasehold.history_tables WHERE name = '\xff') THEN 'history_tables'
+    WHEN NOT EXISTS (SELECT FROM leasehold.records WHERE key = '' AND table_id = 0) THEN 'records'
+    WHEN NOT EXISTS (SELECT FROM leasehold.feed_entries WHERE key = '') THEN 'feed_entries'
+    WHEN (SELECT round FROM leasehold.feed_round ORDER BY round DESC LIMIT 1) IS NULL THEN 'feed_round'
+    WHEN NOT EXISTS (SELECT FROM leasehold.timer_queue WHERE key = '') THEN 'timer_queue' END;
+END $$;
 
 CREATE FUNCTION leasehold.enter_3(ticket bigint[], known_lineage uuid, declared text) RETURNS text
     LANGUAGE plpgsql
@@ -280,9 +360,9 @@ BEGIN
     WHERE only_row AND EXISTS (SELECT FROM leasehold.rows WHERE key = '\xffff');
   coordinator := leasehold.coordinator_note();
   IF store.format >= 4 THEN
-    ignored := set_config('leasehold.has_history', 'yes', true);
+    ignored := set_config('leasehold.has_format_4', 'yes', true);
   END IF;
-  IF store.lineage IS NULL OR coordinator IS NULL OR store.format >= 4 AND NOT leasehold.is_history_whole() THEN
+  IF store.lineage IS NULL OR coordinator IS NULL OR store.format >= 4 AND leasehold.emptied_table() IS NOT NULL THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'A table in the schema leasehold has been '
       'emptied, as an unlogged one is by a crash. Restore the database from a backup.';
   ELSIF known_lineage <> store.lineage THEN
@@ -305,7 +385,7 @@ BEGIN
   RETURN leasehold.server() || ' ' || store.snapshot;
 END $$;
 
-CREATE PROCEDURE leasehold.erase_arguments(IN ticket bigint[], IN known_lineage uuid, IN declared text, IN max_rows integer, IN max_bytes bigint, IN keys bytea[], IN versions bigint[], INOUT answer integer)
+CREATE PROCEDURE leasehold.erase_arguments(IN ticket bigint[], IN known_lineage uuid, IN declared text, IN max_rows integer, IN max_bytes bigint, IN keys bytea[], IN lives bigint[], INOUT answer integer)
     LANGUAGE plpgsql
     AS $$
 DECLARE
@@ -316,7 +396,7 @@ BEGIN
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   PERFORM leasehold.enter_3(ticket, known_lineage, declared);
   answer := cardinality(keys);
-  IF leasehold.has_history() THEN
+  IF leasehold.has_format_4() THEN
     PERFORM pg_advisory_xact_lock(1818583411, 5);
     -- The index of partners can be read in no other way.
     SET LOCAL enable_bitmapscan = on;
@@ -325,7 +405,7 @@ BEGIN
         SELECT *, sum(size) OVER (ROWS UNBOUNDED PRECEDING) - size AS bytes_before FROM (
           SELECT ctid, octet_length(argument) AS size FROM leasehold.records
           WHERE argument IS NOT NULL AND partners @> ARRAY[keys[i]]
-            AND partner_versions[array_position(partners, keys[i])] <= versions[i]
+            AND partner_numbers[cardinality(partners) + array_position(partners, keys[i])] <= lives[i]
           LIMIT max_rows) mentions) sized
         WHERE bytes_before < max_bytes;
       UPDATE leasehold.records SET argument = NULL, argument_status = 1 WHERE ctid = ANY (places);
@@ -340,25 +420,7 @@ BEGIN
   COMMIT;
 END $$;
 
-CREATE FUNCTION leasehold.erase_past(keys bytea[]) RETURNS void
-    LANGUAGE plpgsql
-    AS $$
-BEGIN
-  FOR try IN 1 .. 3 LOOP
-    BEGIN
-      UPDATE leasehold.receipts SET receipt = leasehold.erased(request, receipt)
-        WHERE key || '' = ANY (keys);
-      PERFORM leasehold.erase_records(keys) WHERE leasehold.has_history();
-      RETURN;
-    EXCEPTION WHEN query_canceled THEN
-      IF try = 3 THEN
-        RAISE;
-      END IF;
-    END;
-  END LOOP;
-END $$;
-
-CREATE FUNCTION leasehold.erase_records(keys bytea[]) RETURNS void
+CREATE FUNCTION leasehold.erase_attached(keys bytea[]) RETURNS void
     LANGUAGE plpgsql
     AS $$
 DECLARE
@@ -368,16 +430,75 @@ BEGIN
   FOREACH erased IN ARRAY keys LOOP
     DELETE FROM leasehold.records WHERE key = leasehold.record_key(leasehold.name_of(erased))
       AND table_id = (SELECT id FROM leasehold.history_tables WHERE name = leasehold.table_of(erased));
+    DELETE FROM leasehold.feed_entries WHERE key = erased;
+    DELETE FROM leasehold.timer_queue WHERE key = erased;
+  END LOOP;
+END $$;
+
+CREATE FUNCTION leasehold.erase_past(keys bytea[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  FOR try IN 1 .. 3 LOOP
+    BEGIN
+      UPDATE leasehold.receipts SET receipt = leasehold.erased(request, receipt)
+        WHERE key || '' = ANY (keys);
+      PERFORM leasehold.erase_attached(keys) WHERE leasehold.has_format_4();
+      RETURN;
+    EXCEPTION WHEN query_canceled THEN
+      IF try = 3 THEN
+        RAISE;
+      END IF;
+    END;
   END LOOP;
 END $$;
 
 CREATE FUNCTION leasehold.erased(request bytea, receipt bytea) RETURNS bytea
     LANGUAGE sql IMMUTABLE
     AS $$ SELECT request || '\x808080808020'::bytea
-  || CASE substring(receipt FROM leasehold.fingerprint_end(request, receipt) + 2 FOR 13)
+  || CASE substring(receipt FROM leasehold.fingerprint_end(request, receipt) + 2 FOR 12)
        WHEN '\x00010900c4f1e09b7d52a6e3'::bytea THEN '\x01'::bytea
        ELSE substring(receipt FROM leasehold.fingerprint_end(request, receipt) + 2 FOR 1) END
   || '\x00'::bytea $$;
+
+CREATE PROCEDURE leasehold.expect_timers(IN ticket bigint[], IN known_lineage uuid, IN declared text, INOUT answer boolean)
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  PERFORM leasehold.enter_3(ticket, known_lineage, declared);
+  PERFORM leasehold.begin_format_4() WHERE NOT leasehold.has_format_4();
+  answer := true;
+  COMMIT;
+END $$;
+
+CREATE FUNCTION leasehold.file_entries(unfit bigint[], feeds bytea[], commits bigint[], feed_indexes bigint[], parts bigint[], keys bytea[], versions bigint[], times bigint[], bodies bytea[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  now constant bigint := leasehold.now_millis();
+  batch constant bigint := pg_current_xact_id()::text::bigint << 32;
+  round bytea;
+  ids integer[];
+  eras bigint[];
+BEGIN
+  SELECT array_agg(t.id ORDER BY n), array_agg(t.era ORDER BY n) INTO ids, eras
+    FROM unnest(feeds) WITH ORDINALITY AS f(feed, n)
+    LEFT JOIN LATERAL (SELECT * FROM leasehold.history_tables WHERE name = feed LIMIT 1) t ON t.keep_millis > 0
+    HAVING count(t.id) > 0;
+  IF ids IS NULL THEN
+    RETURN;
+  END IF;
+  round := int8send(leasehold.join_round());
+  INSERT INTO leasehold.feed_entries (filed_millis, feed_id, part, place, key, body)
+    SELECT greatest(now, e.time), ids[e.feed], e.part,
+           int8send(eras[e.feed]) || round || int8send(e.version) || int8send(batch | e.n), e.key, e.body
+    FROM (SELECT unnest(commits), unnest(feed_indexes), unnest(parts), unnest(keys), unnest(versions),
+                 unnest(times), unnest(bodies), generate_subscripts(commits, 1))
+      AS e(commit, feed, part, key, version, time, body, n)
+    WHERE ids[e.feed] IS NOT NULL AND e.commit <> ALL (unfit);
+END $$;
 
 CREATE FUNCTION leasehold.find_receipt(wanted bytea, asked bytea, issued bigint, by_name boolean) RETURNS bytea
     LANGUAGE plpgsql
@@ -471,9 +592,9 @@ CREATE FUNCTION leasehold.has_expired(value bytea) RETURNS boolean
     LANGUAGE sql STABLE
     RETURN (leasehold.has_header(value) AND (SUBSTRING(value FROM 13 FOR 8) <= int8send(leasehold.now_millis())));
 
-CREATE FUNCTION leasehold.has_history() RETURNS boolean
+CREATE FUNCTION leasehold.has_format_4() RETURNS boolean
     LANGUAGE sql STABLE
-    RETURN (NOT (current_setting('leasehold.has_history'::text, true) IS DISTINCT FROM 'yes'::text));
+    RETURN (NOT (current_setting('leasehold.has_format_4'::text, true) IS DISTINCT FROM 'yes'::text));
 
 CREATE FUNCTION leasehold.has_old_entries() RETURNS boolean
     LANGUAGE sql
@@ -521,18 +642,32 @@ CREATE FUNCTION leasehold.horizon(stored bigint, caller_now_millis bigint, reten
     LANGUAGE sql STABLE
     AS $$ SELECT greatest(stored, least(caller_now_millis, leasehold.now_millis()) - retention_millis) $$;
 
-CREATE FUNCTION leasehold.is_history_whole() RETURNS boolean
-    LANGUAGE plpgsql
-    AS $$
-BEGIN
-  RETURN EXISTS (SELECT FROM leasehold.history_tables WHERE name = '\xff')
-    AND EXISTS (SELECT FROM leasehold.records WHERE key = '' AND table_id = 0);
-END $$;
+CREATE FUNCTION leasehold.is_feed(name bytea) RETURNS boolean
+    LANGUAGE sql IMMUTABLE
+    RETURN ((POSITION((leasehold.changes_of('\x'::bytea)) IN (name)) = 1) OR (POSITION(('\x6c65617365686f6c642e6576656e74732f'::bytea) IN (name)) = 1));
 
 CREATE FUNCTION leasehold.is_in(snapshot pg_snapshot, writer xid, next_id bigint) RETURNS boolean
     LANGUAGE sql STABLE
     AS $$ SELECT pg_visible_in_snapshot(
   greatest(0, next_id - ((next_id - writer::text::bigint) & 4294967295))::text::xid8, snapshot) $$;
+
+CREATE FUNCTION leasehold.join_round() RETURNS bigint
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  joined bigint;
+  present bigint;
+BEGIN
+  LOOP
+    SELECT round INTO STRICT present FROM leasehold.feed_round ORDER BY round DESC LIMIT 1;
+    -- The lock counts only if the round is still open after it has been taken.
+    IF present = joined THEN
+      RETURN joined;
+    ELSIF pg_try_advisory_xact_lock_shared(1818583412, leasehold.round_lock(present)) THEN
+      joined := present;
+    END IF;
+  END LOOP;
+END $$;
 
 CREATE FUNCTION leasehold.json_letter(letter bytea) RETURNS bytea
     LANGUAGE plpgsql STABLE STRICT
@@ -554,6 +689,17 @@ CREATE FUNCTION leasehold.json_letters(bytes bytea) RETURNS bytea
     '(\\\\u[dD][89abAB]\w\w\\\\u[dD][c-fC-F]\w\w|\\\\u[0-9a-fA-F]{4}|\\3\d\d(?:\\2\d\d)+)'
     '|(\\\\\\\\|\\\\|\\\d\d\d|[^\\]+)', 'g') WITH ORDINALITY AS parts(part, n)
 $$;
+
+CREATE FUNCTION leasehold.lacking_timers(commits bigint[], keys bytea[], names bytea[], tokens bigint[]) RETURNS bigint[]
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  RETURN ARRAY(
+    SELECT r.commit FROM (SELECT unnest(commits), unnest(keys), unnest(names), unnest(tokens))
+      AS r(commit, key, name, token)
+    WHERE r.token IS DISTINCT FROM (
+      SELECT t.token FROM leasehold.timer_queue t WHERE t.key = r.key AND t.name = r.name));
+END $$;
 
 CREATE FUNCTION leasehold.lacks(answered bigint[]) RETURNS boolean
     LANGUAGE plpgsql
@@ -763,6 +909,24 @@ BEGIN
   COMMIT;
 END $$;
 
+CREATE FUNCTION leasehold.open_round(OUT opened bigint, OUT ended bigint) RETURNS record
+    LANGUAGE plpgsql
+    SET enable_seqscan TO 'off'
+    SET enable_bitmapscan TO 'off'
+    SET jit TO 'off'
+    SET lock_timeout TO '2s'
+    AS $$
+DECLARE
+  earlier bigint;
+BEGIN
+  PERFORM pg_advisory_xact_lock(1818583411, 7), set_config('leasehold.entered', 'yes', true);
+  SELECT round, previous INTO ended, earlier FROM leasehold.feed_round ORDER BY round DESC LIMIT 1;
+  -- Whoever ended that round may have died before its commits had.
+  PERFORM pg_advisory_xact_lock(1818583412, leasehold.round_lock(earlier));
+  UPDATE leasehold.feed_round SET previous = round, round = greatest(round + 1, leasehold.now_millis() * 1000)
+    WHERE round = ended RETURNING round INTO opened;
+END $$;
+
 CREATE PROCEDURE leasehold.purge_3(IN ticket bigint[], IN known_lineage uuid, IN declared text, IN caller_now_millis bigint, IN retention_millis bigint, IN from_millis bigint, IN max_rows integer, INOUT answer bigint)
     LANGUAGE plpgsql
     AS $$
@@ -822,6 +986,39 @@ BEGIN
   COMMIT;
 END $$;
 
+CREATE FUNCTION leasehold.purge_feed(feed bytea, due bigint, bound bigint, from_start boolean, INOUT max_rows integer, INOUT max_bytes bigint) RETURNS record
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  t record;
+  marks bytea[];
+  entry record;
+  start bytea;
+  last bytea;
+BEGIN
+  SELECT * INTO t FROM leasehold.history_tables WHERE name = feed;
+  marks := t.dropped;
+  FOR p IN 0 .. 15 LOOP
+    start := CASE WHEN from_start THEN '' ELSE coalesce(marks[p], '') END;
+    last := NULL;
+    FOR entry IN
+      SELECT place, filed_millis, octet_length(body) AS size FROM leasehold.feed_entries
+      WHERE feed_id = t.id AND part = p AND place > start AND place < int8send(t.era) || int8send(bound)
+      ORDER BY place
+    LOOP
+      EXIT WHEN max_rows <= 0 OR max_bytes <= 0 OR entry.filed_millis > due AND entry.place > int8send(t.era);
+      last := entry.place;
+      max_rows := max_rows - 1;
+      max_bytes := max_bytes - entry.size;
+    END LOOP;
+    IF last IS NOT NULL THEN
+      DELETE FROM leasehold.feed_entries WHERE feed_id = t.id AND part = p AND place > start AND place <= last;
+      marks[p] := greatest(marks[p], last);
+    END IF;
+  END LOOP;
+  UPDATE leasehold.history_tables SET dropped = marks WHERE name = feed AND dropped <> marks;
+END $$;
+
 CREATE PROCEDURE leasehold.purge_history(IN ticket bigint[], IN known_lineage uuid, IN declared text, IN max_rows integer, IN max_bytes bigint, IN caller_now_millis bigint, IN from_start boolean, INOUT answer boolean)
     LANGUAGE plpgsql
     AS $$
@@ -831,17 +1028,27 @@ DECLARE
   step bigint;
   due bigint;
   gone record;
+  bound bigint;
 BEGIN
+  CALL leasehold.close_round(bound);
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   PERFORM leasehold.enter_3(ticket, known_lineage, declared);
   answer := false;
-  IF leasehold.has_history() AND pg_try_advisory_xact_lock(1818583411, 5)
+  IF leasehold.has_format_4() AND pg_try_advisory_xact_lock(1818583411, 5)
     AND pg_try_advisory_xact_lock(1818583411, 6)
   THEN
     -- In a fixed order, one table with very much to drop would keep the others' records past their time.
     FOR t IN SELECT * FROM leasehold.history_tables WHERE name < '\xff' ORDER BY random() LOOP
-      IF from_start THEN
+      step := greatest(1, least(10000, t.keep_millis / 8));
+      due := (least(caller_now_millis, leasehold.now_millis()) - t.keep_millis) / step * step;
+      IF leasehold.is_feed(t.name) THEN
+        SELECT * INTO max_rows, max_bytes
+          FROM leasehold.purge_feed(t.name, due, bound, from_start, max_rows, max_bytes) AS left_over(count, bytes);
+        answer := answer OR max_rows <= 0 OR max_bytes <= 0;
+        EXIT WHEN max_rows <= 0 OR max_bytes <= 0;
+        CONTINUE;
+      ELSIF from_start THEN
         t.purged_era := 0;
         t.purged_millis := 0;
       END IF;
@@ -849,9 +1056,7 @@ BEGIN
         WHERE table_id + 0 = t.id AND (era, filed_millis) >= (t.purged_era, t.purged_millis)
         ORDER BY era, filed_millis LIMIT 1;
       CONTINUE WHEN NOT FOUND;
-      step := greatest(1, least(10000, t.keep_millis / 8));
-      due := CASE WHEN oldest_era < t.era THEN 9223372036854775807
-        ELSE (least(caller_now_millis, leasehold.now_millis()) - t.keep_millis) / step * step END;
+      due := CASE WHEN oldest_era < t.era THEN 9223372036854775807 ELSE due END;
       SELECT array_agg(ctid) AS places, sum(size) AS bytes, max(filed_millis) AS newest INTO gone FROM (
         SELECT *, sum(size) OVER (ROWS UNBOUNDED PRECEDING) - size AS bytes_before FROM (
           SELECT ctid, filed_millis, leasehold.record_size(undo, argument, partners) AS size
@@ -872,6 +1077,63 @@ BEGIN
       EXIT WHEN max_rows <= 0 OR max_bytes <= 0;
     END LOOP;
   END IF;
+  COMMIT;
+END $$;
+
+CREATE FUNCTION leasehold.put_timers(unfit bigint[], commits bigint[], keys bytea[], names bytea[], tokens bigint[], dues bigint[], positions bigint[], failure_counts bigint[], commands bytea[], bodies bytea[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  INSERT INTO leasehold.timer_queue (due_millis, key_position, token, writer, failures, key, name, command, body)
+    SELECT t.due, t.position, t.token, pg_current_xact_id(), t.failures, t.key, t.name, t.command, t.body
+    FROM (SELECT unnest(commits), unnest(keys), unnest(names), unnest(tokens), unnest(dues), unnest(positions),
+                 unnest(failure_counts), unnest(commands), unnest(bodies))
+      AS t(commit, key, name, token, due, position, failures, command, body)
+    WHERE t.commit <> ALL (unfit)
+    ON CONFLICT (key, name) DO UPDATE SET
+      due_millis = excluded.due_millis, token = excluded.token, writer = excluded.writer,
+      failures = excluded.failures, command = excluded.command, body = excluded.body;
+END $$;
+
+CREATE PROCEDURE leasehold.read_feed(IN ticket bigint[], IN known_lineage uuid, IN declared text, IN max_bytes bigint, IN page_bytes bigint, IN feeds bytea[], IN first_eras bigint[], IN parts bigint[], IN cursors bytea[], IN limits bigint[], INOUT answer bytea)
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  bound bigint;
+  page bytea;
+BEGIN
+  CALL leasehold.close_round(bound);
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  PERFORM leasehold.enter_3(ticket, known_lineage, declared);
+  answer := '';
+  FOR i IN 1 .. cardinality(feeds) LOOP
+    SELECT leasehold.setting_bytes(t.revision, t.era, t.keep_millis, t.since_millis)
+        || boolsend((t.dropped[parts[i]] > cursors[i] AND t.dropped[parts[i]] > present.era) IS TRUE)
+        || boolsend(found.more)
+        || leasehold.sized(CASE WHEN found.more THEN found.places[found.count] ELSE present.era || int8send(bound) END)
+        || int4send(found.count) || found.bytes
+      INTO page
+      FROM (VALUES (1)) one LEFT JOIN leasehold.history_tables t ON t.name = feeds[i],
+      LATERAL (SELECT int8send(coalesce(t.era, first_eras[i])) AS era) present,
+      LATERAL (
+        SELECT bool_or(NOT fits) IS TRUE AS more, count(*) FILTER (WHERE fits)::integer AS count,
+          array_agg(place) FILTER (WHERE fits) AS places,
+          coalesce(string_agg(leasehold.sized(key) || substring(place FROM 17 FOR 8) || leasehold.sized(body), '')
+            FILTER (WHERE fits), '') AS bytes
+        FROM (
+          SELECT *, count(*) OVER earlier < limits[i]
+            AND coalesce(sum(octet_length(key) + octet_length(body)) OVER earlier, 0) < page_bytes AS fits
+          FROM (SELECT place, key, body FROM leasehold.feed_entries
+                WHERE limits[i] > 0 AND t.keep_millis > 0 AND feed_id = t.id AND part = parts[i]
+                  AND place > greatest(present.era, cursors[i], t.dropped[parts[i]])
+                  AND place < present.era || int8send(bound)
+                ORDER BY place LIMIT limits[i] + 1) oldest
+          WINDOW earlier AS (ORDER BY place ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
+        ) shown) found;
+    answer := answer || page;
+    EXIT WHEN octet_length(answer) >= max_bytes;
+  END LOOP;
   COMMIT;
 END $$;
 
@@ -910,8 +1172,9 @@ BEGIN
                  || leasehold.sized(request) || leasehold.sized(procedure) || int4send(procedure_version)
                  || int4send(argument_status) || leasehold.sized(argument)
                  || int4send(coalesce(cardinality(partners), 0))
-                 || coalesce((SELECT string_agg(leasehold.sized(p.key) || int8send(p.version), '')
-                              FROM unnest(partners, partner_versions) p(key, version)), '')
+                 || coalesce((SELECT string_agg(leasehold.sized(p.key) || int8send(p.version) || int8send(p.life), '')
+                              FROM unnest(partners, partner_numbers[: cardinality(partners)],
+                                          partner_numbers[cardinality(partners) + 1 :]) p(key, version, life)), '')
                  || leasehold.sized(undo), '' ORDER BY version DESC, place DESC) FILTER (WHERE fits), '') AS bytes
         FROM (
           SELECT *, count(*) OVER newer < limits[i] AND coalesce(sum(leasehold.record_size(
@@ -929,6 +1192,17 @@ BEGIN
     EXIT WHEN octet_length(answer) >= max_bytes;
   END LOOP;
   COMMIT;
+END $$;
+
+CREATE FUNCTION leasehold.read_old_3(known_lineage uuid, caller_now_millis bigint, retention_millis bigint, old_snapshot text, max_row_bytes integer, keys bytea[]) RETURNS bytea
+    LANGUAGE plpgsql STABLE
+    SET lock_timeout TO '2s'
+    AS $$
+BEGIN
+  IF (SELECT format FROM leasehold.store WHERE only_row) <= 3 THEN
+    RETURN leasehold.read_old_4(known_lineage, caller_now_millis, retention_millis, old_snapshot, max_row_bytes, keys);
+  END IF;
+  RETURN '';
 END $$;
 
 CREATE FUNCTION leasehold.read_old_4(known_lineage uuid, caller_now_millis bigint, retention_millis bigint, old_snapshot text, max_row_bytes integer, keys bytea[]) RETURNS bytea
@@ -971,6 +1245,57 @@ BEGIN
            WHERE oid = 'leasehold.rows'::regclass)), '');
 END $$;
 
+CREATE PROCEDURE leasehold.read_timers(IN ticket bigint[], IN known_lineage uuid, IN declared text, IN max_bytes bigint, IN page_bytes bigint, IN limits bigint[], IN keys bytea[], IN queues boolean[], IN from_positions bigint[], IN to_positions bigint[], IN untils bigint[], IN after_dues bigint[], IN after_positions bigint[], IN after_keys bytea[], IN after_names bytea[], INOUT answer bytea)
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  seen text;
+  floors bigint[] := '{}';
+  queue integer;
+  page bytea;
+BEGIN
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  seen := leasehold.enter_3(ticket, known_lineage, declared);
+  answer := '';
+  FOR i IN 1 .. cardinality(limits) LOOP
+    IF keys[i] IS NULL THEN
+      queue := queues[i]::integer;
+      floors[queue] := coalesce(floors[queue], leasehold.timer_floor(queues[i], seen));
+      IF floors[queue] > after_dues[i] THEN
+        after_dues[i] := floors[queue];
+        after_positions[i] := from_positions[i];
+        after_keys[i] := '';
+        after_names[i] := '';
+      END IF;
+    END IF;
+    SELECT boolsend(bool_or(NOT fits) IS TRUE) || int4send(count(*) FILTER (WHERE fits)::integer)
+        || coalesce(string_agg(leasehold.sized(key) || leasehold.sized(name) || int8send(token)
+             || int8send(due_millis) || int4send(failures) || leasehold.sized(command) || leasehold.sized(body), '')
+           FILTER (WHERE fits), '')
+      INTO page
+      FROM (
+        SELECT *, count(*) OVER earlier < limits[i]
+          AND coalesce(sum(octet_length(key) + octet_length(name) + octet_length(body)) OVER earlier, 0)
+            < page_bytes AS fits
+        FROM (
+          (SELECT * FROM leasehold.timer_queue
+           WHERE key = keys[i] AND name >= coalesce(after_names[i] || '\x00'::bytea, '')
+           ORDER BY name LIMIT limits[i] + 1)
+          UNION ALL
+          (SELECT * FROM leasehold.timer_queue
+           WHERE keys[i] IS NULL AND (failures > 0) = queues[i]
+             AND (due_millis, key_position, key || '', name || '')
+               > (after_dues[i], after_positions[i], after_keys[i], after_names[i])
+             AND due_millis <= untils[i] AND key_position >= from_positions[i] AND key_position < to_positions[i]
+           ORDER BY due_millis, key_position, key || '', name || '' LIMIT limits[i] + 1)) either
+        WINDOW earlier AS (ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)) shown;
+    answer := answer || page;
+    EXIT WHEN octet_length(answer) >= max_bytes;
+  END LOOP;
+  COMMIT;
+END $$;
+
 CREATE FUNCTION leasehold.record_key(name bytea) RETURNS text
     LANGUAGE sql IMMUTABLE
     RETURN CASE WHEN (octet_length(encode(name, 'escape'::text)) = octet_length(name)) THEN encode(name, 'escape'::text) ELSE ('\x'::text || encode(name, 'hex'::text)) END;
@@ -985,6 +1310,16 @@ CREATE FUNCTION leasehold.refuse_change() RETURNS trigger
 BEGIN
   RAISE object_not_in_prerequisite_state USING MESSAGE =
     'Members cache these rows, and would not notice this change. Make it through a member.';
+END $$;
+
+CREATE FUNCTION leasehold.remove_timers(unfit bigint[], commits bigint[], keys bytea[], names bytea[]) RETURNS void
+    LANGUAGE plpgsql
+    AS $$
+BEGIN
+  DELETE FROM leasehold.timer_queue WHERE ctid = ANY (ARRAY(
+    SELECT (SELECT t.ctid FROM leasehold.timer_queue t WHERE t.key = r.key AND t.name = r.name)
+    FROM (SELECT unnest(commits), unnest(keys), unnest(names)) AS r(commit, key, name)
+    WHERE r.commit <> ALL (unfit)));
 END $$;
 
 CREATE FUNCTION leasehold.replace_entries(query text) RETURNS void
@@ -1004,6 +1339,10 @@ CREATE FUNCTION leasehold.request_name(request bytea) RETURNS bytea
 CREATE FUNCTION leasehold.revision() RETURNS integer
     LANGUAGE sql
     AS $$SELECT 10$$;
+
+CREATE FUNCTION leasehold.round_lock(round bigint) RETURNS integer
+    LANGUAGE sql IMMUTABLE
+    RETURN ((round & (2147483647)::bigint))::integer;
 
 CREATE FUNCTION leasehold.row_bytes(show_old_millis integer, version bigint, newest_request_millis bigint, ledger bytea, value bytea) RETURNS bytea
     LANGUAGE sql IMMUTABLE
@@ -1076,14 +1415,16 @@ BEGIN
   PERFORM leasehold.enter_3(ticket, known_lineage, declared);
   -- The purge holds this too, so none goes on by a shorter time once a longer one has been confirmed.
   PERFORM pg_advisory_xact_lock(1818583411, 6);
-  PERFORM leasehold.begin_history();
-  INSERT INTO leasehold.history_tables (name, id)
-    SELECT wanted, max(id) + 1 FROM leasehold.history_tables ON CONFLICT DO NOTHING;
+  -- A member first sends no setting at all, to see that it could. That must shut no old release out.
+  IF new_revision > 0 THEN
+    PERFORM leasehold.add_setting(wanted, 0, 0);
+  END IF;
   UPDATE leasehold.history_tables SET
     revision = new_revision, era = new_era, keep_millis = keep, since_millis = since
     WHERE name = wanted AND (era, revision, keep_millis, since_millis) < (new_era, new_revision, keep, since);
   SELECT leasehold.setting_bytes(revision, era, keep_millis, since_millis) INTO answer
     FROM leasehold.history_tables WHERE name = wanted;
+  answer := coalesce(answer, leasehold.setting_bytes(0, 0, 0, 0));
   COMMIT;
 END $$;
 
@@ -1186,6 +1527,43 @@ BEGIN
   COMMIT;
 END $_$;
 
+CREATE FUNCTION leasehold.timer_floor(queue boolean, now_seen text) RETURNS bigint
+    LANGUAGE plpgsql
+    AS $$
+DECLARE
+  -- With more new timers than this, starting from the head is likely to be quicker.
+  most constant integer := 200000;
+  may_note constant boolean := pg_try_advisory_xact_lock(1818583411, 17 + queue::integer);
+  next_id constant xid8 := pg_snapshot_xmax(split_part(now_seen, ' ', 2)::pg_snapshot);
+  noted record;
+  earlier pg_snapshot;
+  lowest bigint := 0;
+BEGIN
+  SELECT * INTO noted FROM leasehold.timer_floors WHERE failing = queue ORDER BY turn DESC LIMIT 1;
+  IF split_part(noted.seen, ' ', 1) = split_part(now_seen, ' ', 1) THEN
+    earlier := split_part(noted.seen, ' ', 2);
+    SELECT CASE WHEN count(*) = most THEN 0
+                ELSE least(noted.floor_millis, min(due_millis) FILTER (WHERE (failures > 0) = queue)) END
+      INTO lowest
+      FROM (SELECT due_millis, failures FROM leasehold.timer_queue
+            WHERE writer >= pg_snapshot_xmax(earlier) AND writer < next_id
+            UNION ALL
+            SELECT due_millis, failures FROM leasehold.timer_queue
+            WHERE writer = ANY (ARRAY(SELECT pg_snapshot_xip(earlier)))
+            LIMIT most) put;
+  END IF;
+  lowest := coalesce((SELECT due_millis FROM leasehold.timer_queue
+                      WHERE (failures > 0) = queue AND due_millis >= lowest ORDER BY due_millis LIMIT 1),
+                     9223372036854775807);
+  -- A note that stands is still renewed now and then, so that few timers have been put since.
+  IF may_note AND (lowest <> noted.floor_millis OR earlier IS NULL
+      OR next_id::text::bigint - pg_snapshot_xmax(earlier)::text::bigint > 100) THEN
+    UPDATE leasehold.timer_floors SET turn = turn + 1, floor_millis = lowest, seen = now_seen
+      WHERE failing = queue AND turn = noted.turn;
+  END IF;
+  RETURN lowest;
+END $$;
+
 CREATE FUNCTION leasehold.unaltered_tables() RETURNS regclass[]
     LANGUAGE sql
     AS $$ SELECT ARRAY(
@@ -1246,6 +1624,22 @@ CREATE VIEW leasehold.entries AS
     LATERAL ( SELECT POSITION(('\xff'::bytea) IN (r.key)) AS at) split
   WHERE ((r.value IS NOT NULL) AND (NOT leasehold.has_expired(r.value)));
 
+CREATE TABLE leasehold.feed_entries (
+    filed_millis bigint NOT NULL,
+    feed_id integer NOT NULL,
+    part smallint NOT NULL,
+    place bytea NOT NULL,
+    key bytea NOT NULL,
+    body bytea NOT NULL
+)
+WITH (autovacuum_vacuum_scale_factor='0.02');
+ALTER TABLE ONLY leasehold.feed_entries ALTER COLUMN body SET STATISTICS 0;
+
+CREATE TABLE leasehold.feed_round (
+    round bigint NOT NULL,
+    previous bigint NOT NULL
+);
+
 CREATE TABLE leasehold.history_tables (
     name bytea NOT NULL,
     id integer NOT NULL,
@@ -1254,9 +1648,9 @@ CREATE TABLE leasehold.history_tables (
     keep_millis bigint DEFAULT 0 NOT NULL,
     since_millis bigint DEFAULT 0 NOT NULL,
     horizon_millis bigint DEFAULT 0 NOT NULL,
-    sealed_millis bigint DEFAULT 0 NOT NULL,
     purged_era bigint DEFAULT 0 NOT NULL,
-    purged_millis bigint DEFAULT 0 NOT NULL
+    purged_millis bigint DEFAULT 0 NOT NULL,
+    dropped bytea[] DEFAULT '{}'::bytea[] NOT NULL
 );
 
 CREATE TABLE leasehold.records (
@@ -1275,7 +1669,7 @@ CREATE TABLE leasehold.records (
     argument bytea,
     undo bytea NOT NULL,
     partners bytea[],
-    partner_versions bigint[]
+    partner_numbers bigint[]
 )
 WITH (autovacuum_vacuum_scale_factor='0.02');
 ALTER TABLE ONLY leasehold.records ALTER COLUMN request SET STATISTICS 0;
@@ -1298,7 +1692,7 @@ CREATE VIEW leasehold.history AS
     ('{kept,erased,too_large}'::text[])[(r.argument_status + 1)] AS argument_status,
     ARRAY( SELECT ((leasehold.as_text(leasehold.table_of(p.p)) || '/'::text) || leasehold.as_text(leasehold.name_of(p.p)))
            FROM unnest(r.partners) p(p)) AS partners,
-    COALESCE(r.partner_versions, '{}'::bigint[]) AS partner_versions
+    COALESCE(r.partner_numbers[:cardinality(r.partners)], '{}'::bigint[]) AS partner_versions
    FROM (leasehold.history_tables t
      JOIN ( SELECT records.key AS name,
             records.version,
@@ -1316,7 +1710,7 @@ CREATE VIEW leasehold.history AS
             records.argument,
             records.undo,
             records.partners,
-            records.partner_versions
+            records.partner_numbers
            FROM leasehold.records
           WHERE (ascii(records.key) <> 92)
         UNION ALL
@@ -1336,7 +1730,7 @@ CREATE VIEW leasehold.history AS
             records.argument,
             records.undo,
             records.partners,
-            records.partner_versions
+            records.partner_numbers
            FROM leasehold.records
           WHERE (ascii(records.key) = 92)) r ON (((r.table_id = t.id) AND (t.keep_millis > 0) AND (r.era = t.era) AND (r.filed_millis > t.horizon_millis))));
 
@@ -1367,35 +1761,89 @@ CREATE TABLE leasehold.store (
     CONSTRAINT store_only_row_check CHECK (only_row)
 );
 
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 1, '2027-01-08 19:08:38.622659+00');
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 2, '2027-01-08 19:08:38.627925+00');
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 3, '2027-01-08 19:08:38.640242+00');
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 4, '2027-01-08 19:08:38.642866+00');
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 5, '2027-01-08 19:08:38.646249+00');
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 6, '2027-01-08 19:08:38.968136+00');
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 7, '2027-01-08 19:08:38.975422+00');
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 8, '2027-01-08 19:08:38.980637+00');
-INSERT INTO leasehold.calls VALUES (8764816845638111419, 9, '2027-01-08 19:08:38.988011+00');
-INSERT INTO leasehold.calls VALUES (-7645422146438879616, 1, '2027-01-08 19:08:38.997892+00');
+CREATE TABLE leasehold.timer_floors (
+    failing boolean NOT NULL,
+    turn bigint DEFAULT 0 NOT NULL,
+    floor_millis bigint DEFAULT 0 NOT NULL,
+    seen text DEFAULT ''::text NOT NULL
+);
 
-INSERT INTO leasehold.history_tables VALUES ('\xff', 0, 0, 0, 0, 0, 0, 0, 0, 0);
-INSERT INTO leasehold.history_tables VALUES ('\x706c6179657273', 1, 1, 1, 3153600000000, 1, 0, 0, 0, 0);
+CREATE TABLE leasehold.timer_queue (
+    due_millis bigint NOT NULL,
+    key_position bigint NOT NULL,
+    token bigint NOT NULL,
+    writer xid8 NOT NULL,
+    failures integer NOT NULL,
+    key bytea NOT NULL,
+    name bytea NOT NULL,
+    command bytea NOT NULL,
+    body bytea NOT NULL
+)
+WITH (autovacuum_vacuum_scale_factor='0.02');
+ALTER TABLE ONLY leasehold.timer_queue ALTER COLUMN body SET STATISTICS 0;
 
-INSERT INTO leasehold.last_server VALUES (true, '1799435318.294916/16385/5');
+CREATE VIEW leasehold.timers AS
+ SELECT leasehold.as_text(leasehold.table_of(timer_queue.key)) AS table_name,
+    leasehold.as_text(leasehold.name_of(timer_queue.key)) AS key,
+    leasehold.as_text(timer_queue.name) AS name,
+        CASE
+            WHEN ((timer_queue.due_millis)::numeric < '9000000000000000'::numeric) THEN to_timestamp((((timer_queue.due_millis)::numeric / 1000.0))::double precision)
+            ELSE 'infinity'::timestamp with time zone
+        END AS due,
+    leasehold.as_text(timer_queue.command) AS command,
+    timer_queue.failures
+   FROM leasehold.timer_queue,
+    ( VALUES (1)) one
+  WHERE (timer_queue.due_millis >= 0);
+
+INSERT INTO leasehold.calls VALUES (7800762056819476239, 1, '2027-01-08 22:42:10.445307+00');
+INSERT INTO leasehold.calls VALUES (7800762056819476239, 2, '2027-01-08 22:42:10.451367+00');
+INSERT INTO leasehold.calls VALUES (7800762056819476239, 3, '2027-01-08 22:42:10.473233+00');
+INSERT INTO leasehold.calls VALUES (7800762056819476239, 4, '2027-01-08 22:42:10.47584+00');
+INSERT INTO leasehold.calls VALUES (7800762056819476239, 5, '2027-01-08 22:42:10.479041+00');
+INSERT INTO leasehold.calls VALUES (-5880381880817450955, 1, '2027-01-08 22:42:10.807897+00');
+INSERT INTO leasehold.calls VALUES (-5880381880817450955, 2, '2027-01-08 22:42:10.823482+00');
+INSERT INTO leasehold.calls VALUES (-5880381880817450955, 3, '2027-01-08 22:42:10.832316+00');
+INSERT INTO leasehold.calls VALUES (-5880381880817450955, 4, '2027-01-08 22:42:10.842639+00');
+INSERT INTO leasehold.calls VALUES (-5880381880817450955, 5, '2027-01-08 22:42:10.845972+00');
+INSERT INTO leasehold.calls VALUES (7800762056819476239, 6, '2027-01-08 22:42:10.87053+00');
+
+INSERT INTO leasehold.feed_entries VALUES (0, 0, 0, '\x', '\x', '\x');
+INSERT INTO leasehold.feed_entries VALUES (1799448130871, 2, 5, '\x000000000000000100066496aaa0e8c00000000000000001000002e700000001', '\x706c6179657273ff616461', '\x626f75676874');
+
+INSERT INTO leasehold.feed_round VALUES (1799448130808000, 0);
+
+INSERT INTO leasehold.history_tables VALUES ('\xff', 0, 0, 0, 0, 0, 0, 0, 0, '{}');
+INSERT INTO leasehold.history_tables VALUES ('\x706c6179657273', 1, 1, 1, 3153600000000, 1, 0, 0, 0, '{}');
+INSERT INTO leasehold.history_tables VALUES ('\x6c65617365686f6c642e6576656e74732f707572636861736573', 2, 1, 1, 3153600000000, 1, 0, 0, 0, '{}');
+
+INSERT INTO leasehold.last_server VALUES (true, '1799448130.107606/16385/5');
 
 INSERT INTO leasehold.receipts VALUES (9223372036854775807, '\xffff', '\x', '\x');
 
 INSERT INTO leasehold.records VALUES (0, 0, 0, 0, 0, 0, 0, 0, 0, '', NULL, '\x', NULL, '\x', NULL, NULL);
-INSERT INTO leasehold.records VALUES (1, 1, 1799435318998, 1500, 1, 0, 2, 4, 0, 'ada', '\xf80a00076f726465722d39', '\x7472616465', '\x7b226974656d223a202273776f7264227d', '\x0001', '{"\\x706c6179657273ff7a6564"}', '{5}');
-INSERT INTO leasehold.records VALUES (1, 1, 1799435318998, 1500, 1, 1, 2, 4, 0, 'ada', '\xf80a0300', '\x7472616465', '\x7b226974656d223a202273776f7264227d', '\x0001', '{"\\x706c6179657273ff7a6564"}', '{5}');
+INSERT INTO leasehold.records VALUES (1, 1, 1799448130871, 1500, 1, 0, 2, 4, 0, 'ada', '\xf80a00076f726465722d39', '\x7472616465', '\x7b226974656d223a202273776f7264227d', '\x0001', '{"\\x706c6179657273ff7a6564"}', '{5,3}');
+INSERT INTO leasehold.records VALUES (1, 1, 1799448130871, 1500, 1, 1, 2, 4, 0, 'ada', '\xf80a0300', '\x7472616465', '\x7b226974656d223a202273776f7264227d', '\x0001', '{"\\x706c6179657273ff7a6564"}', '{5,3}');
 
 INSERT INTO leasehold.rows VALUES (0, 0, 0, NULL, NULL, NULL, 0, '\xffff', '\x', NULL, 0);
 INSERT INTO leasehold.rows VALUES (7, 1, 0, 1, 1, NULL, 50, '\x706c6179657273ff616461', '\x', '\x73776f7264', 0);
 
-INSERT INTO leasehold.store VALUES (true, 4, 'test-cluster', 'c582d0dd-7b10-4c8c-9e60-cd0949730c00', false, 0, 0, 0);
+INSERT INTO leasehold.store VALUES (true, 4, 'test-cluster', 'e67de94b-9271-4545-b1e4-dc008545be6f', false, 0, 0, 0);
+
+INSERT INTO leasehold.timer_floors VALUES (false, 0, 0, '');
+INSERT INTO leasehold.timer_floors VALUES (true, 0, 0, '');
+
+INSERT INTO leasehold.timer_queue VALUES (-1, 0, 0, '0', 0, '\x', '\x', '\x', '\x');
+INSERT INTO leasehold.timer_queue VALUES (9000, 1544744121, 7, '743', 0, '\x706c6179657273ff616461', '\x61756374696f6e', '\x636c6f7365', '\x0001');
 
 ALTER TABLE ONLY leasehold.calls
     ADD CONSTRAINT calls_pkey PRIMARY KEY (lane, call);
+
+ALTER TABLE ONLY leasehold.feed_entries
+    ADD CONSTRAINT feed_entries_pkey PRIMARY KEY (feed_id, part, place);
+
+ALTER TABLE ONLY leasehold.feed_round
+    ADD CONSTRAINT feed_round_pkey PRIMARY KEY (round);
 
 ALTER TABLE ONLY leasehold.history_tables
     ADD CONSTRAINT history_tables_pkey PRIMARY KEY (name);
@@ -1415,6 +1863,14 @@ ALTER TABLE ONLY leasehold.rows
 ALTER TABLE ONLY leasehold.store
     ADD CONSTRAINT store_pkey PRIMARY KEY (only_row);
 
+ALTER TABLE ONLY leasehold.timer_floors
+    ADD CONSTRAINT timer_floors_pkey PRIMARY KEY (failing, turn);
+
+ALTER TABLE ONLY leasehold.timer_queue
+    ADD CONSTRAINT timer_queue_pkey PRIMARY KEY (key, name);
+
+CREATE INDEX feed_entries_key ON leasehold.feed_entries USING btree (key);
+
 CREATE INDEX receipts_key ON leasehold.receipts USING btree (((key || '\x'::bytea)));
 
 CREATE INDEX receipts_name ON leasehold.receipts USING btree (((SUBSTRING(request FROM POSITION(('\x00'::bytea) IN (request))) || key)), ((issued_millis + 0)));
@@ -1429,7 +1885,15 @@ CREATE INDEX rows_by_name ON leasehold.rows USING btree (leasehold.as_text(SUBST
 
 CREATE INDEX rows_empty ON leasehold.rows USING btree (empty_since_millis) WHERE (empty_since_millis IS NOT NULL);
 
+CREATE INDEX timer_queue_due ON leasehold.timer_queue USING btree (((failures > 0)), due_millis, key_position, ((key || '\x'::bytea)), ((name || '\x'::bytea)));
+
+CREATE INDEX timer_queue_writer ON leasehold.timer_queue USING btree (writer);
+
 CREATE TRIGGER only_by_members BEFORE DELETE OR UPDATE OR TRUNCATE ON leasehold.calls FOR EACH STATEMENT WHEN ((current_setting('leasehold.entered'::text, true) IS DISTINCT FROM 'yes'::text)) EXECUTE FUNCTION leasehold.refuse_change();
+
+CREATE TRIGGER only_by_members BEFORE DELETE OR UPDATE OR TRUNCATE ON leasehold.feed_entries FOR EACH STATEMENT WHEN ((current_setting('leasehold.entered'::text, true) IS DISTINCT FROM 'yes'::text)) EXECUTE FUNCTION leasehold.refuse_change();
+
+CREATE TRIGGER only_by_members BEFORE DELETE OR UPDATE OR TRUNCATE ON leasehold.feed_round FOR EACH STATEMENT WHEN ((current_setting('leasehold.entered'::text, true) IS DISTINCT FROM 'yes'::text)) EXECUTE FUNCTION leasehold.refuse_change();
 
 CREATE TRIGGER only_by_members BEFORE DELETE OR UPDATE OR TRUNCATE ON leasehold.history_tables FOR EACH STATEMENT WHEN ((current_setting('leasehold.entered'::text, true) IS DISTINCT FROM 'yes'::text)) EXECUTE FUNCTION leasehold.refuse_change();
 
@@ -1442,3 +1906,7 @@ CREATE TRIGGER only_by_members BEFORE DELETE OR UPDATE OR TRUNCATE ON leasehold.
 CREATE TRIGGER only_by_members BEFORE DELETE OR UPDATE OR TRUNCATE ON leasehold.rows FOR EACH STATEMENT WHEN ((current_setting('leasehold.entered'::text, true) IS DISTINCT FROM 'yes'::text)) EXECUTE FUNCTION leasehold.refuse_change();
 
 CREATE TRIGGER only_by_members BEFORE DELETE OR UPDATE OR TRUNCATE ON leasehold.store FOR EACH STATEMENT WHEN ((current_setting('leasehold.entered'::text, true) IS DISTINCT FROM 'yes'::text)) EXECUTE FUNCTION leasehold.refuse_change();
+
+CREATE TRIGGER only_by_members BEFORE DELETE OR UPDATE OR TRUNCATE ON leasehold.timer_floors FOR EACH STATEMENT WHEN ((current_setting('leasehold.entered'::text, true) IS DISTINCT FROM 'yes'::text)) EXECUTE FUNCTION leasehold.refuse_change();
+
+CREATE TRIGGER only_by_members BEFORE DELETE OR UPDATE OR TRUNCATE ON leasehold.timer_queue FOR EACH STATEMENT WHEN ((current_setting('leasehold.entered'::text, true) IS DISTINCT FROM 'yes'::text)) EXECUTE FUNCTION leasehold.refuse_change();

@@ -5,17 +5,14 @@ import static game.EconomyController.requestId;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
-import dev.leasehold.RefusedException;
 import dev.leasehold.Table;
 import dev.leasehold.Transfer;
-import game.AuctionRules.Bid;
 import game.AuctionRules.Lot;
 import org.springframework.http.ResponseEntity;
 import org.springframework.util.Assert;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.PostMapping;
-import org.springframework.web.bind.annotation.PutMapping;
 import org.springframework.web.bind.annotation.RequestBody;
 import org.springframework.web.bind.annotation.RequestHeader;
 import org.springframework.web.bind.annotation.RequestMapping;
@@ -25,7 +22,7 @@ import org.springframework.web.bind.annotation.RestController;
 @RestController
 @RequestMapping("/auctions/{name}")
 class AuctionController {
-  record Collection(String player) {}
+  record Bid(String bidder, long gold) {}
 
   private final Leasehold leasehold;
   private final AuctionRules rules;
@@ -47,32 +44,14 @@ class AuctionController {
   @PostMapping
   void offer(@PathVariable String name, @RequestHeader(ID) String id, @RequestBody Lot lot) {
     Assert.hasText(lot.item(), "item is required");
+    Assert.isTrue(lot.seconds() > 0, "seconds must be positive");
     Texts.requireStorable(lot.item());
     transact(rules.offer(), lot.seller(), name, lot, id);
   }
 
   @PostMapping("/bids")
   void bid(@PathVariable String name, @RequestHeader(ID) String id, @RequestBody Bid bid) {
-    transact(rules.bid(), bid.bidder(), name, bid, id);
-  }
-
-  /** Closing twice changes nothing, so it needs no id. */
-  @PutMapping("/closed")
-  void close(@PathVariable String name) {
-    auctions.update(
-        name,
-        auction -> {
-          if (auction == null) {
-            throw new RefusedException("no such auction");
-          }
-          return auction.close();
-        });
-  }
-
-  @PostMapping("/collections")
-  void collect(
-      @PathVariable String name, @RequestHeader(ID) String id, @RequestBody Collection asked) {
-    transact(rules.collect(), asked.player(), name, asked.player(), id);
+    transact(rules.bid(), bid.bidder(), name, bid.gold(), id);
   }
 
   private <A> void transact(

@@ -26,7 +26,9 @@ class Outcomes {
 
   @ExceptionHandler
   ProblemDetail refused(RefusedException e) {
-    return ProblemDetail.forStatusAndDetail(HttpStatus.CONFLICT, e.getMessage());
+    ProblemDetail problem = ProblemDetail.forStatusAndDetail(HttpStatus.CONFLICT, e.getMessage());
+    problem.setProperty("code", e.code());
+    return problem;
   }
 
   @ExceptionHandler
@@ -62,6 +64,7 @@ class Outcomes {
 
   @ExceptionHandler
   ProblemDetail unknown(OutcomeUnknownException e) {
-    return ProblemDetail.forStatusAndDetail(HttpStatus.GATEWAY_TIMEOUT, e.getMessage());
+    HttpStatus status = e.isTooOld() ? HttpStatus.GONE : HttpStatus.GATEWAY_TIMEOUT;
+    return ProblemDetail.forStatusAndDetail(status, e.getMessage());
   }
 }

@@ -15,7 +15,7 @@ record Player(long gold, List<String> items) {
 
   Player spend(long amount) {
     if (amount > gold) {
-      throw new RefusedException("not enough gold");
+      throw new RefusedException("NOT_ENOUGH_GOLD", "not enough gold");
     }
     return with(gold - amount, items);
   }

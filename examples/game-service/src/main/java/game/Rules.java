@@ -4,6 +4,7 @@ import dev.leasehold.Cell;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.RefusedException;
+import dev.leasehold.Topic;
 import dev.leasehold.Transfer;
 import java.util.Map;
 import org.springframework.context.annotation.Bean;
@@ -21,6 +22,8 @@ class Rules {
 
   record Bought(String item, long price) {}
 
+  static final Topic<Bought> PURCHASES = new Topic<>("purchases", Codecs.json(Bought.class));
+
   private static final Map<String, Long> PRICES = Map.of("potion", 5L, "shield", 20L, "sword", 30L);
 
   @Bean
@@ -36,7 +39,9 @@ class Rules {
             throw new RefusedException("the shop has no " + order.kind());
           }
           player.set(existing(player).spend(price).gain(order.item()));
-          return new Bought(order.item(), price);
+          Bought bought = new Bought(order.item(), price);
+          player.emit(PURCHASES, bought);
+          return bought;
         });
   }
 

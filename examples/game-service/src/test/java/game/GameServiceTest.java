@@ -7,6 +7,7 @@ import com.jayway.jsonpath.JsonPath;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.MovePolicy;
+import dev.leasehold.Procedure;
 import dev.leasehold.Table;
 import dev.leasehold.testkit.EmbeddedCluster;
 import dev.leasehold.testkit.Fault;
@@ -39,8 +40,8 @@ class GameServiceTest {
 
     /** Takes the place of the starter's member, so that faults can name it. */
     @Bean
-    Leasehold member(EmbeddedCluster cluster) {
-      return cluster.member();
+    Leasehold member(EmbeddedCluster cluster, List<Procedure<?, ?>> rules) {
+      return cluster.member(builder -> rules.forEach(builder::register));
     }
   }
 
@@ -189,23 +190,25 @@ class GameServiceTest {
     players(member).put("eve", Player.NEW.gain("crown"));
     signUp("fay");
     signUp("gus");
-    assertThat(post("/auctions/a", "offer", "{'seller':'eve','item':'crown'}")).hasStatus(200);
+    String lot = "{'seller':'eve','item':'crown','seconds':300}";
+    assertThat(post("/auctions/a", "offer", lot)).hasStatus(200);
     assertThat(post("/auctions/a/bids", "bid", "{'bidder':'fay','gold':100}")).hasStatus(200);
     assertThat(post("/auctions/a/bids", "higher", "{'bidder':'gus','gold':150}")).hasStatus(200);
 
     assertThat(post("/auctions/a/bids", "bid", "{'bidder':'fay','gold':100}")).hasStatus(200);
-    assertThat(post("/auctions/a/bids", "low", "{'bidder':'fay','gold':100}")).hasStatus(409);
-    assertThat(post("/auctions/a/bids", "rash", "{'bidder':'fay','gold':901}")).hasStatus(409);
+    assertThat(post("/auctions/a/bids", "low", "{'bidder':'fay','gold':100}"))
+        .hasStatus(409)
+        .bodyJson()
+        .isLenientlyEqualTo(json("{'code':'BID_TOO_LOW'}"));
+    assertThat(post("/auctions/a/bids", "rash", "{'bidder':'fay','gold':1001}")).hasStatus(409);
     assertThat(post("/auctions/a/bids", "nobody", "{'gold':200}")).hasStatus(400);
-    assertShows("/players/fay", "{'gold':900}");
-    assertShows("/auctions/a", "{'leader':'gus','price':150,'owed':{'fay':100}}");
-
-    collect("early", "gus");
+    cluster.awaitTimers();
+    assertShows("/players/fay", "{'gold':1000}");
     assertShows("/players/gus", "{'gold':850,'items':[]}");
-    for (String round : List.of("first", "second")) {
-      assertThat(http.put().uri("/auctions/a/closed")).hasStatus(200);
-      List.of("eve", "fay", "gus").forEach(player -> collect(round, player));
-    }
+    assertShows("/auctions/a", "{'leader':'gus','price':150,'closed':false}");
+
+    cluster.advanceToNextTimer();
+
     assertThat(post("/auctions/a/bids", "late", "{'bidder':'fay','gold':200}")).hasStatus(409);
     assertShows("/players/eve", "{'gold':1150,'items':[]}");
     assertShows("/players/fay", "{'gold':1000,'items':[]}");
@@ -245,9 +248,10 @@ class GameServiceTest {
     assertThat(http.get().uri("/export/players?limit=0")).hasStatus(400);
   }
 
-  private void collect(String order, String player) {
-    assertThat(post("/auctions/a/collections", player + order, "{'player':'" + player + "'}"))
-        .hasStatus(200);
+  @Test
+  void anOrderThatIsTooOldIsNotToBeRepeated() {
+    Instant lastWeek = now.minus(Duration.ofDays(7));
+    assertThat(post("/players/zed/purchases", "old", lastWeek, "{'kind':'sword'}")).hasStatus(410);
   }
 
   private static Table<Player> players(Leasehold member) {

@@ -153,6 +153,12 @@ public interface Leasehold extends AutoCloseable {
    */
   Optional<Instant> certificateExpiry();
 
+  /** Returns the cluster's waiting timers. */
+  Timers timers();
+
+  /** Returns the feed of a topic's {@linkplain Cell#emit events}. It is cheap to make. */
+  <E> Feed<Feed.Event<E>> events(Topic<E> topic);
+
   /** Returns this process's counters. */
   Stats stats();
 

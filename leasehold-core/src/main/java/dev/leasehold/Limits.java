@@ -7,7 +7,7 @@ public final class Limits {
   /** The most UTF-8 bytes in a key. */
   public static final int MAX_KEY_BYTES = 1024;
 
-  /** The most UTF-8 bytes in the name of a table, a procedure or a request id. */
+  /** The most UTF-8 bytes in the name of a table, a procedure, a timer or a request id. */
   public static final int MAX_NAME_BYTES = 128;
 
   /** The most bytes in an encoded value, argument or result. */
@@ -33,6 +33,15 @@ public final class Limits {
 
   /** The longest time to live, which is 100 years. */
   public static final Duration MAX_TIME_TO_LIVE = Duration.ofDays(36_525);
+
+  /** The most bytes in the encoded argument of a command that is scheduled or sent. */
+  public static final int MAX_TIMER_ARGUMENT_BYTES = 64 << 10;
+
+  /** How often one run of a procedure may schedule, cancel, send and emit, in all. */
+  public static final int MAX_EFFECTS = 10_000;
+
+  /** The most bytes that those may hold together, with their names and about 100 for each. */
+  public static final int MAX_EFFECT_BYTES = 4 << 20;
 
   private Limits() {}
 }

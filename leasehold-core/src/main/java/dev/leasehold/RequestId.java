@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * whole seconds. With any other time the call throws {@link RequestIdReusedException}.
  *
  * <p>An id is remembered for 24 hours from that time, by default, and so is the library's own,
- * which {@link OutcomeUnknownException} carries. A later retry ends in that exception, and does not
- * run. After that time the name is free for a new request.
+ * which {@link OutcomeUnknownException} carries. A later retry ends in that exception, which says
+ * that it {@linkplain OutcomeUnknownException#isTooOld is too old}, and does not run. After that
+ * time the name is free for a new request.
  *
  * @param name the caller's name for the request; empty in the library's own ids
  * @param member the member that made one of the library's ids; otherwise 0

@@ -1,7 +1,7 @@
 package dev.leasehold;
 
 /**
- * One member's counters, since it started. The first three and {@code storeStallMillis} are gauges.
+ * One member's counters, since it started. The first three and those in milliseconds are gauges.
  *
  * @param ownedBytes the memory that owned keys take, as counted against the cap
  * @param localReads reads answered from this process's heap, those from read copies included
@@ -23,6 +23,15 @@ package dev.leasehold;
  *     unanswered; 0 unless an answer is overdue
  * @param historyRecords records of {@link History} that this process has committed
  * @param historyBytes about how many bytes those held
+ * @param timersRun timers that this process has started, and that have returned or refused
+ * @param timersFailed tries of timers that have failed, and will be repeated
+ * @param timersLateMillis how overdue the earliest timer is that this process has yet to finish
+ * @param feedBytes about how many bytes this process has committed to {@linkplain Feed feeds}
+ * @param feedHandled items that this process's handlers have finished
+ * @param feedFailed calls in which one of those handlers threw
+ * @param feedGaps how often one was told that it may have {@linkplain Feed.Handler#missed missed}
+ *     items
+ * @param feedLagMillis how far this process's slowest subscription is behind
  */
 public record Stats(
     long ownedKeys,
@@ -48,8 +57,16 @@ public record Stats(
     long copyReads,
     long storeStallMillis,
     long historyRecords,
-    long historyBytes) {
-  /** The counters of a member that has recorded no history. */
+    long historyBytes,
+    long timersRun,
+    long timersFailed,
+    long timersLateMillis,
+    long feedBytes,
+    long feedHandled,
+    long feedFailed,
+    long feedGaps,
+    long feedLagMillis) {
+  /** The counters of a member that has used no history, timer or feed. */
   public Stats(
       long ownedKeys,
       long ownedBytes,
@@ -96,6 +113,14 @@ public record Stats(
         undecodable,
         copyReads,
         storeStallMillis,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
         0,
         0);
   }

@@ -110,8 +110,9 @@ public interface Table<V> {
    * run twice; one that was applied throws {@link AlreadyAppliedException}. What a transaction
    * returned is kept with each of its keys, until all are erased.
    *
-   * <p>It also removes the key's {@link History}, and then the arguments of its transactions from
-   * other keys' histories. If it ends as unknown, call it again, since that may be half done.
+   * <p>It also removes the key's {@link History} and its items in every {@link Feed}, and then the
+   * arguments of its transactions from other keys' histories. If it ends as unknown, call it again,
+   * since that may be half done.
    *
    * @throws NotAppliedException also if the store cannot erase
    */
@@ -178,6 +179,12 @@ public interface Table<V> {
 
   /** Returns the calls that keep and read the past of this table's keys. It is cheap to make. */
   History<V> history();
+
+  /**
+   * Returns the feed of this table's writes, which is off until {@link Feed#keepFor}. It is cheap
+   * to make.
+   */
+  Feed<Feed.Change<V>> changes();
 
   /** A hint for a login: moves the key to this process, and returns once it is read from here. */
   void prefer(String key);

@@ -27,4 +27,56 @@ public sealed interface Attachment {
       return bytes;
     }
   }
+
+  /**
+   * What the writes that share this version of the key put into one {@linkplain Feeds feed}. A
+   * write has at most one for each feed.
+   *
+   * @param timeMillis when the last of them ran
+   * @param body only members read it. If it is empty, nothing is filed, and it only shows that the
+   *     owner knows of the feed.
+   */
+  record Published(String feed, long timeMillis, byte[] body) implements Attachment {
+    private static final int FIXED_BYTES = 16;
+
+    public Published {
+      if (!Feeds.isFeed(feed)) {
+        throw new IllegalArgumentException(feed + " is not the name of a feed");
+      }
+    }
+
+    @Override
+    public long bytes() {
+      return (long) FIXED_BYTES + feed.length() + body.length;
+    }
+  }
+
+  /**
+   * Changes to timers. A write has at most one, and a commit removes or puts no key's timer of one
+   * name twice.
+   *
+   * @param required the commit is rejected unless the write's key had each of these before it
+   * @param removed names of the write's key, which need not have such timers
+   * @param put each replaces any timer of its key and name. One of another key is <i>sent</i>: it
+   *     is filed whatever that key's epoch and version, and its name must never be used again.
+   */
+  record Timers(List<Timer.Ref> required, List<String> removed, List<Timer> put)
+      implements Attachment {
+    private static final int FIXED_BYTES = 16;
+
+    @Override
+    public long bytes() {
+      long bytes = 0;
+      for (Timer.Ref ref : required) {
+        bytes += FIXED_BYTES + ref.name().length();
+      }
+      for (String name : removed) {
+        bytes += FIXED_BYTES + name.length();
+      }
+      for (Timer timer : put) {
+        bytes += timer.bytes();
+      }
+      return bytes;
+    }
+  }
 }

@@ -30,8 +30,7 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
    * @param claims whether the store first does what {@link Store#claim} does, in the same round.
    *     The epoch may then have been raised even if the commit is rejected. False unless the write
    *     follows a {@linkplain Store.Reading#claimable claimable} reading of its key.
-   * @param attachments what to file with it; none unless the store {@linkplain Store#keepsHistory
-   *     keeps history}
+   * @param attachments what to file with it; only of the kinds that the store says it keeps
    */
   public record Write(
       Key key,
@@ -79,7 +78,12 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
     public Write with(Attachment attachment) {
       Attachment[] all = attachments.toArray(new Attachment[attachments.size() + 1]);
       all[attachments.size()] = attachment;
-      return new Write(key, epoch, row, archive, margins, erases, claims, List.of(all));
+      return withOnly(List.of(all));
+    }
+
+    /** Returns this write, with these attachments in place of its own. */
+    public Write withOnly(List<Attachment> others) {
+      return new Write(key, epoch, row, archive, margins, erases, claims, others);
     }
 
     /** Returns its records, or null if its owner keeps no history of the table. */
@@ -92,9 +96,34 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
       return null;
     }
 
+    /** Returns what it puts into a feed, or null if its owner knows of no such feed. */
+    public Attachment.@Nullable Published publishedIn(String feed) {
+      for (int i = 0; i < attachments.size(); i++) {
+        if (attachments.get(i) instanceof Attachment.Published one && one.feed().equals(feed)) {
+          return one;
+        }
+      }
+      return null;
+    }
+
+    /** Returns its changes to timers, or null if it has none. */
+    public Attachment.@Nullable Timers timers() {
+      for (int i = 0; i < attachments.size(); i++) {
+        if (attachments.get(i) instanceof Attachment.Timers timers) {
+          return timers;
+        }
+      }
+      return null;
+    }
+
     public boolean isPatch() {
       return margins.bytes() > 0;
     }
+  }
+
+  /** Returns a commit of the same name, with these writes in place of its own. */
+  public Commit withOnly(List<Write> others) {
+    return new Commit(member, sequence, showOldMillis, others);
   }
 
   public boolean claims() {

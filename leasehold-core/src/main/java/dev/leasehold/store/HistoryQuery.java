@@ -34,7 +34,7 @@ public record HistoryQuery(Key key, History.@Nullable Id before, int limit) {
    * The answer.
    *
    * @param setting the one by which the store now judges commits of this key
-   * @param horizonMillis no record of the key that was filed after this time, in this era, has been
+   * @param horizonMillis no record of the key that bears a later time, in this era, has been
    *     dropped. It does not go back when the setting's time is raised, and may be 0.
    * @param reading as from {@link Store#read} if the query {@linkplain #wantsRow wants it}, and
    *     else null. The records are those of that very moment: all up to its version, and none

@@ -29,13 +29,22 @@ public record HistoryRecord(
   private static final int FIXED_BYTES = 48;
   private static final int PARTNER_BYTES = 12;
 
-  /** Another key of a transaction, and the version that the same commit gave it. */
-  public record Partner(Key key, long version) {}
+  /**
+   * Another key of a transaction.
+   *
+   * @param version the one that the same commit gave it
+   * @param life says between which of that key's erasures the transaction ran. Each raises it.
+   */
+  public record Partner(Key key, long version, long life) {
+    public Partner(Key key, long version) {
+      this(key, version, version);
+    }
+  }
 
-  /** Whether {@link Store#eraseArguments} with this key and version changes this record. */
-  public boolean hasArgumentOf(Key erased, long upToVersion) {
+  /** Whether {@link Store#eraseArguments} with this key and life changes this record. */
+  public boolean hasArgumentOf(Key erased, long upToLife) {
     return argument != null
-        && partners.stream().anyMatch(p -> p.key.equals(erased) && p.version <= upToVersion);
+        && partners.stream().anyMatch(p -> p.key.equals(erased) && p.life <= upToLife);
   }
 
   /** Returns what {@link Store#eraseArguments} leaves of it. */

@@ -11,12 +11,25 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint a digest of its arguments, to notice an id that is used for two requests, and
  *     marks that only members read
  * @param result the encoded result if it was applied, and otherwise the reason in UTF-8
+ * @param proof further digests, by which a retry is known after a deploy has changed its arguments'
+ *     bytes; or 0. If a store drops it, such a retry hears its first outcome with no result.
  */
-public record Receipt(RequestId id, long fingerprint, Outcome outcome, byte @Nullable [] result) {
+public record Receipt(
+    RequestId id, long fingerprint, Outcome outcome, byte @Nullable [] result, long proof) {
   /** The fingerprint of a receipt whose key was erased. No request has it. */
   public static final long ERASED = 1L << 40;
 
   private static final byte[] MISMATCH = HexFormat.of().parseHex("00c4f1e09b7d52a6e3");
+
+  /** A receipt that needs no proof. */
+  public Receipt(RequestId id, long fingerprint, Outcome outcome, byte @Nullable [] result) {
+    this(id, fingerprint, outcome, result, 0);
+  }
+
+  /** Returns this receipt with another proof. */
+  public Receipt withProof(long other) {
+    return other == proof ? this : new Receipt(id, fingerprint, outcome, result, other);
+  }
 
   /** Returns the result of a compare-and-set that has found another value. */
   public static byte[] mismatch() {

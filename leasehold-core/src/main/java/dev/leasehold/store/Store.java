@@ -119,8 +119,64 @@ public interface Store extends AutoCloseable {
    * covers every commit that anyone could see before this call. The erased key's own table need not
    * keep history.
    */
-  default Call eraseArguments(Key erased, long upToVersion, Runnable reply) {
+  default Call eraseArguments(Key erased, long upToLife, Runnable reply) {
     throw new UnsupportedOperationException("This store cannot keep history");
+  }
+
+  /**
+   * Whether it can keep {@linkplain Feeds feeds}. If so, it also keeps history, and:
+   *
+   * <ul>
+   *   <li>A feed has a {@link HistorySetting} under its name, which at first is {@link
+   *       Feeds#firstSetting}. Its entries have eras, and leave with age, as records do.
+   *   <li>While a table's {@linkplain Feeds#changesOf changes} are on, it rejects a commit in which
+   *       a write of that table lacks {@link Attachment.Published} for them. An earlier copy that
+   *       has landed still counts.
+   *   <li>It files a commit's entries in the step in which that lands. Those of a feed that is off
+   *       are dropped, and the commit lands.
+   *   <li>A write that {@linkplain Commit.Write#erases erases} first removes all of its key's
+   *       entries from every feed, and then files its own.
+   * </ul>
+   */
+  default boolean keepsFeeds() {
+    return false;
+  }
+
+  /**
+   * Reads a page of a feed. A commit that is still being finished may come only in a later page,
+   * though it has been acknowledged. None is left so once a query with a limit of 0 is answered.
+   */
+  default Call readFeed(FeedQuery query, Consumer<FeedQuery.Page> reply) {
+    throw new UnsupportedOperationException("This store cannot keep feeds");
+  }
+
+  /**
+   * Whether it can keep {@linkplain Timer timers}. If so:
+   *
+   * <ul>
+   *   <li>It rejects a commit that lacks a {@linkplain Attachment.Timers#required required} timer.
+   *       An earlier copy that has landed still counts.
+   *   <li>It removes and puts a commit's timers in the step in which that lands, and no later copy
+   *       of the commit puts them again. Last, each write that {@linkplain Commit.Write#erases
+   *       erases} removes all of its key's timers, whatever it attaches.
+   *   <li>A timer outlives its key's value, and a purged row.
+   * </ul>
+   */
+  default boolean keepsTimers() {
+    return false;
+  }
+
+  /**
+   * Replies once every part of the store can take commits with timers or events. Until then, while
+   * a part runs an older release, such a commit may have to wait.
+   */
+  default Call expectTimers(Runnable reply) {
+    throw new UnsupportedOperationException("This store cannot keep timers");
+  }
+
+  /** Reads a page of timers, and changes nothing. */
+  default Call readTimers(TimerQuery query, Consumer<TimerQuery.Page> reply) {
+    throw new UnsupportedOperationException("This store cannot keep timers");
   }
 
   /**

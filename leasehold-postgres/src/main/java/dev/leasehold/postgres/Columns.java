@@ -7,7 +7,6 @@ import dev.leasehold.store.Store;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -49,9 +48,13 @@ final class Columns {
     return bytes;
   }
 
+  /** Text travels as UTF-8, since the type text cannot hold NUL. */
+  static <T> byte[][] texts(List<T> rows, Function<T, String> column) {
+    return bytes(rows, row -> column.apply(row).getBytes(StandardCharsets.UTF_8));
+  }
+
   static Row getRow(Buffer in) {
-    return new Row(
-        in.readLong(), in.readLong(), Objects.requireNonNull(getSized(in)), getSized(in));
+    return new Row(in.readLong(), in.readLong(), getBytes(in), getSized(in));
   }
 
   /** Reads whether a row is old, and so {@code oldNanos} old, and then {@code row_bytes}. */
@@ -62,7 +65,11 @@ final class Columns {
   }
 
   static String getText(Buffer in) {
-    return new String(in.readBytes(in.readInt()), StandardCharsets.UTF_8);
+    return new String(getBytes(in), StandardCharsets.UTF_8);
+  }
+
+  static byte[] getBytes(Buffer in) {
+    return in.readBytes(in.readInt());
   }
 
   static byte @Nullable [] getSized(Buffer in) {

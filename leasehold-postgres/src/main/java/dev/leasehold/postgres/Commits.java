@@ -2,6 +2,7 @@ package dev.leasehold.postgres;
 
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.postgres.BatchedWrite.Brought;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
@@ -32,21 +33,16 @@ final class Commits implements Lane.Work<Commits.Pending> {
       offered.get(0).refused();
       return;
     }
-    List<Part> parts = new ArrayList<>();
-    List<Archived> receipts = new ArrayList<>();
+    List<BatchedWrite> parts = new ArrayList<>();
     for (int n = 0; n < batch.size(); n++) {
       Commit commit = batch.get(n).commit;
       for (Commit.Write write : commit.writes()) {
-        byte[] key = Schema.keyBytes(write.key());
-        parts.add(new Part(n, commit, key, write));
-        for (Receipt receipt : write.archive()) {
-          receipts.add(new Archived(n, key, receipt));
-        }
+        parts.add(new BatchedWrite(n, commit, Schema.keyBytes(write.key()), write));
       }
     }
-    parts.sort(Comparator.comparing(part -> part.write.key()));
+    parts.sort(Comparator.comparing(part -> part.write().key()));
     RowAges.Moment sent = ages.now();
-    String[] answer = call(session, parts, receipts).split(";", -1);
+    String[] answer = call(session, parts).split(";", -1);
     ages.saw(answer[2], sent);
     BitSet rejected = numbers(answer[0]);
     rejected.andNot(numbers(answer[1]));
@@ -56,35 +52,40 @@ final class Commits implements Lane.Work<Commits.Pending> {
     }
   }
 
-  private static String call(Session session, List<Part> parts, List<Archived> receipts)
-      throws SQLException {
+  private static String call(Session session, List<BatchedWrite> parts) throws SQLException {
+    List<Brought<Receipt>> receipts = BatchedWrite.gather(parts, Commit.Write::archive);
     List<Object> columns = new ArrayList<>();
     Collections.addAll(
         columns,
-        Columns.numbers(parts, Part::number),
-        Columns.numbers(parts, part -> part.commit.member()),
-        Columns.numbers(parts, part -> part.commit.sequence()),
-        Columns.numbers(parts, part -> part.commit.showOldMillis()),
-        Columns.bytes(parts, Part::key),
-        Columns.numbers(parts, part -> part.write.epoch()),
-        Columns.numbers(parts, part -> part.write.row().version()),
-        Columns.numbers(parts, part -> part.write.row().newestRequestMillis()),
-        Columns.bytes(parts, part -> part.write.row().ledger()),
-        Columns.bytes(parts, part -> part.write.row().value()),
-        Columns.numbers(parts, part -> part.write.margins().head()),
-        Columns.numbers(parts, part -> part.write.margins().tail()),
-        Columns.flags(parts, part -> part.write.claims()),
-        Columns.flags(parts, part -> part.write.erases()),
-        Columns.numbers(receipts, Archived::commit),
-        Columns.bytes(receipts, Archived::key),
-        Columns.numbers(receipts, archived -> archived.receipt.id().issuedAtMillis()),
-        Columns.bytes(receipts, archived -> Schema.requestBytes(archived.receipt.id())),
-        Columns.bytes(receipts, Archived::encoded));
-    if (parts.stream().anyMatch(Part::isRecorded)) {
-      columns.add(Columns.flags(parts, Part::isRecorded));
-      columns.addAll(RecordColumns.of(parts.stream().flatMap(Part::records).toList()));
+        Columns.numbers(parts, BatchedWrite::number),
+        Columns.numbers(parts, part -> part.commit().member()),
+        Columns.numbers(parts, part -> part.commit().sequence()),
+        Columns.numbers(parts, part -> part.commit().showOldMillis()),
+        Columns.bytes(parts, BatchedWrite::key),
+        Columns.numbers(parts, part -> part.write().epoch()),
+        Columns.numbers(parts, part -> part.write().row().version()),
+        Columns.numbers(parts, part -> part.write().row().newestRequestMillis()),
+        Columns.bytes(parts, part -> part.write().row().ledger()),
+        Columns.bytes(parts, part -> part.write().row().value()),
+        Columns.numbers(parts, part -> part.write().margins().head()),
+        Columns.numbers(parts, part -> part.write().margins().tail()),
+        Columns.flags(parts, part -> part.write().claims()),
+        Columns.flags(parts, part -> part.write().erases()),
+        Columns.numbers(receipts, Brought::commit),
+        Columns.bytes(receipts, Brought::key),
+        Columns.numbers(receipts, archived -> archived.item().id().issuedAtMillis()),
+        Columns.bytes(receipts, archived -> Schema.requestBytes(archived.item().id())),
+        Columns.bytes(receipts, archived -> encoded(archived.item())));
+    if (parts.stream().anyMatch(part -> !part.write().attachments().isEmpty())) {
+      columns.addAll(RecordColumns.of(parts));
+      columns.addAll(FeedColumns.of(parts));
+      columns.addAll(TimerColumns.of(parts));
     }
     return session.call(String.class, "commit_4", columns.toArray());
+  }
+
+  private static byte[] encoded(Receipt receipt) {
+    return Wire.toBytes(out -> Encodings.putStoredReceipt(out, receipt));
   }
 
   private static BitSet numbers(String list) {
@@ -109,25 +110,6 @@ final class Commits implements Lane.Work<Commits.Pending> {
       }
     }
     return batch;
-  }
-
-  /** A write, with its commit and that commit's number in the batch. */
-  private record Part(int number, Commit commit, byte[] key, Commit.Write write) {
-    boolean isRecorded() {
-      return write.records() != null;
-    }
-
-    Stream<RecordColumns.Filed> records() {
-      return Stream.ofNullable(write.records())
-          .flatMap(attached -> attached.records().stream())
-          .map(record -> new RecordColumns.Filed(number, write.key(), record));
-    }
-  }
-
-  private record Archived(int commit, byte[] key, Receipt receipt) {
-    byte[] encoded() {
-      return Wire.toBytes(out -> Encodings.putReceipt(out, receipt));
-    }
   }
 
   /** A commit and who waits for it. */

@@ -31,19 +31,19 @@ final class HistoryRemovals {
             STEP_RECORDS,
             STEP_BYTES,
             Columns.bytes(batch, erasure -> Schema.keyBytes(erasure.key)),
-            Columns.numbers(batch, erasure -> erasure.upToVersion));
+            Columns.numbers(batch, erasure -> erasure.upToLife));
     batch.subList(0, finished).forEach(erasure -> erasure.answer(Runnable::run, erasure.caller));
   }
 
   /** A key whose transactions' arguments are to go. */
   static final class Erasure extends Request {
     private final Key key;
-    private final long upToVersion;
+    private final long upToLife;
     private final Runnable caller;
 
-    Erasure(Key key, long upToVersion, Runnable caller) {
+    Erasure(Key key, long upToLife, Runnable caller) {
       this.key = key;
-      this.upToVersion = upToVersion;
+      this.upToLife = upToLife;
       this.caller = caller;
     }
 

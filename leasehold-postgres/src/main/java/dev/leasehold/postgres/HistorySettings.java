@@ -1,6 +1,7 @@
 package dev.leasehold.postgres;
 
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistorySetting;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
@@ -8,11 +9,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Sets and lists the settings of history. Both are rare, so each request is a call of its own. */
+/**
+ * Sets and lists the settings of history and feeds, and announces timers. All are rare, so each
+ * request is a call of its own.
+ */
 final class HistorySettings {
   private HistorySettings() {}
 
-  static Ask<HistorySetting> set(HistorySetting setting, Consumer<HistorySetting> caller) {
+  static Ask<HistorySetting> set(HistorySetting given, Consumer<HistorySetting> caller) {
+    HistorySetting setting = given.newer(Feeds.firstSetting(given.table()));
     return new Ask<>(
         caller,
         session -> {
@@ -42,9 +47,15 @@ final class HistorySettings {
         });
   }
 
+  static Ask<Boolean> expectTimers(Runnable caller) {
+    return new Ask<>(
+        unused -> caller.run(), session -> session.call(Boolean.class, "expect_timers"));
+  }
+
   /** Reads what the function {@code setting_bytes} wrote. */
   static HistorySetting get(Buffer in, String table) {
-    return new HistorySetting(table, in.readLong(), in.readLong(), in.readLong(), in.readLong());
+    return new HistorySetting(table, in.readLong(), in.readLong(), in.readLong(), in.readLong())
+        .newer(Feeds.firstSetting(table));
   }
 
   /** A call, and who waits for its result. It fills a batch. */

@@ -41,8 +41,11 @@ final class Lane<R extends Request> {
 
   private static final Logger LOG = Logs.of(Lane.class);
 
-  /** Classes of error that one request's content can cause: data, constraint, limit, trigger. */
-  private static final Set<String> CONTENT_ERRORS = Set.of("22", "23", "54", "P0", "XX");
+  /**
+   * Classes of error that one request's content can cause: a row twice, data, constraint, limit,
+   * trigger.
+   */
+  private static final Set<String> CONTENT_ERRORS = Set.of("21", "22", "23", "54", "P0", "XX");
 
   final Kind kind;
 

@@ -58,7 +58,7 @@ final class Loads implements Lane.Work<Loads.Ask> {
       @Override
       void read(Buffer in, long horizonMillis, long oldNanos) {
         byte[] found = Columns.getSized(in);
-        Receipt receipt = found == null ? null : Encodings.getReceipt(new Buffer(found));
+        Receipt receipt = found == null ? null : Encodings.getStoredReceipt(new Buffer(found));
         // A receipt may stay for a while after its time, and must not hold its name meanwhile.
         // The horizon does not say when that is, since a restore brings it up to the present.
         long expiredMillis =

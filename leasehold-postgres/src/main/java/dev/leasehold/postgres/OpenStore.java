@@ -3,11 +3,13 @@ package dev.leasehold.postgres;
 import dev.leasehold.RequestId;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
 import dev.leasehold.store.Store;
+import dev.leasehold.store.TimerQuery;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +31,8 @@ final class OpenStore implements Store {
   private final Lane<HistoryReads.Ask> pages;
   private final Lane<HistorySettings.Ask<?>> settings;
   private final Lane<HistoryRemovals.Erasure> arguments;
+  private final Lane<FeedReads.Ask> feeds;
+  private final Lane<TimerReads.Ask> timers;
   private final List<Lane<?>> lanes;
   private final Supplier<Duration> retention;
   private final Admission admission;
@@ -51,7 +55,10 @@ final class OpenStore implements Store {
     settings =
         connections.lane((session, batch) -> batch.get(0).run(session), engine, Lane.Kind.CHORES);
     arguments = connections.lane(HistoryRemovals::eraseArguments, engine, Lane.Kind.CHORES);
-    lanes = List.of(commits, erasures, reads, scans, loads, pages, settings, arguments);
+    feeds = connections.lane(FeedReads::send, engine, Lane.Kind.CHORES);
+    timers = connections.lane(TimerReads::send, engine, Lane.Kind.CHORES);
+    lanes =
+        List.of(commits, erasures, reads, scans, loads, pages, settings, arguments, feeds, timers);
     upkeep = new Upkeep(database, connections, admission);
     connections.start(sessions);
     upkeep.start();
@@ -119,8 +126,33 @@ final class OpenStore implements Store {
   }
 
   @Override
-  public Call eraseArguments(Key erased, long upToVersion, Runnable reply) {
-    return arguments.add(new HistoryRemovals.Erasure(erased, upToVersion, reply));
+  public Call eraseArguments(Key erased, long upToLife, Runnable reply) {
+    return arguments.add(new HistoryRemovals.Erasure(erased, upToLife, reply));
+  }
+
+  @Override
+  public boolean keepsFeeds() {
+    return true;
+  }
+
+  @Override
+  public Call readFeed(FeedQuery query, Consumer<FeedQuery.Page> reply) {
+    return feeds.add(new FeedReads.Ask(query, reply));
+  }
+
+  @Override
+  public boolean keepsTimers() {
+    return true;
+  }
+
+  @Override
+  public Call expectTimers(Runnable reply) {
+    return settings.add(HistorySettings.expectTimers(reply));
+  }
+
+  @Override
+  public Call readTimers(TimerQuery query, Consumer<TimerQuery.Page> reply) {
+    return timers.add(new TimerReads.Ask(query, reply));
   }
 
   @Override

@@ -6,15 +6,16 @@ import dev.leasehold.History;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.postgres.BatchedWrite.Brought;
 import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.HistoryRecord.Partner;
-import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** History's records, as {@code commit_4} takes them and {@code read_history} gives them. */
@@ -25,28 +26,35 @@ final class RecordColumns {
 
   private RecordColumns() {}
 
-  /** A record, with its key and its commit's number in the batch. */
-  record Filed(int commit, Key key, HistoryRecord record) {}
-
-  static List<Object> of(List<Filed> all) {
-    List<HistoryRecord> records = all.stream().map(Filed::record).toList();
+  static List<Object> of(List<BatchedWrite> writes) {
+    List<BatchedWrite> recorded = writes.stream().filter(RecordColumns::isRecorded).toList();
+    if (recorded.isEmpty()) {
+      return List.of();
+    }
+    List<Brought<HistoryRecord>> all =
+        BatchedWrite.gather(recorded, write -> Objects.requireNonNull(write.records()).records());
+    List<HistoryRecord> records = all.stream().map(Brought::item).toList();
     return List.of(
-        Columns.numbers(all, Filed::commit),
-        Columns.bytes(all, filed -> filed.key.table().getBytes(UTF_8)),
-        Columns.bytes(all, filed -> filed.key.name().getBytes(UTF_8)),
+        Columns.flags(writes, RecordColumns::isRecorded),
+        Columns.numbers(all, Brought::commit),
+        Columns.texts(all, record -> record.by().write().key().table()),
+        Columns.texts(all, record -> record.by().write().key().name()),
         Columns.numbers(records, record -> record.id().version()),
         Columns.numbers(records, record -> record.id().index()),
         Columns.numbers(records, HistoryRecord::timeMillis),
         Columns.numbers(records, record -> KINDS.indexOf(record.kind())),
         Columns.bytes(records, record -> requestBytes(record.request())),
-        Columns.bytes(records, record -> record.procedure().getBytes(UTF_8)),
+        Columns.texts(records, HistoryRecord::procedure),
         Columns.numbers(records, HistoryRecord::procedureVersion),
         Columns.numbers(records, record -> STATUSES.indexOf(record.argumentStatus())),
         Columns.bytes(records, HistoryRecord::argument),
-        Columns.bytes(records, record -> array(record, RecordColumns::hexKey)),
-        Columns.bytes(
-            records, record -> array(record, partner -> Long.toString(partner.version()))),
+        Columns.bytes(records, record -> array(record, RecordColumns::hexKeys)),
+        Columns.bytes(records, record -> array(record, RecordColumns::numbers)),
         Columns.bytes(records, HistoryRecord::undo));
+  }
+
+  private static boolean isRecorded(BatchedWrite each) {
+    return each.write().records() != null;
   }
 
   private static byte @Nullable [] requestBytes(@Nullable RequestId id) {
@@ -54,17 +62,25 @@ final class RecordColumns {
   }
 
   /** PostgreSQL has no array of arrays of unlike lengths, so each one travels as its text. */
-  private static byte @Nullable [] array(HistoryRecord record, Function<Partner, String> element) {
+  private static byte @Nullable [] array(
+      HistoryRecord record, Function<List<Partner>, Stream<String>> elements) {
     return record.partners().isEmpty()
         ? null
-        : record.partners().stream()
-            .map(element)
+        : elements
+            .apply(record.partners())
             .collect(Collectors.joining(",", "{", "}"))
             .getBytes(UTF_8);
   }
 
-  private static String hexKey(Partner partner) {
-    return "\\\\x" + HexFormat.of().formatHex(Schema.keyBytes(partner.key()));
+  private static Stream<String> hexKeys(List<Partner> partners) {
+    return partners.stream()
+        .map(partner -> "\\\\x" + HexFormat.of().formatHex(Schema.keyBytes(partner.key())));
+  }
+
+  private static Stream<String> numbers(List<Partner> partners) {
+    return Stream.concat(
+            partners.stream().map(Partner::version), partners.stream().map(Partner::life))
+        .map(Object::toString);
   }
 
   static HistoryRecord get(Buffer in) {
@@ -78,7 +94,7 @@ final class RecordColumns {
         STATUSES.get(in.readInt()),
         Columns.getSized(in),
         getPartners(in),
-        Objects.requireNonNull(Columns.getSized(in)));
+        Columns.getBytes(in));
   }
 
   private static @Nullable RequestId getRequest(Buffer in) {
@@ -89,7 +105,7 @@ final class RecordColumns {
   private static List<Partner> getPartners(Buffer in) {
     List<Partner> partners = new ArrayList<>();
     for (int count = in.readInt(); partners.size() < count; ) {
-      partners.add(new Partner(Schema.keyOf(in.readBytes(in.readInt())), in.readLong()));
+      partners.add(new Partner(Schema.keyOf(Columns.getBytes(in)), in.readLong(), in.readLong()));
     }
     return partners;
   }

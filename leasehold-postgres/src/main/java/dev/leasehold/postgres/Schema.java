@@ -115,14 +115,21 @@ final class Schema {
                   "reads.sql",
                   "json.sql",
                   "purge.sql",
+                  "format-4.sql",
                   "history.sql",
+                  "feeds.sql",
+                  "timers.sql",
                   "history-removal.sql",
                   "alterations.sql"),
               hasTable("calls"),
               script("migration.sql"),
               script("fitness.sql"),
               hasTable("records"),
-              script("history-tables.sql")));
+              scripts(
+                  "history-tables.sql",
+                  "feed-tables.sql",
+                  "timer-tables.sql",
+                  "format-4-rights.sql")));
     } catch (SQLException e) {
       if (!INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
         throw e;

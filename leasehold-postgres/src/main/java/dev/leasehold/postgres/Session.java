@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,9 @@ final class Session extends Link {
 
   /** A procedure's last parameter, the call that gave it, and the calls that it found. */
   record Answer<T>(T value, Anchor.Call call, List<Anchor.Call> found) {}
+
+  /** An argument that is given by its name. These come after all others. */
+  record Named(String name, Object value) {}
 
   /** Calls a procedure, and returns its last parameter once that may be passed on. */
   <T> T call(Class<T> type, String procedure, @Nullable Object... arguments) throws SQLException {
@@ -116,13 +120,15 @@ final class Session extends Link {
     @Nullable Object[] all =
         Stream.concat(
                 Stream.of(situation, ticket, lineage, database.durableWithout),
-                Stream.of(arguments))
+                Stream.of(arguments).map(each -> each instanceof Named named ? named.value : each))
             .toArray();
     String sql =
         "CALL leasehold."
             + procedure
-            + "(leasehold.only_in_4(?, ?), "
-            + "?, ".repeat(all.length - 2)
+            + "(leasehold.only_in_4(?, ?), ?, ?, "
+            + Stream.of(arguments)
+                .map(each -> each instanceof Named named ? named.name + " => ?, " : "?, ")
+                .collect(Collectors.joining())
             + "answer => NULL)";
     try {
       T value = query(type, sql, all);

@@ -16,7 +16,7 @@ END $$;
 -- returned Receipt.mismatch() is left as a refusal.
 CREATE OR REPLACE FUNCTION leasehold.erased(request bytea, receipt bytea) RETURNS bytea LANGUAGE sql IMMUTABLE
 AS $$ SELECT request || '\x808080808020'::bytea
-  || CASE substring(receipt FROM leasehold.fingerprint_end(request, receipt) + 2 FOR 13)
+  || CASE substring(receipt FROM leasehold.fingerprint_end(request, receipt) + 2 FOR 12)
        WHEN '\x00010900c4f1e09b7d52a6e3'::bytea THEN '\x01'::bytea
        ELSE substring(receipt FROM leasehold.fingerprint_end(request, receipt) + 2 FOR 1) END
   || '\x00'::bytea $$;
@@ -31,7 +31,7 @@ BEGIN
     BEGIN
       UPDATE leasehold.receipts SET receipt = leasehold.erased(request, receipt)
         WHERE key || '' = ANY (keys);
-      PERFORM leasehold.erase_records(keys) WHERE leasehold.has_history();
+      PERFORM leasehold.erase_attached(keys) WHERE leasehold.has_format_4();
       RETURN;
     EXCEPTION WHEN query_canceled THEN
       IF try = 3 THEN
@@ -81,7 +81,8 @@ END $$;
 -- Takes the writes of several commits, in the order of their keys, no key twice. It locks and checks
 -- every row, and then writes those of the commits that fit. A new value keeps so many bytes of the old
 -- one's head and tail. It answers the commits that did not fit, those that had landed earlier, and a
--- snapshot. "recorded" says which writes bring their records. A batch in which none does ends before it.
+-- snapshot. "recorded" says which writes bring their records, and "with_changes" which publish in their table's
+-- feed. A batch leaves out each group of arguments from there on that it has no use for.
 --
 -- Starting a statement costs several times what one more row does, so none is in a loop. A lateral
 -- subquery with a limit, and a join on ctid, each leave the planner only one plan. Arrays are unnested
@@ -97,7 +98,17 @@ CREATE OR REPLACE PROCEDURE leasehold.commit_4(
   record_versions bigint[] = NULL, record_places bigint[] = NULL, times bigint[] = NULL, kinds bigint[] = NULL,
   record_requests bytea[] = NULL, procedures bytea[] = NULL, procedure_versions bigint[] = NULL,
   statuses bigint[] = NULL, arguments bytea[] = NULL, partner_lists bytea[] = NULL,
-  version_lists bytea[] = NULL, undos bytea[] = NULL, INOUT answer text = NULL) LANGUAGE plpgsql
+  number_lists bytea[] = NULL, undos bytea[] = NULL,
+  with_changes boolean[] = NULL, feeds bytea[] = NULL, first_eras bigint[] = NULL, first_keeps bigint[] = NULL,
+  entry_commits bigint[] = NULL, entry_feeds bigint[] = NULL, entry_parts bigint[] = NULL, entry_keys bytea[] = NULL,
+  entry_versions bigint[] = NULL, entry_times bigint[] = NULL, entry_bodies bytea[] = NULL,
+  required_commits bigint[] = NULL, required_keys bytea[] = NULL, required_names bytea[] = NULL,
+  required_tokens bigint[] = NULL,
+  removed_commits bigint[] = NULL, removed_keys bytea[] = NULL, removed_names bytea[] = NULL,
+  timer_commits bigint[] = NULL, timer_keys bytea[] = NULL, timer_names bytea[] = NULL, timer_tokens bigint[] = NULL,
+  timer_dues bigint[] = NULL, timer_positions bigint[] = NULL, timer_failures bigint[] = NULL,
+  timer_commands bytea[] = NULL, timer_bodies bytea[] = NULL,
+  INOUT answer text = NULL) LANGUAGE plpgsql
 AS $$
 DECLARE
   lowest_epoch constant bigint := leasehold.lowest_epoch(ticket);
@@ -127,13 +138,32 @@ BEGIN
       SELECT ctid, epoch, version, commit_member, commit_sequence, octet_length(value) AS bytes
       FROM leasehold.rows r WHERE key = w.key ORDER BY r.era DESC LIMIT 1 FOR NO KEY UPDATE) r ON true;
   -- The setting needs no lock. A key's next commit is sent after this one has ended, and so finds none older.
-  IF leasehold.has_history() THEN
+  IF leasehold.has_format_4() THEN
     unfit := unfit || ARRAY(
-      SELECT w.commit FROM (SELECT unnest(commits), unnest(keys), unnest(recorded), unnest(erases))
-          AS w(commit, key, has_records, is_erasure),
-        (SELECT array_agg(name) AS names FROM leasehold.history_tables WHERE name < '\xff' AND keep_millis > 0) kept
-      WHERE w.has_records IS NOT TRUE AND kept.names IS NOT NULL
-        AND (w.is_erasure OR leasehold.table_of(w.key) = ANY (kept.names)));
+      SELECT w.commit FROM (SELECT unnest(commits), unnest(keys), unnest(recorded), unnest(with_changes), unnest(erases))
+          AS w(commit, key, has_records, has_changes, is_erasure),
+        (SELECT array_agg(name) FILTER (WHERE NOT leasehold.is_feed(name)) AS histories,
+                array_agg(name) FILTER (WHERE leasehold.is_feed(name)) AS open_feeds
+         FROM leasehold.history_tables WHERE name < '\xff' AND keep_millis > 0) kept
+      WHERE w.has_records IS NOT TRUE AND histories IS NOT NULL
+          AND (w.is_erasure OR leasehold.table_of(w.key) = ANY (histories))
+        OR w.has_changes IS NOT TRUE AND open_feeds IS NOT NULL
+          AND leasehold.changes_of(leasehold.table_of(w.key)) = ANY (open_feeds));
+  END IF;
+  IF required_commits IS NOT NULL THEN
+    unfit := unfit || leasehold.lacking_timers(required_commits, required_keys, required_names, required_tokens);
+  END IF;
+  IF feeds IS NOT NULL THEN
+    PERFORM leasehold.add_setting(feeds[i], first_eras[i], first_keeps[i])
+      FROM generate_subscripts(feeds, 1) i WHERE first_keeps[i] > 0;
+  END IF;
+  IF removed_commits IS NOT NULL THEN
+    PERFORM leasehold.remove_timers(unfit, removed_commits, removed_keys, removed_names);
+  END IF;
+  IF timer_commits IS NOT NULL THEN
+    PERFORM leasehold.begin_format_4() WHERE NOT leasehold.has_format_4();
+    PERFORM leasehold.put_timers(unfit, timer_commits, timer_keys, timer_names, timer_tokens, timer_dues,
+      timer_positions, timer_failures, timer_commands, timer_bodies);
   END IF;
   UPDATE leasehold.rows r SET
     epoch = w.epoch,
@@ -170,23 +200,27 @@ BEGIN
   END IF;
   IF cardinality(undos) > 0 THEN
     INSERT INTO leasehold.records (version, era, filed_millis, time_millis, table_id, place, procedure_version, kind,
-                                   argument_status, key, request, procedure, argument, undo, partners, partner_versions)
+                                   argument_status, key, request, procedure, argument, undo, partners, partner_numbers)
       SELECT r.version, t.era,
-             greatest((SELECT leasehold.now_millis()), r.time, t.horizon_millis + 1, t.sealed_millis + 1, (
+             greatest((SELECT leasehold.now_millis()), r.time, t.horizon_millis + 1, (
                SELECT filed_millis FROM leasehold.records last
                WHERE key = leasehold.record_key(r.name) AND table_id = t.id AND last.version < r.version
                ORDER BY last.version DESC, last.place DESC LIMIT 1)),
              r.time, t.id, r.place, r.procedure_version, r.kind, r.status, leasehold.record_key(r.name),
              r.request, r.procedure, r.argument, r.undo,
-             convert_from(r.partners, 'UTF8')::bytea[], convert_from(r.partner_versions, 'UTF8')::bigint[]
+             convert_from(r.partners, 'UTF8')::bytea[], convert_from(r.partner_numbers, 'UTF8')::bigint[]
       FROM (SELECT unnest(record_commits), unnest(record_tables), unnest(record_names), unnest(record_versions),
                    unnest(record_places), unnest(times), unnest(kinds), unnest(record_requests), unnest(procedures),
                    unnest(procedure_versions), unnest(statuses), unnest(arguments), unnest(partner_lists),
-                   unnest(version_lists), unnest(undos))
+                   unnest(number_lists), unnest(undos))
         AS r(commit, table_name, name, version, place, time, kind, request, procedure,
-             procedure_version, status, argument, partners, partner_versions, undo),
+             procedure_version, status, argument, partners, partner_numbers, undo),
         LATERAL (SELECT * FROM leasehold.history_tables WHERE name = r.table_name LIMIT 1) t
       WHERE t.keep_millis > 0 AND r.commit <> ALL (unfit);
+  END IF;
+  IF cardinality(entry_commits) > 0 THEN
+    PERFORM leasehold.file_entries(unfit, feeds, entry_commits, entry_feeds, entry_parts, entry_keys, entry_versions,
+      entry_times, entry_bodies);
   END IF;
   answer := concat(array_to_string(unfit, ','), ';', array_to_string(earlier, ','), ';', answer);
   COMMIT;

@@ -103,9 +103,9 @@ BEGIN
     WHERE only_row AND EXISTS (SELECT FROM leasehold.rows WHERE key = '\xffff');
   coordinator := leasehold.coordinator_note();
   IF store.format >= 4 THEN
-    ignored := set_config('leasehold.has_history', 'yes', true);
+    ignored := set_config('leasehold.has_format_4', 'yes', true);
   END IF;
-  IF store.lineage IS NULL OR coordinator IS NULL OR store.format >= 4 AND NOT leasehold.is_history_whole() THEN
+  IF store.lineage IS NULL OR coordinator IS NULL OR store.format >= 4 AND leasehold.emptied_table() IS NOT NULL THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'A table in the schema leasehold has been '
       'emptied, as an unlogged one is by a crash. Restore the database from a backup.';
   ELSIF known_lineage <> store.lineage THEN
@@ -181,13 +181,15 @@ END $$;
 -- For an operator, after a restore and before any member or gateway starts. Requests made until now
 -- may have lost their receipts, so the horizon passes them: a retry is answered "unknown", and does
 -- not run. That horizon also shows the cluster that the restore was meant.
-CREATE OR REPLACE PROCEDURE leasehold.after_restore() LANGUAGE sql
+CREATE OR REPLACE PROCEDURE leasehold.after_restore() LANGUAGE plpgsql
 AS $$
-  SELECT set_config('leasehold.entered', 'yes', true);
+BEGIN
+  PERFORM set_config('leasehold.entered', 'yes', true);
   UPDATE leasehold.store SET
     lineage = gen_random_uuid(),
     halted = false,
     horizon_millis = greatest(horizon_millis, leasehold.now_millis());
   -- The note of the coordinator is as old as the backup.
-  SELECT leasehold.set_coordinator_note(leasehold.coordinator_note() || 'restored'::text);
-$$;
+  PERFORM leasehold.set_coordinator_note(leasehold.coordinator_note() || 'restored'::text);
+  PERFORM leasehold.open_round();
+END $$;

@@ -23,7 +23,8 @@ BEGIN
   -- cut short.
   SELECT name INTO broken
     FROM unnest('{store,rows,receipts}' || CASE WHEN has_calls THEN '{calls,last_server}'::text[] END
-                || CASE WHEN revision >= 10 THEN '{history_tables,records}'::text[] END) name
+                || CASE WHEN revision >= 10
+                     THEN '{history_tables,records,feed_entries,feed_round,timer_queue,timer_floors}'::text[] END) name
     WHERE NOT EXISTS (SELECT FROM pg_index
                       WHERE indrelid = to_regclass('leasehold.' || name) AND indisprimary);
   -- A table is copied whole or not at all, so one row finds a copy that failed or was left out.
@@ -40,7 +41,7 @@ BEGIN
     broken := CASE WHEN NOT EXISTS (SELECT FROM leasehold.store) THEN 'store' END;
   END IF;
   IF broken IS NULL AND (SELECT format FROM leasehold.store) >= 4 THEN
-    broken := CASE WHEN NOT leasehold.is_history_whole() THEN 'records or leasehold.history_tables' END;
+    broken := leasehold.emptied_table();
   END IF;
   -- A restore writes all the calls in one transaction, and a process each in its own. The server's name
   -- holds the number of the table store. A restart keeps that, and a restore does only by chance.

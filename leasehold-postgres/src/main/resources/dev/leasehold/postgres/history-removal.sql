@@ -1,8 +1,9 @@
--- What takes records, or their arguments, away. All three hold the advisory lock 5, since each locks
--- records in an order of its own. Filing and reading wait for none of them.
+-- What takes records, their arguments, or entries of feeds away.
+-- All three hold the advisory lock 5, since each locks rows in an order of its own.
+-- Filing and reading wait for none of them.
 
--- Removes all records of these keys, of any era.
-CREATE OR REPLACE FUNCTION leasehold.erase_records(keys bytea[]) RETURNS void LANGUAGE plpgsql
+-- Removes all records, entries and timers of these keys, of any era.
+CREATE OR REPLACE FUNCTION leasehold.erase_attached(keys bytea[]) RETURNS void LANGUAGE plpgsql
 AS $$
 DECLARE
   erased bytea;
@@ -11,14 +12,16 @@ BEGIN
   FOREACH erased IN ARRAY keys LOOP
     DELETE FROM leasehold.records WHERE key = leasehold.record_key(leasehold.name_of(erased))
       AND table_id = (SELECT id FROM leasehold.history_tables WHERE name = leasehold.table_of(erased));
+    DELETE FROM leasehold.feed_entries WHERE key = erased;
+    DELETE FROM leasehold.timer_queue WHERE key = erased;
   END LOOP;
 END $$;
 
--- Removes the arguments of the transactions that each key had a part in, up to that version of it. It
+-- Removes the arguments of the transactions that each key had a part in, up to that life of it. It
 -- answers for how many of the keys none is left. The caller asks for the rest again.
 CREATE OR REPLACE PROCEDURE leasehold.erase_arguments(
   ticket bigint[], known_lineage uuid, declared text, max_rows integer, max_bytes bigint,
-  keys bytea[], versions bigint[], INOUT answer integer) LANGUAGE plpgsql
+  keys bytea[], lives bigint[], INOUT answer integer) LANGUAGE plpgsql
 AS $$
 DECLARE
   places tid[];
@@ -28,7 +31,7 @@ BEGIN
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   PERFORM leasehold.enter_3(ticket, known_lineage, declared);
   answer := cardinality(keys);
-  IF leasehold.has_history() THEN
+  IF leasehold.has_format_4() THEN
     PERFORM pg_advisory_xact_lock(1818583411, 5);
     -- The index of partners can be read in no other way.
     SET LOCAL enable_bitmapscan = on;
@@ -37,7 +40,7 @@ BEGIN
         SELECT *, sum(size) OVER (ROWS UNBOUNDED PRECEDING) - size AS bytes_before FROM (
           SELECT ctid, octet_length(argument) AS size FROM leasehold.records
           WHERE argument IS NOT NULL AND partners @> ARRAY[keys[i]]
-            AND partner_versions[array_position(partners, keys[i])] <= versions[i]
+            AND partner_numbers[cardinality(partners) + array_position(partners, keys[i])] <= lives[i]
           LIMIT max_rows) mentions) sized
         WHERE bytes_before < max_bytes;
       UPDATE leasehold.records SET argument = NULL, argument_status = 1 WHERE ctid = ANY (places);
@@ -52,8 +55,9 @@ BEGIN
   COMMIT;
 END $$;
 
--- Drops some of the records whose time has passed or whose era has ended, and answers whether there are
--- more. As in purge_3, the horizon rises only to what has been dropped, the search goes on where it ended,
+-- Drops some of the records and entries whose time has passed or whose era has ended, and answers whether
+-- there are more.
+-- As in purge_3, the horizon rises only to what has been dropped, the search goes on where it ended,
 -- and time moves in steps. A commit that was slow can file a record behind that place, which only a search
 -- from_start finds. No read shows it meanwhile.
 CREATE OR REPLACE PROCEDURE leasehold.purge_history(
@@ -66,17 +70,27 @@ DECLARE
   step bigint;
   due bigint;
   gone record;
+  bound bigint;
 BEGIN
+  CALL leasehold.close_round(bound);
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   PERFORM leasehold.enter_3(ticket, known_lineage, declared);
   answer := false;
-  IF leasehold.has_history() AND pg_try_advisory_xact_lock(1818583411, 5)
+  IF leasehold.has_format_4() AND pg_try_advisory_xact_lock(1818583411, 5)
     AND pg_try_advisory_xact_lock(1818583411, 6)
   THEN
     -- In a fixed order, one table with very much to drop would keep the others' records past their time.
     FOR t IN SELECT * FROM leasehold.history_tables WHERE name < '\xff' ORDER BY random() LOOP
-      IF from_start THEN
+      step := greatest(1, least(10000, t.keep_millis / 8));
+      due := (least(caller_now_millis, leasehold.now_millis()) - t.keep_millis) / step * step;
+      IF leasehold.is_feed(t.name) THEN
+        SELECT * INTO max_rows, max_bytes
+          FROM leasehold.purge_feed(t.name, due, bound, from_start, max_rows, max_bytes) AS left_over(count, bytes);
+        answer := answer OR max_rows <= 0 OR max_bytes <= 0;
+        EXIT WHEN max_rows <= 0 OR max_bytes <= 0;
+        CONTINUE;
+      ELSIF from_start THEN
         t.purged_era := 0;
         t.purged_millis := 0;
       END IF;
@@ -84,9 +98,7 @@ BEGIN
         WHERE table_id + 0 = t.id AND (era, filed_millis) >= (t.purged_era, t.purged_millis)
         ORDER BY era, filed_millis LIMIT 1;
       CONTINUE WHEN NOT FOUND;
-      step := greatest(1, least(10000, t.keep_millis / 8));
-      due := CASE WHEN oldest_era < t.era THEN 9223372036854775807
-        ELSE (least(caller_now_millis, leasehold.now_millis()) - t.keep_millis) / step * step END;
+      due := CASE WHEN oldest_era < t.era THEN 9223372036854775807 ELSE due END;
       SELECT array_agg(ctid) AS places, sum(size) AS bytes, max(filed_millis) AS newest INTO gone FROM (
         SELECT *, sum(size) OVER (ROWS UNBOUNDED PRECEDING) - size AS bytes_before FROM (
           SELECT ctid, filed_millis, leasehold.record_size(undo, argument, partners) AS size

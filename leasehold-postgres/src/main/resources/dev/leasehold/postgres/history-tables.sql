@@ -1,6 +1,4 @@
--- What format 4 adds. These tables stay empty until a table first keeps its history. Only then does the
--- format rise, so until then a process of format 3 works beside newer ones, and a subscriber gets no row.
-
+-- A row for each table that has kept its history, and for each feed.
 CREATE TABLE leasehold.history_tables (
   name           bytea   PRIMARY KEY,
   id             integer NOT NULL,
@@ -11,12 +9,11 @@ CREATE TABLE leasehold.history_tables (
   since_millis   bigint  NOT NULL DEFAULT 0,
   -- The records of this era that were filed by then count as dropped, even if some are still there.
   horizon_millis bigint  NOT NULL DEFAULT 0,
-  -- No commit that starts from now on files a record at or before this time. Whoever reads the records in
-  -- the order of filing raises it first, and waits for the transactions that are running.
-  sealed_millis  bigint  NOT NULL DEFAULT 0,
   -- Where the purge goes on.
   purged_era     bigint  NOT NULL DEFAULT 0,
-  purged_millis  bigint  NOT NULL DEFAULT 0
+  purged_millis  bigint  NOT NULL DEFAULT 0,
+  -- Of a feed: for each part, the place of the last entry that has been dropped.
+  dropped        bytea[] NOT NULL DEFAULT '{}'
 );
 
 CREATE TABLE leasehold.records (
@@ -37,9 +34,9 @@ CREATE TABLE leasehold.records (
   procedure         bytea    NOT NULL,
   argument          bytea,
   undo              bytea    NOT NULL,
-  -- Keys as the table rows has them. Both are null if there is no partner.
+  -- Keys as the table rows has them; and all their versions, and then their lives. Both are null if there is none.
   partners          bytea[],
-  partner_versions  bigint[],
+  partner_numbers   bigint[],
   PRIMARY KEY (key, table_id, version, place)
 ) WITH (autovacuum_vacuum_scale_factor = 0.02);
 -- The sum keeps a look-up of one key from being planned on this.
@@ -54,17 +51,6 @@ CREATE INDEX records_by_name ON leasehold.records (leasehold.as_text(decode(subs
 ALTER TABLE leasehold.records
   ALTER request SET STATISTICS 0, ALTER argument SET STATISTICS 0, ALTER undo SET STATISTICS 0,
   ALTER partners SET STATISTICS 0;
-PERFORM leasehold.guard_table('leasehold.history_tables'), leasehold.guard_table('leasehold.records');
-
--- A process's user, or a backup's, may have been granted each table by name.
-DECLARE
-  given record;
-BEGIN
-  FOR given IN SELECT a.* FROM pg_class c, aclexplode(c.relacl) a WHERE c.oid = 'leasehold.rows'::regclass LOOP
-    EXECUTE format('GRANT %s ON leasehold.history_tables, leasehold.records TO %s', given.privilege_type,
-      CASE given.grantee WHEN 0 THEN 'PUBLIC' ELSE given.grantee::regrole::text END);
-  END LOOP;
-END;
 
 CREATE VIEW leasehold.history AS
   SELECT leasehold.as_text(t.name) AS table_name,
@@ -81,20 +67,10 @@ CREATE VIEW leasehold.history AS
          ('{kept,erased,too_large}'::text[])[r.argument_status + 1] AS argument_status,
          ARRAY(SELECT leasehold.as_text(leasehold.table_of(p)) || '/' || leasehold.as_text(leasehold.name_of(p))
                FROM unnest(r.partners) p) AS partners,
-         coalesce(r.partner_versions, '{}') AS partner_versions
+         coalesce(r.partner_numbers[: cardinality(r.partners)], '{}') AS partner_versions
   FROM leasehold.history_tables t JOIN (
       SELECT key AS name, * FROM leasehold.records WHERE ascii(key) <> 92
       UNION ALL
       SELECT leasehold.as_text(decode(substr(key, 3), 'hex')) COLLATE "C", * FROM leasehold.records
       WHERE ascii(key) = 92) r
     ON r.table_id = t.id AND t.keep_millis > 0 AND r.era = t.era AND r.filed_millis > t.horizon_millis;
-
--- An administrator may run the first process, and the tables' owner the next.
-DECLARE
-  made text;
-BEGIN
-  FOREACH made IN ARRAY '{history_tables,records,history}'::text[] LOOP
-    EXECUTE format('ALTER TABLE leasehold.%I OWNER TO %s', made,
-      (SELECT relowner::regrole FROM pg_class WHERE oid = 'leasehold.rows'::regclass));
-  END LOOP;
-END;

@@ -12,31 +12,6 @@ CREATE OR REPLACE FUNCTION leasehold.record_key(name bytea) RETURNS text LANGUAG
 RETURN CASE WHEN octet_length(encode(name, 'escape')) = octet_length(name) THEN encode(name, 'escape')
             ELSE '\x' || encode(name, 'hex') END;
 
--- Whether any table has ever kept its history, as enter_3 found in this transaction.
-CREATE OR REPLACE FUNCTION leasehold.has_history() RETURNS boolean LANGUAGE sql STABLE
-RETURN current_setting('leasehold.has_history', true) IS NOT DISTINCT FROM 'yes';
-
--- Looks for the rows that begin_history makes.
-CREATE OR REPLACE FUNCTION leasehold.is_history_whole() RETURNS boolean LANGUAGE plpgsql
-AS $$
-BEGIN
-  RETURN EXISTS (SELECT FROM leasehold.history_tables WHERE name = '\xff')
-    AND EXISTS (SELECT FROM leasehold.records WHERE key = '' AND table_id = 0);
-END $$;
-
--- Shuts out the processes that know no history, and gives each table the row by which it is known whole.
-CREATE OR REPLACE FUNCTION leasehold.begin_history() RETURNS void LANGUAGE plpgsql
-AS $$
-BEGIN
-  UPDATE leasehold.store SET format = 4 WHERE only_row AND format < 4;
-  IF FOUND THEN
-    INSERT INTO leasehold.history_tables (name, id) VALUES ('\xff', 0);
-    INSERT INTO leasehold.records (version, era, filed_millis, time_millis, table_id, place, procedure_version,
-                                   kind, argument_status, key, procedure, undo)
-      VALUES (0, 0, 0, 0, 0, 0, 0, 0, 0, '', '', '');
-  END IF;
-END $$;
-
 CREATE OR REPLACE FUNCTION leasehold.setting_bytes(revision bigint, era bigint, keep bigint, since bigint)
 RETURNS bytea LANGUAGE sql IMMUTABLE
 RETURN coalesce(int8send(revision) || int8send(era) || int8send(keep) || int8send(since),
@@ -55,9 +30,7 @@ BEGIN
   PERFORM pg_advisory_xact_lock(1818583411, 6);
   -- A member first sends no setting at all, to see that it could. That must shut no old release out.
   IF new_revision > 0 THEN
-    PERFORM leasehold.begin_history();
-    INSERT INTO leasehold.history_tables (name, id)
-      SELECT wanted, max(id) + 1 FROM leasehold.history_tables ON CONFLICT DO NOTHING;
+    PERFORM leasehold.add_setting(wanted, 0, 0);
   END IF;
   UPDATE leasehold.history_tables SET
     revision = new_revision, era = new_era, keep_millis = keep, since_millis = since
@@ -122,8 +95,9 @@ BEGIN
                  || leasehold.sized(request) || leasehold.sized(procedure) || int4send(procedure_version)
                  || int4send(argument_status) || leasehold.sized(argument)
                  || int4send(coalesce(cardinality(partners), 0))
-                 || coalesce((SELECT string_agg(leasehold.sized(p.key) || int8send(p.version), '')
-                              FROM unnest(partners, partner_versions) p(key, version)), '')
+                 || coalesce((SELECT string_agg(leasehold.sized(p.key) || int8send(p.version) || int8send(p.life), '')
+                              FROM unnest(partners, partner_numbers[: cardinality(partners)],
+                                          partner_numbers[cardinality(partners) + 1 :]) p(key, version, life)), '')
                  || leasehold.sized(undo), '' ORDER BY version DESC, place DESC) FILTER (WHERE fits), '') AS bytes
         FROM (
           SELECT *, count(*) OVER newer < limits[i] AND coalesce(sum(leasehold.record_size(

@@ -6,14 +6,13 @@ import com.google.protobuf.FieldMask;
 import com.google.protobuf.Struct;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
-import dev.leasehold.internal.codec.json.LastingForm;
 import dev.leasehold.internal.value.Value;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
-/** A retry is recognised by its argument's lasting form, which a cipher must not change. */
+/** A retry is recognised by its argument's contents, which a cipher must not change. */
 class SealedMessagesTest {
   private record Sealed<V>(Codec<V> inner, AtomicInteger nonce) implements Codec<V> {
     @Override
@@ -34,9 +33,9 @@ class SealedMessagesTest {
     Codec<V> codec = new Sealed<>(plain, new AtomicInteger());
     List<Value> forms =
         Arrays.asList(
-            Value.encode(codec, first).lasting(codec, LastingForm.BY_NAME),
-            Value.encode(codec, retry).lasting(codec, LastingForm.BY_NAME),
-            Value.encode(codec, other).lasting(codec, LastingForm.BY_NAME));
+            Value.encode(codec, first).contentsIfEncodingVaries(codec),
+            Value.encode(codec, retry).contentsIfEncodingVaries(codec),
+            Value.encode(codec, other).contentsIfEncodingVaries(codec));
     assertThat(forms).doesNotContainNull();
     assertThat(forms.get(0).bytes())
         .isEqualTo(forms.get(1).bytes())

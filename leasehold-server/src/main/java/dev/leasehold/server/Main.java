@@ -2,6 +2,9 @@ package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.wire.Release;
+import dev.leasehold.server.inspect.ChangesCommand;
+import dev.leasehold.server.inspect.ConsumersCommand;
+import dev.leasehold.server.inspect.EventsCommand;
 import dev.leasehold.server.inspect.EvictCommand;
 import dev.leasehold.server.inspect.ExplainCommand;
 import dev.leasehold.server.inspect.ExportCommand;
@@ -9,6 +12,7 @@ import dev.leasehold.server.inspect.GetCommand;
 import dev.leasehold.server.inspect.HistoryCommand;
 import dev.leasehold.server.inspect.HotKeysCommand;
 import dev.leasehold.server.inspect.ImportCommand;
+import dev.leasehold.server.inspect.KeepChangesCommand;
 import dev.leasehold.server.inspect.KeepHistoryCommand;
 import dev.leasehold.server.inspect.KeysCommand;
 import dev.leasehold.server.inspect.MembersCommand;
@@ -19,6 +23,7 @@ import dev.leasehold.server.inspect.SchemaCommand;
 import dev.leasehold.server.inspect.StatusCommand;
 import dev.leasehold.server.inspect.TablesCommand;
 import dev.leasehold.server.inspect.Terminal;
+import dev.leasehold.server.inspect.TimersCommand;
 import dev.leasehold.server.replication.log.DamagedDiskException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -53,7 +58,12 @@ import picocli.CommandLine;
       RepairCommand.Erase.class,
       HistoryCommand.class,
       KeepHistoryCommand.class,
+      ChangesCommand.class,
+      KeepChangesCommand.class,
+      EventsCommand.class,
+      ConsumersCommand.class,
       RestoreKeyCommand.class,
+      TimersCommand.class,
       ExportCommand.class,
       ImportCommand.class,
       ReplaceCommand.class,

@@ -25,9 +25,12 @@ public final class LeaseholdMetrics implements MeterBinder {
           new Figure("owned.bytes", Stats::ownedBytes, "Their memory, as counted against the cap"),
           new Figure("in.flight", Stats::inFlight, "Calls in flight"),
           new Figure(
-              "store.stall.millis",
-              Stats::storeStallMillis,
-              "How long the store has not answered"));
+              "store.stall.millis", Stats::storeStallMillis, "How long the store has not answered"),
+          new Figure(
+              "timers.late.millis",
+              Stats::timersLateMillis,
+              "How overdue the earliest timer is that this member runs"),
+          new Figure("feed.lag.millis", Stats::feedLagMillis, "How far a subscription is behind"));
 
   private static final List<Figure> COUNTERS =
       List.of(
@@ -42,6 +45,12 @@ public final class LeaseholdMetrics implements MeterBinder {
           new Figure("commits", Stats::commits, "Commits to the store"),
           new Figure("history.records", Stats::historyRecords, "Records of history committed"),
           new Figure("history.bytes", Stats::historyBytes, "About how many bytes those held"),
+          new Figure("feed.bytes", Stats::feedBytes, "Bytes committed to feeds"),
+          new Figure("feed.handled", Stats::feedHandled, "Items that handlers have finished"),
+          new Figure("feed.failed", Stats::feedFailed, "Calls in which a handler threw"),
+          new Figure("feed.gaps", Stats::feedGaps, "Times that a handler may have missed items"),
+          new Figure("timers.run", Stats::timersRun, "Timers that have returned or refused"),
+          new Figure("timers.failed", Stats::timersFailed, "Tries of timers that have failed"),
           new Figure("moves", Stats::moves, "Keys handed to another member"),
           new Figure("loans", Stats::loans, "Keys lent for a transaction"),
           new Figure("evictions", Stats::evictions, "Keys evicted"),

@@ -2,6 +2,7 @@ package dev.leasehold.testkit;
 
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdBuilder;
+import dev.leasehold.Timers;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.runtime.Hooks;
@@ -39,6 +40,7 @@ public final class EmbeddedCluster implements AutoCloseable {
       Collections.synchronizedMap(new IdentityHashMap<>());
   private final Store.@Nullable Provider store;
   private final EmbeddedServers servers;
+  private @Nullable TimerWaits timerWaits;
 
   private EmbeddedCluster(Store.@Nullable Provider store) {
     this.store = store;
@@ -108,9 +110,9 @@ public final class EmbeddedCluster implements AutoCloseable {
   }
 
   /**
-   * Moves the time by which keys expire ahead, for every member that {@link #member} or {@link
-   * #builder} has made or will make. Reads see that at once, and watches within a second. Leases,
-   * timeouts and request ids keep the real time.
+   * Moves the time by which keys expire and timers run ahead, for every member that {@link #member}
+   * or {@link #builder} has made or will make. Reads see that at once, and watches within a second.
+   * Leases, timeouts and request ids keep the real time.
    *
    * @throws IllegalArgumentException if the time is negative
    */
@@ -119,6 +121,34 @@ public final class EmbeddedCluster implements AutoCloseable {
       throw new IllegalArgumentException("Time only moves ahead, not by " + time);
     }
     clock.aheadMillis.addAndGet(time.toMillis());
+  }
+
+  /**
+   * Waits until each timer that is due now has run or failed, as has each command that those send.
+   *
+   * @throws IllegalStateException if one is still due after a minute
+   */
+  public void awaitTimers() {
+    timerWaits().awaitDue();
+  }
+
+  /**
+   * {@linkplain #advanceTime Moves the time} to the next try of any timer, {@linkplain #awaitTimers
+   * waits for it}, and returns that timer as it was before.
+   *
+   * @throws IllegalStateException if there is none
+   */
+  public Timers.Entry advanceToNextTimer() {
+    Timers.Entry next =
+        timerWaits().next().orElseThrow(() -> new IllegalStateException("No timer is waiting"));
+    clock.aheadMillis.addAndGet(Math.max(0, next.nextTry().toEpochMilli() - clock.expiryMillis()));
+    awaitTimers();
+    return next;
+  }
+
+  private synchronized TimerWaits timerWaits() {
+    timerWaits = timerWaits != null ? timerWaits : new TimerWaits(member(), clock);
+    return timerWaits;
   }
 
   private Handle handle(Leasehold member) {

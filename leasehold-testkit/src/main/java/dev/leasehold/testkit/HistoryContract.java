@@ -251,9 +251,10 @@ abstract class HistoryContract extends ScanContract {
     StoreClient store = keeping();
     Write own = firstWrite(store, elsewhere("ada"), "v");
     long version = own.row().version();
-    HistoryRecord.Partner erased = new HistoryRecord.Partner(own.key(), version);
-    HistoryRecord.Partner reborn = new HistoryRecord.Partner(own.key(), version + 1);
-    HistoryRecord.Partner other = new HistoryRecord.Partner(ada, version);
+    long life = version + 100;
+    HistoryRecord.Partner erased = new HistoryRecord.Partner(own.key(), version + 200, life);
+    HistoryRecord.Partner reborn = new HistoryRecord.Partner(own.key(), version, life + 1);
+    HistoryRecord.Partner other = new HistoryRecord.Partner(ada, version, life);
     List<Write> partners = firstWrites(store, "partner", 9);
     List<Write> trades = new ArrayList<>(List.of(own));
     partners.forEach(
@@ -266,7 +267,7 @@ abstract class HistoryContract extends ScanContract {
     assertThat(store.commit(commit(later))).isTrue();
 
     for (int tries = 0; tries < 2; tries++) {
-      store.eraseArguments(own.key(), version);
+      store.eraseArguments(own.key(), life);
       for (int i = 0; i < partners.size(); i++) {
         List<HistoryRecord> first = attachedTo(trades.get(i + 1));
         assertThat(records(store, partners.get(i).key(), 10))
@@ -278,7 +279,7 @@ abstract class HistoryContract extends ScanContract {
                     first.get(0).withArgumentErased()));
       }
     }
-    store.eraseArguments(own.key(), version + 1);
+    store.eraseArguments(own.key(), life + 1);
     assertThat(records(store, partners.get(0).key(), 10).get(0).argument()).isNull();
   }
 
@@ -287,8 +288,12 @@ abstract class HistoryContract extends ScanContract {
     StoreClient store = historian(SHORT);
     long keepMillis = 3 * SHORT.toMillis();
     store.setHistory(new HistorySetting(table, 1, 1, keepMillis, 0));
-    Write created = recording(firstWrite(store, ada, "sword"), "created");
+    Write first = firstWrite(store, ada, "sword");
     long beforeMillis = System.currentTimeMillis();
+    Write created =
+        first.with(
+            new Attachment.Records(
+                List.of(recordAt(beforeMillis, first, 0, List.of(), "created"))));
     assertThat(store.commit(commit(created))).isTrue();
     // The row may now be purged, well before its records go.
     assertThat(store.commit(commit(recording(next(created, null), "deleted")))).isTrue();
@@ -305,6 +310,20 @@ abstract class HistoryContract extends ScanContract {
     store.setHistory(new HistorySetting(table, 2, 1, LONG.toMillis(), 0));
     assertThat(page(store, ada, null, 10).horizonMillis())
         .isGreaterThanOrEqualTo(page.horizonMillis());
+  }
+
+  @Test
+  void theHorizonCoversADroppedRecordThatIsDatedAheadOfTheStoresClock() throws Exception {
+    StoreClient store = historian(SHORT);
+    store.setHistory(new HistorySetting(table, 1, 1, SHORT.toMillis(), 0));
+    Write first = firstWrite(store, ada, "sword");
+    long aheadMillis = System.currentTimeMillis() + 3 * SHORT.toMillis();
+    HistoryRecord record = recordAt(aheadMillis, first, 0, List.of(), "created");
+    assertThat(store.commit(commit(first.with(new Attachment.Records(List.of(record)))))).isTrue();
+    while (!undos(store, ada).isEmpty()) {
+      Thread.sleep(50);
+    }
+    assertThat(page(store, ada, null, 10).horizonMillis()).isGreaterThanOrEqualTo(aheadMillis);
   }
 
   /** Connects, and skips the test if the store keeps no history. */
@@ -345,9 +364,14 @@ abstract class HistoryContract extends ScanContract {
   /** Its time is long past, which must not shorten its life. */
   private static HistoryRecord record(
       Write write, int index, List<HistoryRecord.Partner> partners, String undo) {
+    return recordAt(1000, write, index, partners, undo);
+  }
+
+  private static HistoryRecord recordAt(
+      long millis, Write write, int index, List<HistoryRecord.Partner> partners, String undo) {
     return new HistoryRecord(
         new History.Id(write.row().version(), index),
-        1000,
+        millis,
         History.Kind.PROCEDURE,
         new RequestId("", 3, index, 1000),
         "play",

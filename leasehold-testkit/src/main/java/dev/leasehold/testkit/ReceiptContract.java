@@ -13,6 +13,7 @@ import dev.leasehold.store.Store;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,26 @@ abstract class ReceiptContract extends RowContract {
     }
     assertThat(store.findReceipt(key("bo"), named.id()).receipt()).isNull();
     assertThat(store.findReceipt(ada, RequestId.of("orde", now)).receipt()).isNull();
+  }
+
+  @Test
+  void aProofIsKeptUntilItsKeyIsErased() throws Exception {
+    StoreClient store = connect(LONG);
+    RequestId id = RequestId.of("order", Instant.now());
+    Receipt proven = new Receipt(id, 7, Receipt.Outcome.APPLIED, Receipt.mismatch(), -9);
+    Write write = firstWrite(store, ada, "sword");
+    assertThat(store.commit(commit(archiving(write, proven)))).isTrue();
+    Receipt found = Objects.requireNonNull(store.findReceipt(ada, id).receipt());
+    assumeTrue(found.proof() != 0 || store.store().keepsHistory(), "an older store may drop it");
+    assertThat(found).usingRecursiveComparison().isEqualTo(proven);
+
+    assumeTrue(store.store().canErase());
+    Write last = next(write, null);
+    assertThat(
+            store.commit(
+                commit(new Write(ada, last.epoch(), last.row(), List.of(), last.margins(), true))))
+        .isTrue();
+    assertThat(store.findReceipt(ada, id).receipt()).isEqualTo(proven.erased());
   }
 
   @Test

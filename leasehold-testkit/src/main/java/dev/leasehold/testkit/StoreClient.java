@@ -3,11 +3,13 @@ package dev.leasehold.testkit;
 import dev.leasehold.RequestId;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
 import dev.leasehold.store.Store;
+import dev.leasehold.store.TimerQuery;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -93,9 +95,20 @@ public record StoreClient(Store store, Executor engine) {
     return call(reply -> store.readHistory(query, reply));
   }
 
-  public void eraseArguments(Key erased, long upToVersion) {
-    this.<Boolean>call(
-        reply -> store.eraseArguments(erased, upToVersion, () -> reply.accept(true)));
+  public void eraseArguments(Key erased, long upToLife) {
+    this.<Boolean>call(reply -> store.eraseArguments(erased, upToLife, () -> reply.accept(true)));
+  }
+
+  public FeedQuery.Page readFeed(FeedQuery query) {
+    return call(reply -> store.readFeed(query, reply));
+  }
+
+  public void expectTimers() {
+    this.<Boolean>call(reply -> store.expectTimers(() -> reply.accept(true)));
+  }
+
+  public TimerQuery.Page readTimers(TimerQuery query) {
+    return call(reply -> store.readTimers(query, reply));
   }
 
   private <T> T call(Function<Consumer<T>, Call> call) {

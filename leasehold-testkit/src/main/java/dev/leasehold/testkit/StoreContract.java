@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Timeout;
  * tests with the same retention may share a store.
  */
 @Timeout(120)
-public abstract class StoreContract extends HistoryContract {
+public abstract class StoreContract extends TimerContract {
   /**
    * Connects one more member to a store that keeps receipts for this long. Within a test the
    * retention is the same, and so must the store be. The subclass closes what it opened.

@@ -16,6 +16,7 @@ import dev.leasehold.Transfer;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.schema.Rollout;
+import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.testkit.EmbeddedCluster;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -500,6 +502,28 @@ class AddedFieldTest {
       assertThat(e).hasMessageContaining("leasehold.schemas/players");
     }
     assertThat(players.update("bo", bo -> bo.earn(1))).isEqualTo(players.get("bo"));
+  }
+
+  @Test
+  @Timeout(120)
+  void aResultFromBeforeARetirementDoesNotUndoIt() throws InterruptedException {
+    var canary = canary();
+    canary.players.prefer("ada");
+    RequestId id = RequestId.of("quest", Instant.now());
+    canary.players.apply("ada", canary.earn, 1L, id);
+    canary.players.put("ada", new New("ada", 1, List.of(), 0));
+    canary
+        .member
+        .table("leasehold.schemas", Codecs.bytes())
+        .update("players", entry -> SchemaEntry.of(entry).retiring("$.fame").toBytes());
+    var old = oldBuild();
+
+    Old ada = old.players.apply("ada", old.earn, 1L, id);
+    while (!OutdatedTypes.unseenIn(Codecs.json(Old.class)).isEmpty()) {
+      Thread.sleep(1);
+    }
+    old.players.put("ada", ada.earn(1));
+    assertThat(canary.players.get("ada").gold()).isEqualTo(2);
   }
 
   private static <V> Table<V> hurriedly(Leasehold member, Class<V> type) {

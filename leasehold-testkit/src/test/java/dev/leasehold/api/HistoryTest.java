@@ -269,6 +269,21 @@ class HistoryTest extends ClusterTest {
   }
 
   @Test
+  void theRetryOfAnErasureThatAnotherHasFollowedLeavesLaterArguments() {
+    history.keepFor(MONTH);
+    a.banks().put("guild", 10L);
+    a.banks().put("ada", 1L);
+    // The library's own id, as a call that ended as unknown gives it to its caller.
+    RequestId first = new RequestId("", 99, 1, System.currentTimeMillis());
+    a.banks().erase("ada", first);
+    a.leasehold().transact(PAY, a.banks().key("guild"), a.banks().key("ada"), 2L);
+    a.banks().erase("ada");
+    a.leasehold().transact(PAY, a.banks().key("guild"), a.banks().key("ada"), 3L);
+    a.banks().erase("ada", first);
+    assertThat(story("guild")).endsWith("pay(ERASED)[bank/ada] 10>8", "pay(3)[bank/ada] 8>5");
+  }
+
+  @Test
   void aTransferJustAfterAnErasureKeepsItsArgument() {
     history.keepFor(MONTH);
     for (int round = 0; round < 20; round++) {

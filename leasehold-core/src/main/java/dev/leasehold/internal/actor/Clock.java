@@ -42,7 +42,10 @@ public interface Clock {
     return expiryMillis();
   }
 
-  /** Returns the time for a key's history. If clocks disagree, it is the coordinator's. */
+  /**
+   * Returns the time for a key's history and its procedures. If clocks disagree, it is the
+   * coordinator's.
+   */
   default long historyMillis() {
     return expiryMillis();
   }
@@ -57,8 +60,9 @@ public interface Clock {
 
   /** Returns the present readings, for code that runs on another thread than its actor's. */
   default Clock stopped() {
-    record Stopped(long nanos, long wallMillis, long expiryMillis, long birthMillis)
+    record Stopped(
+        long nanos, long wallMillis, long expiryMillis, long birthMillis, long historyMillis)
         implements Clock {}
-    return new Stopped(nanos(), wallMillis(), expiryMillis(), birthMillis());
+    return new Stopped(nanos(), wallMillis(), expiryMillis(), birthMillis(), historyMillis());
   }
 }

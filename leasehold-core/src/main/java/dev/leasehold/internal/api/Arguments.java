@@ -1,16 +1,21 @@
 package dev.leasehold.internal.api;
 
 import dev.leasehold.Codec;
+import dev.leasehold.internal.call.EarlierReceipt.Verdict;
+import dev.leasehold.internal.codec.ArgumentForm;
+import dev.leasehold.internal.codec.Digest;
+import dev.leasehold.internal.codec.json.JsonArgumentForms;
 import dev.leasehold.internal.codec.json.JsonCodec;
-import dev.leasehold.internal.codec.json.LastingForm;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
+import dev.leasehold.internal.protocol.FormMark;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
 
 /**
@@ -20,33 +25,137 @@ import java.util.zip.CRC32C;
  * @param codec of the values
  */
 record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values) {
-  /** Returns a fingerprint by which equal arguments match, in every JVM and across a deploy. */
+  /** Returns a fingerprint by which equal arguments match, in every JVM of one build. */
   long fingerprint() {
-    return fingerprintIn(LastingForm.BY_NAME);
-  }
-
-  boolean hadOtherForms() {
-    return codec instanceof JsonCodec;
-  }
-
-  /** Returns what earlier releases have stored for these arguments. */
-  List<Long> earlierFingerprints() {
-    return List.of(
-        fingerprintIn(LastingForm.WITHOUT_DEFAULTS), fingerprintIn(LastingForm.WITHOUT_ZEROS));
-  }
-
-  private long fingerprintIn(LastingForm form) {
+    ArgumentForm form = form();
     List<Value> canonical = new ArrayList<>(values.size());
-    List<Value> lasting = new ArrayList<>(values.size());
     for (Value value : values) {
-      Value sorted = value.canonical(codec);
-      canonical.add(sorted);
-      lasting.add(Objects.requireNonNullElse(value.lasting(codec, form), sorted));
+      Value contents = form.runsCode() ? value.contentsIfEncodingVaries(codec) : null;
+      canonical.add(contents != null ? contents : value.canonical(codec));
     }
-    long encodedCrc = checksum(values);
-    long canonicalCrc = canonical.equals(values) ? encodedCrc : checksum(canonical);
-    long lastingCrc = lasting.equals(canonical) ? canonicalCrc : checksum(lasting);
-    return Fingerprints.of(lastingCrc == canonicalCrc ? encodedCrc : lastingCrc, canonicalCrc);
+    return new FormMark(markOf(form.digest()), form.equals(ArgumentForm.FIXED))
+        .fingerprint(checksum(canonical));
+  }
+
+  /** Whether another build could give these very arguments another fingerprint. */
+  boolean hadOtherForms() {
+    return !form().equals(ArgumentForm.FIXED);
+  }
+
+  /**
+   * Returns the rest of what a receipt keeps, or 0 if the fingerprint will do. The high half is a
+   * digest of the call. The low half is one of the arguments' Java state, if the application's code
+   * writes their bytes: those may follow a hashed order, the time or a setting.
+   */
+  long proof() {
+    return hadOtherForms()
+        ? (long) callDigest() << Integer.SIZE | Integer.toUnsignedLong(stateDigest())
+        : 0;
+  }
+
+  /** Says what a receipt proves, given that its fingerprint does not match this request's. */
+  Verdict judge(long stored, long proof) {
+    if (FormMark.isIn(stored)) {
+      FormMark first = FormMark.in(stored);
+      if (first.isFixed() || (proof != 0 && (int) (proof >> Integer.SIZE) != callDigest())) {
+        return Verdict.OTHER;
+      } else if (first.digest() == markOf(form().digest())) {
+        return inSameForm(proof);
+      }
+      // If the first form is this one less some fields, those that both have can be compared.
+      List<List<Value>> shared = earlierBytes(form -> markOf(form) == first.digest(), false);
+      if (!shared.contains(List.of())) {
+        return anyMatches(stored, shared, List.of()) ? Verdict.RETRY : inSameForm(proof);
+      } else if (proof != 0) {
+        return Verdict.RETRY;
+      }
+    }
+    return anyMatches(stored, earlierBytes(any -> true, true), List.of())
+        ? Verdict.RETRY
+        : Verdict.UNCOMPARED;
+  }
+
+  private Verdict inSameForm(long proof) {
+    if (!form().runsCode()) {
+      return Verdict.OTHER;
+    } else if (proof == 0) {
+      return Verdict.UNCOMPARED;
+    }
+    return (int) proof == stateDigest() ? Verdict.RETRY : Verdict.OTHER;
+  }
+
+  private ArgumentForm form() {
+    for (Value value : values) {
+      if (value.bytes() != null) {
+        return ArgumentForm.of(codec);
+      }
+    }
+    return ArgumentForm.FIXED;
+  }
+
+  private int markOf(long form) {
+    return (int) Digest.mix(call.hashCode(), form);
+  }
+
+  private int stateDigest() {
+    long state = 0;
+    for (Value value : form().runsCode() ? values : List.<Value>of()) {
+      state =
+          Digest.mix(
+              state,
+              value
+                  .digestOfState(codec)
+                  .orElseGet(() -> checksum(List.of(value.canonical(codec)))));
+    }
+    return (int) state;
+  }
+
+  /** Covers what no form changes, and is never 0. */
+  private int callDigest() {
+    long digest = Digest.ofText(call);
+    for (Key key : keys) {
+      digest = Digest.mix(Digest.mix(digest, key.table().hashCode()), key.name().hashCode());
+    }
+    for (Value value : values) {
+      digest = Digest.mix(digest, value.bytes() == null ? 0 : 1);
+    }
+    return (int) digest | 1;
+  }
+
+  /** Returns, for each value, what builds with fewer fields or other names may have summed. */
+  private List<List<Value>> earlierBytes(LongPredicate isWantedForm, boolean underAliases) {
+    List<List<Value>> all = new ArrayList<>();
+    for (Value value : values) {
+      List<Value> found = new ArrayList<>();
+      byte[] bytes = value.bytes();
+      if (bytes == null) {
+        found.add(value);
+      } else if (codec instanceof JsonCodec<?> json
+          && value.contentsIfEncodingVaries(json) == null) {
+        Object object = Objects.requireNonNull(value.decode(json));
+        JsonArgumentForms.narrower(json, object, bytes, isWantedForm)
+            .forEach(each -> found.add(Value.of(each)));
+        if (underAliases) {
+          JsonArgumentForms.underAliases(json, object).forEach(each -> found.add(Value.of(each)));
+        }
+      }
+      all.add(found);
+    }
+    return all;
+  }
+
+  private boolean anyMatches(long stored, List<List<Value>> choices, List<Value> chosen) {
+    if (chosen.size() == choices.size()) {
+      return Fingerprints.holdsSum(stored, checksum(chosen));
+    }
+    for (Value next : choices.get(chosen.size())) {
+      List<Value> more = new ArrayList<>(chosen);
+      more.add(next);
+      if (anyMatches(stored, choices, more)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private long checksum(List<Value> parts) {

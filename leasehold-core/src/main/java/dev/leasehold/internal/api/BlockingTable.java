@@ -4,6 +4,7 @@ import dev.leasehold.AsyncTable;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Command;
+import dev.leasehold.Feed;
 import dev.leasehold.History;
 import dev.leasehold.Owner;
 import dev.leasehold.Page;
@@ -178,6 +179,11 @@ final class BlockingTable<V> implements Table<V> {
   @Override
   public History<V> history() {
     return new TableHistory<>(gate, calls);
+  }
+
+  @Override
+  public Feed<Feed.Change<V>> changes() {
+    return StoredFeed.changesOf(gate, calls);
   }
 
   @Override

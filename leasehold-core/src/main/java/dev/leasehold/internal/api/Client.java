@@ -2,6 +2,7 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.CallListener;
 import dev.leasehold.Codec;
+import dev.leasehold.Feed;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Limits;
 import dev.leasehold.Procedure;
@@ -10,6 +11,8 @@ import dev.leasehold.RequestOutcome;
 import dev.leasehold.Stats;
 import dev.leasehold.Table;
 import dev.leasehold.TableKey;
+import dev.leasehold.Timers;
+import dev.leasehold.Topic;
 import dev.leasehold.Transaction;
 import dev.leasehold.Transfer;
 import dev.leasehold.UnwritableValues;
@@ -21,6 +24,7 @@ import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Counters.Counter;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Text;
+import dev.leasehold.store.Feeds;
 import dev.leasehold.store.Key;
 import java.time.Duration;
 import java.time.Instant;
@@ -77,6 +81,9 @@ public final class Client implements Leasehold {
   @SuppressWarnings("unchecked") // The table's codec equals the one that was given.
   public <V> Table<V> table(String name, Codec<V> codec) {
     Text.check("A table's name", name, Limits.MAX_NAME_BYTES);
+    if (Feeds.isFeed(name)) {
+      throw new IllegalArgumentException("The name '" + name + "' is reserved for a feed");
+    }
     OwnedTable table = tables.open(gate, name, Objects.requireNonNull(codec, "codec"));
     Codec<V> opened = (Codec<V>) Objects.requireNonNull(table.codec());
     return new BlockingTable<>(gate, new TableCalls<>(gate, table, opened, 0));
@@ -211,6 +218,16 @@ public final class Client implements Leasehold {
   }
 
   @Override
+  public <E> Feed<Feed.Event<E>> events(Topic<E> topic) {
+    return StoredFeed.eventsOf(gate, topic);
+  }
+
+  @Override
+  public Timers timers() {
+    return new ClusterTimers(gate);
+  }
+
+  @Override
   public Stats stats() {
     long copyReads = gate.calls.copyReads.sum();
     return new Stats(
@@ -237,7 +254,15 @@ public final class Client implements Leasehold {
         copyReads,
         counters.get(Counter.STORE_STALL_MILLIS),
         counters.get(Counter.HISTORY_RECORDS),
-        counters.get(Counter.HISTORY_BYTES));
+        counters.get(Counter.HISTORY_BYTES),
+        counters.get(Counter.TIMERS_RUN),
+        counters.get(Counter.TIMERS_FAILED),
+        counters.get(Counter.TIMERS_LATE_MILLIS),
+        counters.get(Counter.FEED_BYTES),
+        counters.get(Counter.FEED_HANDLED),
+        counters.get(Counter.FEED_FAILED),
+        counters.get(Counter.FEED_GAPS),
+        counters.get(Counter.FEED_LAG_MILLIS));
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.leasehold.internal.api;
 
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.OutdatedTypes;
+import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.schema.SchemaEntry;
@@ -8,6 +10,8 @@ import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.watch.Watcher;
 import dev.leasehold.store.Key;
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +32,7 @@ final class EntryWatch implements Watcher {
   private final TableCalls<byte[]> entries;
   private volatile boolean writing;
   private volatile boolean outdated;
+  private volatile boolean hasRetired;
 
   EntryWatch(Gate gate, TableCalls<byte[]> entries, TableSchema schema) {
     this.gate = gate;
@@ -46,6 +51,7 @@ final class EntryWatch implements Watcher {
     try {
       SchemaEntry entry = SchemaEntry.of(value.bytes());
       schema.learn(entry);
+      hasRetired = !entry.rollout().retired().isEmpty();
       if (!schema.verdict.isDone() && !writing) {
         join(entry, value.bytes());
       }
@@ -80,6 +86,41 @@ final class EntryWatch implements Watcher {
       outdated = true;
       tellEngine();
     }
+  }
+
+  /**
+   * Hears, on any thread, that a result has been shown without some fields. It may come from a
+   * receipt of any age. If a later read of the entry finds a field still held after its retirement,
+   * the result is older than that.
+   */
+  void excuseIfRetired(Collection<Setting> missed) {
+    if (!hasRetired) {
+      return;
+    }
+    String table = schema.key.name();
+    var unused =
+        gate.start(entries.get(table))
+            .future
+            .thenAccept(
+                stored -> {
+                  SchemaEntry entry = SchemaEntry.of(stored.bytes());
+                  OutdatedTypes.predateRetirement(
+                      table,
+                      missed.stream().filter(each -> isGivenUp(entry, each.field())).toList());
+                });
+  }
+
+  /** A name may stand for fields of several classes, and all that this build lacks must be. */
+  private boolean isGivenUp(SchemaEntry entry, String name) {
+    List<String> paths =
+        entry.list().stream()
+            .filter(each -> each.line().name().equals(name))
+            .map(SchemaEntry.Listed::path)
+            .filter(schema::lacks)
+            .toList();
+    return !paths.isEmpty()
+        && entry.rollout().retired().containsAll(paths)
+        && entry.rollout().held().containsAll(paths);
   }
 
   @Override

@@ -44,6 +44,10 @@ public final class Gate {
     /** Returns the engine's side of the watches, on its thread. */
     Watches watches();
 
+    Subscriptions subscriptions();
+
+    String clusterId();
+
     /** Whether the calling thread is in one of the engine's turns. */
     boolean mustNotBlock();
   }
@@ -139,7 +143,7 @@ public final class Gate {
       throw new IllegalArgumentException(
           "Request id " + id + " is dated more than an hour ahead of this machine's clock");
     }
-    return new Stamp(id, true, arguments.fingerprint());
+    return new Stamp(id, true, arguments.fingerprint(), null, arguments.proof());
   }
 
   /** Whether this process has registered other code under a procedure's name and version. */

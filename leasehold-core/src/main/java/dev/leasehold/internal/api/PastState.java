@@ -16,6 +16,15 @@ import org.jspecify.annotations.Nullable;
  */
 record PastState<V>(TableCalls<V> calls, Key key, Value stored, History.Id end, String name)
     implements History.State<V> {
+  static <V> PastState<V> before(TableCalls<V> calls, Key key, Value stored, History.Id write) {
+    return new PastState<>(calls, key, stored, write, "before " + write);
+  }
+
+  static <V> PastState<V> after(TableCalls<V> calls, Key key, Value stored, History.Id write) {
+    History.Id end = new History.Id(write.version(), write.index() + 1);
+    return new PastState<>(calls, key, stored, end, "after " + write);
+  }
+
   @Override
   public @Nullable V value() {
     return calls.decode(key.name(), stored);

@@ -73,13 +73,12 @@ final class PastWrite<V> implements History.Entry<V> {
 
   @Override
   public History.State<V> before() {
-    return new PastState<>(calls, key, write.before(), id(), "before " + id());
+    return PastState.before(calls, key, write.before(), id());
   }
 
   @Override
   public History.State<V> after() {
-    History.Id end = new History.Id(id().version(), id().index() + 1);
-    return new PastState<>(calls, key, write.after(), end, "after " + id());
+    return PastState.after(calls, key, write.after(), id());
   }
 
   @Override

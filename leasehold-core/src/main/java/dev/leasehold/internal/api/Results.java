@@ -2,6 +2,7 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
@@ -11,6 +12,7 @@ import dev.leasehold.store.Key;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes a procedure's result, which a newer build may have made. */
@@ -28,12 +30,24 @@ final class Results {
       if (!(codec instanceof JsonCodec<R> json)) {
         throw e;
       }
-      Codec<R> lenient = json.withGuests(outline -> guests(gate, outline));
+      JsonCodec<R> lenient = json.withGuests(outline -> guests(gate, outline));
       int keeper = KeptResults.keeperOf(result);
       return keeper >= 0 && keeper < keys.size()
-          ? gate.calls.decode(keys.get(keeper), result, lenient)
+          ? inPart(gate, keys.get(keeper), result, lenient)
           : result.decodeWhole(lenient);
     }
+  }
+
+  private static <R> @Nullable R inPart(Gate gate, Key keeper, Value result, JsonCodec<R> codec) {
+    R shown = gate.calls.decode(keeper, result, codec);
+    UnknownFields missed =
+        codec.read(Objects.requireNonNull(result.bare().bytes()), false).unknown();
+    for (EntryWatch entry : gate.watches.entries) {
+      if (missed != null && entry.key().name().equals(keeper.table())) {
+        entry.excuseIfRetired(missed.unseen());
+      }
+    }
+    return shown;
   }
 
   private static Map<String, Guest> guests(Gate gate, Outline outline) {

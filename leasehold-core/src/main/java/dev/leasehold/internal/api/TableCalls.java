@@ -497,7 +497,9 @@ final class TableCalls<V> {
           if (change.stamp().supplied() && arguments != null && arguments.hadOtherForms()) {
             call.earlierReceipt =
                 new EarlierReceipt(
-                    () -> OutdatedTypes.excusing(Excuse.ALL, arguments::earlierFingerprints));
+                    first ->
+                        OutdatedTypes.excusing(
+                            Excuse.ALL, () -> arguments.judge(first.fingerprint(), first.proof())));
           }
           return gate.failsFast ? FailFast.guard(call) : call;
         },

@@ -1,11 +1,13 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.Codec;
+import dev.leasehold.Codecs;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Cause;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.value.Intent;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -46,6 +48,26 @@ public record Change(
         new Ask.Swap(stamp, 0, false, Receipt.Outcome.APPLIED, value, Value.ABSENT, cause);
     return new Change(
         List.of(key), codec, stamp, swap, null, value, null, Value.ABSENT, null, List.of(), cause);
+  }
+
+  /** Changes a timer alone. To the key's value and its history it is a write that was refused. */
+  public static Change intending(Key key, Stamp stamp, Intent intent) {
+    Value none = Value.ABSENT;
+    Ask.Swap swap =
+        new Ask.Swap(
+            stamp, 0, false, Receipt.Outcome.REFUSED, none, none, Cause.UPDATE, List.of(intent));
+    return new Change(
+        List.of(key),
+        Codecs.bytes(),
+        stamp,
+        swap,
+        null,
+        none,
+        null,
+        none,
+        none,
+        List.of(),
+        swap.cause());
   }
 
   public static Change erasing(Key key, Codec<?> codec, Stamp stamp) {

@@ -3,29 +3,50 @@ package dev.leasehold.internal.call;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.protocol.Fingerprints;
+import dev.leasehold.internal.protocol.IssueTimes;
 import dev.leasehold.internal.receipt.ReceiptSearch;
 import dev.leasehold.internal.receipt.Receipts;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Receipt;
-import java.util.List;
-import java.util.function.Supplier;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a retry from a reused id by the fingerprints that earlier releases stored. An owner
- * compares only today's, since a request has room for no more. This reads the receipt, and so can
- * never make the request run.
+ * Checks an owner's word that an id was reused. The owner has only seen two fingerprints differ,
+ * which a deploy can bring about too. This reads the receipt, and so can never make the request
+ * run.
  */
 public final class EarlierReceipt {
-  private final Supplier<List<Long>> fingerprints;
-  private @Nullable Call search;
-
-  public EarlierReceipt(Supplier<List<Long>> fingerprints) {
-    this.fingerprints = fingerprints;
+  /** What the fingerprint of a receipt proves of a request that does not match it. */
+  public enum Verdict {
+    /** It is another request. */
+    OTHER,
+    /** It is the same call on the same keys, and nothing shows that its arguments are others. */
+    RETRY,
+    /** Nothing, since an earlier release made the receipt, or stored it without its proof. */
+    UNCOMPARED
   }
 
+  /** Withholds a result that may be another procedure's. No other answer has an empty digest. */
+  static final Result.ResultGone WITHHELD = new Result.ResultGone(Value.of(new byte[0]));
+
+  private static final Value MISMATCH =
+      Value.of("The key held another value".getBytes(StandardCharsets.UTF_8));
+
+  private final Function<Receipt, Verdict> verdicts;
+  private @Nullable Call search;
+  private boolean isProven;
+
+  public EarlierReceipt(Function<Receipt, Verdict> verdicts) {
+    this.verdicts = verdicts;
+  }
+
+  /** Whether the receipt has been read, and is another request's. */
   boolean wasSought() {
-    return search != null;
+    return isProven;
   }
 
   /**
@@ -48,17 +69,28 @@ public final class EarlierReceipt {
   private Result judge(Stamp stamp, ReceiptSearch.Found found, Result reused) {
     Receipt receipt = found.receipt();
     if (receipt == null) {
-      return reused;
+      return Result.Plain.FORGOTTEN;
     }
-    try {
-      return fingerprints.get().stream()
-          .map(earlier -> new Stamp(stamp.id(), stamp.supplied(), earlier))
-          .map(earlier -> Receipts.replay(earlier, receipt, found.present()))
-          .filter(result -> !(result instanceof Result.Reused))
-          .findFirst()
-          .orElse(reused);
-    } catch (CodecException noEarlierReleaseCouldSendIt) {
+    Verdict verdict =
+        IssueTimes.match(stamp.id(), receipt.id()) ? verdictOn(receipt) : Verdict.OTHER;
+    if (verdict == Verdict.OTHER) {
+      isProven = true;
       return reused;
+    } else if (verdict == Verdict.UNCOMPARED && receipt.effect() == Receipt.Outcome.APPLIED) {
+      return WITHHELD;
+    }
+    // What a compare-and-set returned means nothing to another call.
+    boolean isMismatch = verdict == Verdict.UNCOMPARED && receipt.effect() != receipt.outcome();
+    return isMismatch
+        ? new Result.Done(Receipt.Outcome.REFUSED, MISMATCH, null)
+        : Receipts.replay(new Stamp(stamp.id(), true, Fingerprints.NONE), receipt, found.present());
+  }
+
+  private Verdict verdictOn(Receipt receipt) {
+    try {
+      return verdicts.apply(receipt);
+    } catch (CodecException cannotBeWrittenAgain) {
+      return Verdict.UNCOMPARED;
     }
   }
 

@@ -42,13 +42,16 @@ public final class Endings {
     }
     caller.fail(
         new AlreadyAppliedException(
-            "Request "
-                + stamp.id()
-                + " took effect, once. "
-                + (gone.digest().bytes() == null
-                    ? "The key has been erased since, so neither its arguments nor its result are kept"
-                    : "Its result is no longer kept, since the key has been changed"),
-            null));
+            "Request " + stamp.id() + " took effect, once. " + whyNoResult(gone), null));
+  }
+
+  private static String whyNoResult(Result.ResultGone gone) {
+    if (gone.equals(EarlierReceipt.WITHHELD)) {
+      return "An earlier release ran it, whose receipt cannot show whether this is the same call";
+    }
+    return gone.digest().bytes() == null
+        ? "The key has been erased since, so neither its arguments nor its result are kept"
+        : "Its result is no longer kept, since the key has been changed";
   }
 
   /** Returns which of this call's own results the receipt stands for, if that can be told. */

@@ -1,7 +1,7 @@
 package dev.leasehold.internal.call;
 
-import dev.leasehold.Codecs;
 import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.internal.receipt.Ledger;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Store;
@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 /**
  * An {@code erase}: its write, and then the removal of the key's transactions' arguments from other
  * keys' histories. In that order no transaction can come between the two and be missed. A retry is
- * answered from the write's receipt, and does the second step again.
+ * answered from the write's receipt, and does the second step again. That step goes by the key's
+ * last erasure, which may be a later one than this, and whose arguments must go as well.
  */
 public final class Erasure implements Completion<Value> {
   private final Router router;
@@ -36,22 +37,21 @@ public final class Erasure implements Completion<Value> {
     if (!router.context.store().keepsHistory()) {
       return caller.succeed(result);
     }
-    if (result.bytes() != null) {
-      eraseArguments(Codecs.int64().decode(result.bytes()), result);
-    } else {
-      // A later erasure has taken this one's version from its receipt, or an old owner gave none.
-      // The key's present version is no lower, and too much is better erased than too little.
-      this.<Store.Reading>ask(
-          (store, reply) -> store.read(write.key, reply),
-          reading -> eraseArguments(reading.row().version(), result));
-    }
+    this.<Store.Reading>ask(
+        (store, reply) -> store.read(write.key, reply),
+        reading -> eraseArguments(Ledger.lifeOf(reading.row()), result));
     // The caller may yet have to retry, so the receipt must stay.
     return false;
   }
 
-  private void eraseArguments(long upToVersion, Value result) {
+  private void eraseArguments(long life, Value result) {
+    if (life == 0) {
+      // The owner was of an earlier release, whose erasures land only while no history is kept.
+      caller.succeed(result);
+      return;
+    }
     this.<Value>ask(
-        (store, reply) -> store.eraseArguments(write.key, upToVersion, () -> reply.accept(result)),
+        (store, reply) -> store.eraseArguments(write.key, life - 1, () -> reply.accept(result)),
         caller::succeed);
   }
 

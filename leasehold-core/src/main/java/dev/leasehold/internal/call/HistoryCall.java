@@ -1,6 +1,7 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.store.Call;
+import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
@@ -8,7 +9,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Makes one of the store's calls about history. */
+/** Makes one of the store's calls about history, or about the feed that is its key's table. */
 public final class HistoryCall<T> extends Inquiry<T> {
   private final BiFunction<Store, Consumer<T>, Call> question;
   private @Nullable T answer;
@@ -24,15 +25,20 @@ public final class HistoryCall<T> extends Inquiry<T> {
 
   @Override
   void attempt() {
+    boolean ofFeed = Feeds.isFeed(key.table());
     if (answer != null) {
       succeed(answer);
     } else if (!router.context.hasStore()) {
       router.backOff(this);
-    } else if (router.context.store().keepsHistory()) {
+    } else if (ofFeed
+        ? router.context.store().keepsFeeds()
+        : router.context.store().keepsHistory()) {
       asked = question.apply(router.context.store(), this::heard);
     } else {
       router.end(this);
-      completion.fail(new UnsupportedOperationException("This store cannot keep history"));
+      completion.fail(
+          new UnsupportedOperationException(
+              "This store cannot keep " + (ofFeed ? "feeds" : "history")));
     }
   }
 

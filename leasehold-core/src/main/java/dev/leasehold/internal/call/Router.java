@@ -74,7 +74,7 @@ public final class Router {
     hints = new Hints(context.settings.maxMemoryBytes() / 32);
     sideThread = new SideThread(context);
     turnGuard = new TurnGuard(context, sideThread);
-    order = new WriteOrder(context.lines);
+    order = new WriteOrder(context);
     flow = new FlowControl(this, callers);
     directReads = new DirectReads(context, flow);
     expiry = new Expiry(this);
@@ -107,7 +107,7 @@ public final class Router {
    */
   public Consumer<Router> abandon() {
     Iterable<WriteOrder.Place> places = order.abandon();
-    return next -> next.order.inherit(places, next.context);
+    return next -> next.order.inherit(places);
   }
 
   /** Frees an ended write's place, once no owner would start a copy of it. */
@@ -247,7 +247,8 @@ public final class Router {
             ask,
             after,
             startByMillis,
-            call instanceof WriteCall write && write.isRetry(to)));
+            call instanceof WriteCall write && write.isRetry(to),
+            call instanceof WriteCall write ? write.alsoAfter : List.of()));
     if (call instanceof WriteCall write) {
       order.sent(write);
     }

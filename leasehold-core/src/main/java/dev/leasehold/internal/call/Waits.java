@@ -70,7 +70,7 @@ final class Waits {
     }
     return switch (state.hold()) {
       case FREE -> null;
-      case LENT -> "a transaction at " + Objects.requireNonNull(state.lent()).borrower();
+      case LENT -> "a transaction at " + Objects.requireNonNull(state.lent()).borrower().address();
       case RESERVED -> "an update's function to return";
       case COMPUTING -> "a function that is still running on " + key;
       case SHARED -> "other members to drop their read copies";

@@ -2,7 +2,6 @@ package dev.leasehold.internal.call;
 
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
-import dev.leasehold.RefusedException;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.FieldRefusal;
@@ -22,7 +21,9 @@ import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.FailureText;
 import dev.leasehold.internal.value.LikelySize;
+import dev.leasehold.internal.value.RefusalText;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import java.util.ArrayList;
@@ -45,10 +46,13 @@ public final class WriteCall extends PendingCall {
   final long thread;
   final WriteOrder.Place[] places;
 
-  /** The forward that its last copy was to follow, and one that an owner did not have. */
+  /** The forwards that its last copy was to follow, on its own key and on the others. */
   long afterNumber;
 
-  long missedNumber;
+  List<Long> alsoAfter = List.of();
+
+  /** Those of a copy that was turned away, since its owner lacked one of them. */
+  List<Long> missed = List.of();
 
   /** Whether it may end {@linkplain FailFast long before its deadline} with a copy unanswered. */
   boolean failsFast;
@@ -130,7 +134,9 @@ public final class WriteCall extends PendingCall {
 
   /** Whether it can run here, between two lambdas, though its owner could run it. */
   boolean canRunHere() {
-    return keys.size() == 1 && (change.plain() == null || change.plain() instanceof Ask.Swap);
+    return keys.size() == 1
+        && (change.plain() == null
+            || (change.plain() instanceof Ask.Swap put && put.intents().isEmpty()));
   }
 
   boolean borrowsAll() {
@@ -163,9 +169,7 @@ public final class WriteCall extends PendingCall {
     } else if (awaitsExpiry()) {
       router.expiry.holdBack(this);
     } else if (earlier != null
-        && ((runsHere && !borrowsAll())
-            || !earlier.isAt(Step.SENT)
-            || !keys.contains(earlier.runsAt()))) {
+        && ((runsHere && !borrowsAll()) || !router.order.areEarlierSent(this))) {
       block();
     } else if (borrowsAll()) {
       router.send(this, router.context.self(), true);
@@ -243,8 +247,7 @@ public final class WriteCall extends PendingCall {
   }
 
   private List<Loan> lendAhead(Member owner) {
-    // A key that is only being looked up here is not worth lending to.
-    if (router.context.isSelf(owner.address()) && !router.host.keys.serves(key)) {
+    if (router.context.isSelf(owner.address())) {
       return List.of();
     }
     List<Loan> loans = new ArrayList<>(keys.size() - 1);
@@ -363,7 +366,7 @@ public final class WriteCall extends PendingCall {
   private Effect effectOn(Value value, Clock clock) {
     return change.logic() == null
         ? new Effect(Receipt.Outcome.APPLIED, List.of(change.argument()), Value.ABSENT, null)
-        : Effect.of(change.logic(), List.of(change.codec()), List.of(value), clock);
+        : Effect.of(change.logic(), keys, List.of(change.codec()), List.of(value), clock);
   }
 
   private void send(Member owner, long name, Value before, Effect effect, boolean endsReservation) {
@@ -383,7 +386,8 @@ public final class WriteCall extends PendingCall {
             effect.outcome(),
             after,
             effect.result(),
-            change.cause());
+            change.cause(),
+            effect.intents());
     cause = effect.cause();
     router.send(this, owner, false);
   }
@@ -399,10 +403,19 @@ public final class WriteCall extends PendingCall {
       finish(swap.outcome(), swap.result(), cause);
     } else if (result == Result.Plain.OK && change.plain() instanceof Ask.Swap) {
       finish(Receipt.Outcome.APPLIED, Value.ABSENT, null);
+    } else if (result == Result.Plain.AWAITS_UPGRADE || isTooNewForOwner(result)) {
+      refusal = Result.Plain.AWAITS_UPGRADE;
+      router.backOff(this);
+    } else if (result == Result.Plain.TIMER_IN_DOUBT) {
+      inDoubt = true;
+      router.giveUp(this, "The timer may have been changed since it was read");
+    } else if (result == Result.Plain.STORE_LACKS_TIMERS) {
+      reject("The write to " + key + " failed: this store cannot keep timers or events");
     } else if (result == Result.Plain.CONFLICT) {
       attempt();
     } else if (result == Result.Plain.OUT_OF_ORDER) {
-      missedNumber = afterNumber;
+      missed = new ArrayList<>(alsoAfter);
+      missed.add(afterNumber);
       tryAgainInOrder();
     } else if (result == Result.Plain.NO_PROCEDURE && change.logic() != null) {
       if (secondChance != null) {
@@ -415,9 +428,9 @@ public final class WriteCall extends PendingCall {
       router.giveUp(
           this, "The store cannot erase " + key + ". If it is being upgraded, retry after that");
     } else if (result == Result.Plain.FORGOTTEN) {
-      inDoubt = true;
-      router.giveUp(
-          this, "The request is too old to tell whether it has run, so it was not run again");
+      router.end(this);
+      String reason = "The request is too old to tell whether it has run, so it was not run again";
+      completion.fail(new OutcomeUnknownException(reason, change.stamp().id(), true));
     } else if (result instanceof Result.Reused
         && earlierReceipt != null
         && !earlierReceipt.wasSought()) {
@@ -432,6 +445,15 @@ public final class WriteCall extends PendingCall {
     } else {
       throw unexpected(result);
     }
+  }
+
+  /** An older owner is made to find a conflict, since it would drop the swap's intents. */
+  private boolean isTooNewForOwner(Result result) {
+    return result == Result.Plain.CONFLICT
+        && swap != null
+        && !swap.intents().isEmpty()
+        && peer() != null
+        && !router.context.env.level(peer().address).has(Level.V0_9);
   }
 
   /** Such a result is as good as lost on its way, and the next try gets it from the receipt. */
@@ -509,7 +531,7 @@ public final class WriteCall extends PendingCall {
           case REFUSED ->
               change.ifRefused() != null
                   ? completion.succeed(change.ifRefused())
-                  : completion.fail(new RefusedException(Effect.reason(result)));
+                  : completion.fail(RefusalText.read(result));
           case FAILED -> completion.fail(failure(Effect.reason(result), thrown));
         };
     // The receipt must stay if another copy may still arrive, or if the caller may ask again.
@@ -572,7 +594,9 @@ public final class WriteCall extends PendingCall {
     if (awaitsExpiry() && router.context.joined()) {
       return Expiry.AWAITED;
     }
-    if (refusal == Result.Plain.FUNCTION_STUCK) {
+    if (refusal == Result.Plain.AWAITS_UPGRADE) {
+      return "the cluster to allow timers and events, which needs every server and member at 0.9.0 or later";
+    } else if (refusal == Result.Plain.FUNCTION_STUCK) {
       return "earlier calls of its function, which have not returned";
     } else if ((afterAttempt != null && step() == Step.ACTIVE)
         || (change.logic() != null && router.sideThread.hasLeftBehind(invocation()))) {

@@ -5,9 +5,12 @@ import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Lines;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -16,10 +19,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the writes that one thread starts on one key in their order (promise P9).
  *
- * <p>A write need not wait for the one before it if that one is out at the same owner, for the same
- * key. It names that forward, and the owner runs it only afterwards. Any other write waits here
- * until the one before has ended. One that ends with a copy unanswered keeps its place until no
- * owner would start that copy any more.
+ * <p>A write need not wait for the ones before it on its keys if those are out at the same owner.
+ * It names their forwards, and the owner runs it only afterwards. Any other write waits here until
+ * the one before has ended. One that ends with a copy unanswered keeps its place until no owner
+ * would start that copy any more.
  */
 final class WriteOrder implements Lines.Line {
   static final long WAIT = -1;
@@ -97,10 +100,10 @@ final class WriteOrder implements Lines.Line {
   private final Map<Place, Place> lanes = new HashMap<>();
 
   private final Queue<WriteCall> unblocked = new ArrayDeque<>();
-  private final Lines lines;
+  private final Context context;
 
-  WriteOrder(Lines lines) {
-    this.lines = lines;
+  WriteOrder(Context context) {
+    this.context = context;
   }
 
   void add(WriteCall write) {
@@ -138,7 +141,7 @@ final class WriteOrder implements Lines.Line {
   /** Has a write that is blocked, or that waits for a shard, looked at again in this turn. */
   void reconsider(WriteCall write) {
     unblocked.add(write);
-    lines.add(this);
+    context.lines.add(this);
   }
 
   /** Does that for those that may wait for a shard only because this one did. */
@@ -169,7 +172,7 @@ final class WriteOrder implements Lines.Line {
   }
 
   /** Keeps an abandoned order's places, for as long as an owner may start their writes. */
-  void inherit(Iterable<Place> abandoned, Context context) {
+  void inherit(Iterable<Place> abandoned) {
     for (Place old : abandoned) {
       if (context.now() < old.startByNanos) {
         Place place = new Place(old.key, old.thread, null);
@@ -190,6 +193,16 @@ final class WriteOrder implements Lines.Line {
     return null;
   }
 
+  /** Whether each write that comes just before this one has a forward out. */
+  boolean areEarlierSent(WriteCall write) {
+    for (Place place : write.places) {
+      if (place.earlier != null && !place.earlier.isAt(Step.SENT)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns the write that waits just behind a write to one key. */
   @Nullable WriteCall blockedBehind(WriteCall write) {
     Place later = write.places[0].later;
@@ -198,10 +211,12 @@ final class WriteOrder implements Lines.Line {
 
   /**
    * Returns the number of the forward that a write must follow at an owner, or 0 if there is none.
-   * After {@link #WAIT}, the write gets another attempt when that may have changed.
+   * It leaves any further ones in {@link WriteCall#alsoAfter}. After {@link #WAIT}, the write gets
+   * another attempt when that may have changed.
    */
   long after(WriteCall write, Member owner, boolean ownerKeepsOrder) {
     long after = 0;
+    write.alsoAfter = List.of();
     for (Place place : write.places) {
       if (place.earlier == null) {
         continue;
@@ -209,8 +224,8 @@ final class WriteOrder implements Lines.Line {
       WriteCall earlier = place.earlier.write;
       if (earlier == null
           || earlier.step() != Step.SENT
-          || earlier.number() == write.missedNumber
-          || !earlier.key.equals(write.key)
+          || write.missed.contains(earlier.number())
+          || !(earlier.key.equals(write.key) || ordersAcrossKeys(write, owner))
           || !owner.equals(earlier.callee())
           || earlier.borrowsAll() != write.borrowsAll()
           || !(ownerKeepsOrder || write.isChainedTo(earlier))) {
@@ -222,11 +237,19 @@ final class WriteOrder implements Lines.Line {
         write.block();
         return WAIT;
       }
-      // Those before it on its other keys are on this key too, and so no later than this one.
       after = place.key.equals(write.key) ? earlier.number() : after;
+      // One that has this write's lead too is no later than the one before it on that key.
+      if (!earlier.keys.contains(write.key)) {
+        write.alsoAfter = write.alsoAfter.isEmpty() ? new ArrayList<>(1) : write.alsoAfter;
+        write.alsoAfter.add(earlier.number());
+      }
     }
     write.afterNumber = after;
     return after;
+  }
+
+  private boolean ordersAcrossKeys(WriteCall write, Member owner) {
+    return !write.borrowsAll() && context.env.level(owner.address()).has(Level.V0_9);
   }
 
   private static boolean isFull(Lane lane, WriteCall write, WriteCall earlier) {

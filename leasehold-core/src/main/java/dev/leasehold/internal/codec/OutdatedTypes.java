@@ -128,6 +128,11 @@ public final class OutdatedTypes {
     CAUSES.values().forEach(causes -> remove(causes, table, unseen -> field.test(unseen.field())));
   }
 
+  /** Hears that some settings which have been shown date from before such a removal. */
+  public static synchronized void predateRetirement(String table, Collection<Setting> shown) {
+    CAUSES.values().forEach(causes -> remove(causes, table, shown::contains));
+  }
+
   private static void remove(
       @Nullable Map<Cause, String> causes, String table, Predicate<Setting> unseen) {
     if (causes != null) {

@@ -3,14 +3,22 @@ package dev.leasehold.internal.history;
 import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.store.FeedQuery;
+import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Store;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
-/** Which tables keep their history, as far as the store has told this member. */
+/**
+ * Which tables keep their history, or which their changes, as far as the store has told this
+ * member.
+ */
 final class KeptTables {
   /** No commit is rejected for having records, so only asking shows that they are not wanted. */
   private static final long ASK_AGAIN_NANOS = 10 * Timing.SECOND_NANOS;
@@ -25,13 +33,42 @@ final class KeptTables {
     final BitSet asked = new BitSet();
   }
 
+  /** Asks a store for the setting by which it judges a key's commits. */
+  private interface Question {
+    void ask(Store store, Key key, Consumer<HistorySetting> reply);
+  }
+
   private final Context context;
+  private final Predicate<Store> isOffered;
+  private final Question question;
   private final Map<String, Told> tables = new HashMap<>();
   private boolean anyWasKept;
   private long remindedAs;
 
-  KeptTables(Context context) {
+  private KeptTables(Context context, Predicate<Store> isOffered, Question question) {
     this.context = context;
+    this.isOffered = isOffered;
+    this.question = question;
+  }
+
+  static KeptTables ofHistory(Context context) {
+    return new KeptTables(
+        context,
+        Store::keepsHistory,
+        (store, key, reply) ->
+            store.readHistory(
+                new HistoryQuery(key, null, 0), page -> reply.accept(page.setting())));
+  }
+
+  static KeptTables ofChanges(Context context) {
+    return new KeptTables(
+        context,
+        Store::keepsFeeds,
+        (store, key, reply) ->
+            store.readFeed(
+                new FeedQuery(
+                    Feeds.changesOf(key.table()), key.position(), key.position() + 1, null, 0),
+                page -> reply.accept(page.setting())));
   }
 
   boolean isKept(Key key) {
@@ -59,19 +96,18 @@ final class KeptTables {
     }
     Told told = tables.computeIfAbsent(key.table(), unused -> new Told());
     int shard = context.shards.of(key);
-    if (told.asked.get(shard) || !context.store().keepsHistory()) {
+    if (told.asked.get(shard) || !isOffered.test(context.store())) {
       return;
     }
     told.asked.set(shard);
     told.askedNanos = context.now();
-    context
-        .store()
-        .readHistory(
-            new HistoryQuery(key, null, 0),
-            page -> {
-              told.asked.clear(shard);
-              heard(told, page.setting());
-            });
+    question.ask(
+        context.store(),
+        key,
+        setting -> {
+          told.asked.clear(shard);
+          heard(told, setting);
+        });
   }
 
   /**

@@ -11,6 +11,7 @@ import dev.leasehold.internal.peer.Cause;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.HistoryRecord.Partner;
 import dev.leasehold.store.Key;
@@ -19,7 +20,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the records of the writes that run in this member, and attaches them to their commits. */
+/**
+ * Makes the records, changes and events of the writes that run in this member, and attaches them to
+ * their commits.
+ */
 public final class Recorder {
   /**
    * Now and then a record holds its whole value, so that a reader need not come all the way from
@@ -30,25 +34,31 @@ public final class Recorder {
   private static final int LEAST_WHOLE_GAP = 64;
   private static final int MOST_WHOLE_GAP = 1024;
 
+  private static final byte[] NO_CHANGE = {};
+
   private final Context context;
-  private final KeptTables tables;
+  private final KeptTables histories;
+  private final KeptTables feeds;
 
   public Recorder(Context context) {
     this.context = context;
-    tables = new KeptTables(context);
+    histories = KeptTables.ofHistory(context);
+    feeds = KeptTables.ofChanges(context);
   }
 
   /**
    * Hears that a key is about to be loaded or written, which is in time to ask about a new table.
    */
   public void expect(Key key) {
-    tables.askOnce(key);
+    histories.askOnce(key);
+    feeds.askOnce(key);
   }
 
   /** Returns whether a write that has just run must be given to {@link #record} for this key. */
   public boolean wants(OpenRecords open) {
-    open.lacksOne |= !open.erases && !tables.isKept(open.key);
-    return !open.lacksOne;
+    open.lacksOne |= !open.erases && !histories.isKept(open.key);
+    open.lacksChange |= !feeds.isKept(open.key);
+    return !open.lacksOne || !open.lacksChange;
   }
 
   /**
@@ -77,7 +87,7 @@ public final class Recorder {
     List<Partner> partners = new ArrayList<>(all.size() - 1);
     for (OpenRecords other : all) {
       if (other != open) {
-        partners.add(new Partner(other.key, other.version));
+        partners.add(new Partner(other.key, other.version, other.life));
       }
     }
     return partners;
@@ -90,13 +100,24 @@ public final class Recorder {
       List<Partner> partners,
       Value before,
       Value after) {
+    long timeMillis = context.env.clock().historyMillis();
+    long bytes = 0;
+    if (!open.lacksChange) {
+      open.changes = open.changes != null ? open.changes : new ChangeBody(after.size());
+      String procedure = cause.procedure().name();
+      bytes +=
+          open.changes.add(timeMillis, cause.kind(), request, procedure, partners, before, after);
+    }
+    if (open.lacksOne) {
+      return bytes;
+    }
     History.Id id = new History.Id(open.version, open.records.size());
     // Each key's record has the argument, and all must fit into one message.
     boolean fits = cause.argument().size() * (partners.size() + 1L) <= Limits.MAX_VALUE_BYTES;
     HistoryRecord record =
         new HistoryRecord(
             id,
-            context.env.clock().historyMillis(),
+            timeMillis,
             cause.kind(),
             request,
             cause.procedure().name(),
@@ -106,7 +127,13 @@ public final class Recorder {
             partners,
             Undo.of(before.bytes(), after.bytes(), holdsWholeValue(id, before.size())));
     open.add(record);
-    return record.bytes();
+    return bytes + record.bytes();
+  }
+
+  /** Adds an event of a write that has been applied. */
+  public void emit(OpenRecords open, RequestId request, String topic, byte[] event) {
+    open.events = open.events != null ? open.events : new OpenEvents();
+    open.events.add(topic, context.env.clock().historyMillis(), request, event);
   }
 
   private static boolean holdsWholeValue(History.Id id, int valueBytes) {
@@ -115,13 +142,27 @@ public final class Recorder {
         == 0;
   }
 
-  /** Returns a key's part of a commit with its records, if it has one for each of its writes. */
+  /**
+   * Returns a key's part of a commit with its events. It gets records, and changes, if there is one
+   * for each of its writes.
+   */
   public Commit.Write seal(OpenRecords open, Commit.Write write) {
     Invariant.check(open.version == write.row().version(), "a record has its commit's version");
-    Commit.Write sealed = write;
+    Commit.Write sealed = open.events == null ? write : open.events.attachTo(write);
     if (wants(open)) {
-      sealed = write.with(new Attachment.Records(open.records));
-      tables.askIfDue(open.key);
+      if (!open.lacksOne) {
+        sealed = sealed.with(new Attachment.Records(open.records));
+        histories.askIfDue(open.key);
+      }
+      if (!open.lacksChange) {
+        String feed = Feeds.changesOf(open.key.table());
+        sealed =
+            sealed.with(
+                open.changes == null
+                    ? new Attachment.Published(feed, 0, NO_CHANGE)
+                    : open.changes.publishIn(feed));
+        feeds.askIfDue(open.key);
+      }
     }
     open.advance();
     return sealed;
@@ -131,12 +172,26 @@ public final class Recorder {
   public void answered(Commit commit, boolean landed) {
     for (int i = 0; i < commit.writes().size(); i++) {
       Commit.Write write = commit.writes().get(i);
-      Attachment.Records attached = write.records();
-      if (landed && attached != null) {
+      if (landed) {
+        count(write.attachments());
+        continue;
+      }
+      if (write.records() == null) {
+        histories.ask(write.key());
+      }
+      if (write.publishedIn(Feeds.changesOf(write.key().table())) == null) {
+        feeds.ask(write.key());
+      }
+    }
+  }
+
+  private void count(List<Attachment> attachments) {
+    for (int i = 0; i < attachments.size(); i++) {
+      if (attachments.get(i) instanceof Attachment.Records attached) {
         context.counters.add(Counter.HISTORY_RECORDS, attached.records().size());
         context.counters.add(Counter.HISTORY_BYTES, attached.bytes());
-      } else if (!landed && attached == null) {
-        tables.ask(write.key());
+      } else if (attachments.get(i) instanceof Attachment.Published published) {
+        context.counters.add(Counter.FEED_BYTES, published.body().length);
       }
     }
   }

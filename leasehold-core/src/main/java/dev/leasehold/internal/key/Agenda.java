@@ -105,9 +105,16 @@ public final class Agenda {
     }
   }
 
+  /** Does so if a job that has just let go of it was all that kept it from resting. */
+  void wakeIfUnused(KeyState state) {
+    if (state.queue.outside == 0 && state.isClean()) {
+      wake(state);
+    }
+  }
+
   /** Gives a key a look once a budget has room. */
   public void wakeWithin(KeyState state, ByteBudget budget, Consumer<KeyState> look) {
-    if (state.leaveLine != null || !isUnderWay(state)) {
+    if (state.leaveLine != null || !state.isCurrent()) {
       return;
     }
     state.leaveLine =
@@ -121,7 +128,7 @@ public final class Agenda {
 
   /** Gives a key a look by this time, if it is still under way. */
   public void lookBy(KeyState state, long nanos) {
-    if (isUnderWay(state)) {
+    if (state.isCurrent()) {
       context.timers.setBy(state, nanos);
     }
   }
@@ -133,6 +140,10 @@ public final class Agenda {
 
   void timeOut(KeyState state, long nowNanos) {
     onTimeout.accept(state, nowNanos);
+  }
+
+  public boolean hasDue() {
+    return !due.isEmpty();
   }
 
   /** Returns the next served key that is due, if there is any. */
@@ -173,10 +184,6 @@ public final class Agenda {
     if (state.leaveLine != null) {
       state.leaveLine.run();
     }
-  }
-
-  private static boolean isUnderWay(KeyState state) {
-    return state.entry.state == state;
   }
 
   /** Returns how many keys have something under way. */

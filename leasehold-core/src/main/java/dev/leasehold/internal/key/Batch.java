@@ -13,13 +13,18 @@ import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes that share one commit: all that ran on one key while its last commit was out, with the
- * keys that they borrowed. A batch never holds two owned keys, so batches never wait for each
- * other.
+ * Writes that share one commit, with the keys that they ran on, owned or borrowed.
+ *
+ * <p>A key is in one open batch and one sent batch at most. A transaction merges the open batches
+ * of its keys, and a batch is sent once none of its keys has a commit out. A sent batch waits for
+ * no other, so no cycle forms. The batches that are linked by their keys are a {@link Chain}.
  */
 public final class Batch {
   private static final int MAX_JOBS = 2048;
@@ -30,12 +35,36 @@ public final class Batch {
 
   final List<Job> jobs = new ArrayList<>(1);
 
+  final List<KeyState> owned = new ArrayList<>(1);
   List<Borrowed> loans = List.of();
+
+  /** The jobs that may not join it, and run once it has been sent. */
+  List<Job> waiting = List.of();
+
+  /** False once it has been sent, abandoned or merged into another. */
+  boolean isOpen = true;
+
+  /** How many of its keys have a commit out, and the number of the last such commit. */
+  int keysAwaited;
+
+  long lastAwaited;
+
+  /**
+   * It takes no key whose commit has a higher number. That is fixed when the first of those that it
+   * waits for lands, or newcomers could keep it waiting for ever.
+   */
+  long awaitsUpTo = Long.MAX_VALUE;
+
+  /** The number of its commit, once that is sent. */
+  long number;
+
   @Nullable Call call;
   long sentNanos;
 
-  /** What it holds besides the owned key's value. */
   private long bytes;
+
+  /** The largest value of an owned key. It counts for the budget, but does not fill the batch. */
+  private int largestBytes;
 
   /** The earliest of its loans' {@linkplain Loan#promisedMillis promises}. */
   long promisedMillis = Long.MAX_VALUE;
@@ -67,58 +96,178 @@ public final class Batch {
     return ids.contains(id);
   }
 
-  /** Takes over a job's loans, and counts all that it now holds against the store's budget. */
-  void grow(Job job, long resultBytes, int ownValueBytes, Budgets budgets) {
+  /** Takes in a job's keys, and counts all that it now holds against the store's budget. */
+  void grow(Job job, long resultBytes, @Nullable KeyState lead, Budgets budgets) {
     bytes += resultBytes;
     erases |= job.ask() instanceof Ask.Erase;
     Stamp stamp = ((Ask.Write) job.ask()).stamp();
     if (stamp.supplied()) {
-      // Its receipt is on each key. The limit on jobs bounds those on the owned one.
-      bytes += (long) job.loans.size() * (FIXED_BYTES + stamp.id().name().length());
+      // Its receipt is on each key. The limit on jobs bounds those on the lead.
+      long others = (long) job.loans.size() + job.partners.size();
+      bytes += others * (FIXED_BYTES + stamp.id().name().length());
     }
-    if (!job.loans.isEmpty()) {
-      if (loans.isEmpty()) {
-        loans = new ArrayList<>(job.loans.size());
-      }
-      for (Borrowed borrowed : job.loans) {
-        carry(borrowed);
-        borrowed.uses++;
-        borrowed.foreignUses += borrowed.lender.equals(job.from) ? -1 : 1;
-      }
-      job.loans = List.of();
+    if (lead != null) {
+      carry(lead);
     }
+    for (int i = 0; i < job.partners.size(); i++) {
+      carry(job.partners.get(i));
+    }
+    for (int i = 0; i < job.loans.size(); i++) {
+      Borrowed borrowed = job.loans.get(i);
+      carry(borrowed);
+      borrowed.uses++;
+      borrowed.foreignUses += borrowed.lender.equals(job.from) ? -1 : 1;
+    }
+    job.loans = List.of();
     leaveBudget();
-    budgetBytes = bytes + ownValueBytes;
-    budget = budgets.of(job.shard, ownValueBytes);
+    budgetBytes = bytes;
+    budget = budgets.of(job.shard, largestBytes);
     budget.take(budgetBytes);
+  }
+
+  private void carry(KeyState state) {
+    Draft draft = state.draft();
+    if (draft.open != this) {
+      state.openBatch(this);
+      owned.add(state);
+      admit(draft);
+    }
+    // A record may hold the old value, so the deletion of a large one counts as large work.
+    int valueBytes = Math.max(draft.value.size(), draft.records.isEmpty() ? 0 : state.entry.size());
+    largestBytes = Math.max(largestBytes, valueBytes);
+    weigh(draft, valueBytes + (owned.get(0) == state ? 0 : rowBytes(draft, state.entry.ledger)));
   }
 
   /** The batch is one user of a loan, however many of its jobs were. */
   private void carry(Borrowed borrowed) {
-    if (borrowed.batch == this) {
+    Draft draft = borrowed.draft;
+    if (draft.open == this) {
       borrowed.users--;
-      bytes -= borrowed.batchBytes;
     } else {
-      borrowed.batch = this;
+      draft.open = this;
+      loans = loans.isEmpty() ? new ArrayList<>(2) : loans;
       loans.add(borrowed);
       hasVacantLoan |= borrowed.loan.vacant();
       promisedMillis = Math.min(promisedMillis, borrowed.loan.promisedMillis());
+      admit(draft);
     }
-    Key key = borrowed.loan.key();
-    // A character takes three bytes at most, which a message has room for.
-    long keyBytes = (long) FIXED_BYTES + key.table().length() + key.name().length();
-    borrowed.batchBytes =
-        keyBytes + borrowed.draft.value.size() + borrowed.loan.row().ledger().length;
-    bytes += borrowed.batchBytes;
+    weigh(draft, draft.value.size() + rowBytes(draft, borrowed.loan.row().ledger()));
+  }
+
+  private void admit(Draft draft) {
+    draft.batchBytes = 0;
+    if (draft.sent != null) {
+      keysAwaited++;
+      lastAwaited = Math.max(lastAwaited, draft.sent.number);
+    }
+  }
+
+  /** A character takes three bytes at most, which a message has room for. */
+  private static long rowBytes(Draft draft, byte @Nullable [] ledger) {
+    Key key = draft.key;
+    return (long) FIXED_BYTES
+        + key.table().length()
+        + key.name().length()
+        + Objects.requireNonNull(ledger).length;
+  }
+
+  private void weigh(Draft draft, long keyBytes) {
+    bytes += keyBytes - draft.batchBytes;
+    draft.batchBytes = keyBytes;
+  }
+
+  /** Returns one open batch with all that this one and the other have. */
+  Batch mergedWith(Batch other) {
+    if (other.jobs.size() > jobs.size()) {
+      return other.mergedWith(this);
+    }
+    for (int i = 0; i < other.keyCount(); i++) {
+      other.draft(i).open = this;
+    }
+    jobs.addAll(other.jobs);
+    other.jobs.forEach(job -> job.batch = job.batch == other ? this : job.batch);
+    owned.addAll(other.owned);
+    loans = joined(loans, other.loans);
+    waiting = joined(waiting, other.waiting);
+    keysAwaited += other.keysAwaited;
+    lastAwaited = Math.max(lastAwaited, other.lastAwaited);
+    awaitsUpTo = Math.min(awaitsUpTo, other.awaitsUpTo);
+    bytes += other.bytes;
+    largestBytes = Math.max(largestBytes, other.largestBytes);
+    promisedMillis = Math.min(promisedMillis, other.promisedMillis);
+    hasVacantLoan |= other.hasVacantLoan;
+    other.isOpen = false;
+    other.leaveBudget();
+    return this;
+  }
+
+  private static <T> List<T> joined(List<T> first, List<T> second) {
+    if (first.isEmpty()) {
+      return second;
+    }
+    first.addAll(second);
+    return first;
+  }
+
+  /** Returns an open batch that must be sent before a write may run on these keys, if one must. */
+  static @Nullable Batch inTheWayOf(List<Draft> drafts) {
+    Batch strictest = null;
+    long lastAwaited = 0;
+    long jobs = 0;
+    long bytes = 0;
+    for (int i = 0; i < drafts.size(); i++) {
+      Batch open = drafts.get(i).open;
+      Batch sent = drafts.get(i).sent;
+      if (open == null) {
+        lastAwaited = Math.max(lastAwaited, sent == null ? 0 : sent.number);
+      } else if (open.isFirstAt(drafts, i)) {
+        jobs += open.jobs.size();
+        bytes += open.bytes;
+        if (open.isFull() || (strictest != null && (jobs >= MAX_JOBS || bytes >= MAX_BYTES))) {
+          return open;
+        }
+        lastAwaited = Math.max(lastAwaited, open.lastAwaited);
+        strictest = strictest == null || open.awaitsUpTo < strictest.awaitsUpTo ? open : strictest;
+      }
+    }
+    return strictest != null && lastAwaited > strictest.awaitsUpTo ? strictest : null;
+  }
+
+  private boolean isFirstAt(List<Draft> drafts, int index) {
+    int first = 0;
+    while (drafts.get(first).open != this) {
+      first++;
+    }
+    return first == index;
+  }
+
+  /** Whether no other member can claim any of its keys for a while, and so see its commit first. */
+  boolean isUnclaimable() {
+    for (int i = 0; i < owned.size(); i++) {
+      if (owned.get(i).tenure() != Transition.Tenure.GRANTED) {
+        return false;
+      }
+    }
+    return promisedMillis != 0 && !owned.isEmpty();
+  }
+
+  int keyCount() {
+    return owned.size() + loans.size();
+  }
+
+  /** The owned keys come first, as in the commit. */
+  Draft draft(int index) {
+    return index < owned.size() ? owned.get(index).draft() : loans.get(index - owned.size()).draft;
   }
 
   /**
-   * Whether it has two loans of one key, of which the store could accept both. A key that is
-   * granted anew has a higher epoch, but one that is vacant may have the same.
+   * Whether it has one key twice, and the store could accept both. A key that is granted anew has a
+   * higher epoch, but one that is vacant may have the same.
    */
   boolean mayWriteAKeyTwice() {
     return hasVacantLoan
-        && loans.stream().map(borrowed -> borrowed.loan.key()).distinct().count() < loans.size();
+        && IntStream.range(0, keyCount()).mapToObj(i -> draft(i).key).distinct().count()
+            < keyCount();
   }
 
   void leaveBudget() {
@@ -129,7 +278,7 @@ public final class Batch {
   }
 
   public boolean isFull() {
-    return erases || jobs.size() >= MAX_JOBS || bytes >= MAX_BYTES;
+    return erases || jobs.size() >= MAX_JOBS || bytes - largestBytes >= MAX_BYTES;
   }
 
   public long sentNanos() {
@@ -140,17 +289,22 @@ public final class Batch {
    * Gives up on the commit. If it was sent it may still land, so every key in it must be claimed
    * anew; the callers then try again, and the receipts tell whether they have run.
    */
-  void abandon(Jobs all, @Nullable Member nextOwner) {
+  void abandon(Jobs all, Function<Job, @Nullable Member> nextOwners) {
+    isOpen = false;
     leaveBudget();
+    waiting.forEach(all::resume);
     boolean inDoubt = call != null;
     if (call != null) {
       call.cancel();
     }
     for (Borrowed borrowed : loans) {
-      all.loans.end(borrowed, inDoubt);
+      all.loans.end(borrowed, borrowed.draft.sent != null);
     }
     for (Job job : jobs) {
-      all.answer(job, new Result.Redirect(nextOwner, false, inDoubt));
+      // The store may have rejected the commit for this timer, and would do so again.
+      boolean isTimer = inDoubt && ((Ask.Write) job.ask()).stamp().timer() != null;
+      Result redirect = new Result.Redirect(nextOwners.apply(job), false, inDoubt);
+      all.answer(job, isTimer ? Result.Plain.TIMER_IN_DOUBT : redirect);
     }
   }
 }

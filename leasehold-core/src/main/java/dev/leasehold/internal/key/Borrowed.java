@@ -8,15 +8,19 @@ import dev.leasehold.store.Row;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A key that this member holds on loan, for the transactions that run on one key, their lead. */
+/** A key that this member holds on loan, for the transactions that run here. */
 public final class Borrowed {
   public final Draft draft;
 
-  final Address lender;
+  public final Address lender;
+
+  /** Whether its lender has been asked for the key itself. */
+  public boolean invited;
+
   final Loan loan;
 
-  /** The key whose commits carry it, and whether that one is borrowed too. */
-  final Key lead;
+  /** The one lead whose transactions may share it, or null; see {@link Job#soleLead}. */
+  @Nullable Key soleLead;
 
   final boolean leadIsBorrowed;
 
@@ -42,10 +46,6 @@ public final class Borrowed {
   /** How many more of its transactions came from other members than from its lender. */
   int foreignUses;
 
-  /** The newest batch that has it and has not landed, and how much of that batch's size is its. */
-  @Nullable Batch batch;
-
-  long batchBytes;
   int commits;
 
   /** The value that the store has, and the one in the commit that is out. */
@@ -59,12 +59,18 @@ public final class Borrowed {
   Borrowed(Address lender, Loan loan, Job first, long nowNanos) {
     this.lender = lender;
     this.loan = loan;
-    lead = first.key();
+    soleLead = first.soleLead();
     leadIsBorrowed = first.borrowsAll();
     sinceNanos = nowNanos;
     stored = Value.of(loan.row().value());
     sent = stored;
     draft = new Draft(loan.key(), stored, loan.row().ledger(), loan.row().version());
+  }
+
+  /** Whether a job may commit with the others that have it. */
+  public boolean isFor(Job job) {
+    return job.borrowsAll() == leadIsBorrowed
+        && (soleLead == null ? job.soleLead() == null : soleLead.equals(job.key()));
   }
 
   /** Returns the version that the store has. */
@@ -74,6 +80,7 @@ public final class Borrowed {
 
   /** Notes that the commit which is out has landed. Its row may have held only a patch. */
   void landed(Row row) {
+    draft.sent = null;
     stored = sent;
     landed = new Row(row.version(), row.newestRequestMillis(), row.ledger(), stored.bytes());
     draft.ledger.committed();

@@ -1,8 +1,6 @@
 package dev.leasehold.internal.key;
 
 import dev.leasehold.internal.history.Recorder;
-import dev.leasehold.internal.key.Transition.Phase;
-import dev.leasehold.internal.key.Transition.Tenure;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
@@ -12,14 +10,9 @@ import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Commit;
-import dev.leasehold.store.Key;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Sends batches to the store, and publishes and answers them once they are durable. */
@@ -32,12 +25,13 @@ public final class Committer {
   private final Budgets budgets;
   private final Recorder recorder;
 
-  /**
-   * The batches of transactions that have borrowed every key, by their lead. One is out at a time.
-   */
-  private final Map<Key, Batch> openOnLoans = new LinkedHashMap<>();
+  /** The open batches that may have come to wait for no commit in this turn. */
+  private final List<Batch> due = new ArrayList<>();
 
-  private final Map<Key, Batch> sentOnLoans = new HashMap<>();
+  private long lastNumber;
+
+  /** The largest open batch of keys that are in busy company. */
+  private @Nullable Batch crowd;
 
   public Committer(
       Context context,
@@ -57,137 +51,206 @@ public final class Committer {
   }
 
   /**
+   * Returns whether a job's write can join the batches of its keys. If not, it is resumed once it
+   * may.
+   */
+  public boolean admits(Job job) {
+    Batch full = Batch.inTheWayOf(job.drafts);
+    if (full != null) {
+      full.waiting = full.waiting.isEmpty() ? new ArrayList<>() : full.waiting;
+      full.waiting.add(job);
+      jobs.waitOutside(job);
+    }
+    return full == null;
+  }
+
+  /**
    * Gives a job its result once a commit of all of its keys is durable.
    *
    * @param state null if it has borrowed every key
    */
   public void add(Job job, Result result, long resultBytes, @Nullable KeyState state) {
-    Batch batch =
-        state == null
-            ? openOnLoans.computeIfAbsent(job.key(), lead -> new Batch())
-            : state.openBatch();
-    batch.grow(job, resultBytes, state == null ? 0 : valueBytes(state), budgets);
+    Batch batch = null;
+    for (int i = 0; i < job.drafts.size(); i++) {
+      Batch open = job.drafts.get(i).open;
+      if (open != null && open != batch) {
+        batch = batch == null ? open : batch.mergedWith(open);
+      }
+    }
+    if (batch == null) {
+      batch = joinsCrowd(job, state) ? crowd : null;
+    }
+    if (batch == null) {
+      batch = new Batch();
+      due.add(batch);
+    }
+    if (isInBusyCompany(job, state)
+        && (crowd == null || !crowd.isOpen || crowd.jobs.size() < batch.jobs.size())) {
+      crowd = batch;
+    }
+    batch.grow(job, resultBytes, state, budgets);
+    job.batch = batch;
     jobs.answerAfter(batch, job, result);
   }
 
-  /** A record may hold the old value, so the deletion of a large one counts as large work. */
-  private static int valueBytes(KeyState state) {
-    Draft draft = state.draft();
-    return Math.max(draft.value.size(), draft.records.isEmpty() ? 0 : state.entry.size());
+  /**
+   * Whether a write that could have a commit of its own shares a market's next one instead. The
+   * market would soon use one of its keys, and then have to wait for that commit too.
+   */
+  private boolean joinsCrowd(Job job, @Nullable KeyState lead) {
+    if (crowd == null || !crowd.isOpen || crowd.isFull() || !isInBusyCompany(job, lead)) {
+      return false;
+    }
+    for (int i = 0; i < job.drafts.size(); i++) {
+      Batch sent = job.drafts.get(i).sent;
+      if (sent != null && sent.number > crowd.awaitsUpTo) {
+        return false;
+      }
+    }
+    return true;
   }
 
-  /** Whether another transaction that has borrowed every key may run on this lead. */
-  public boolean hasRoomOnLoans(Key lead) {
-    Batch open = openOnLoans.get(lead);
-    return open == null || !open.isFull();
+  private static boolean isInBusyCompany(Job job, @Nullable KeyState lead) {
+    return job.isTransaction()
+        && lead != null
+        && lead.entry.traffic != null
+        && lead.entry.traffic.hasBusyCompany()
+        && !lead.entry.standsIn();
   }
 
-  /** Sends the open batches of such transactions, unless an earlier one is still out. */
-  public void sendOpenOnLoans() {
-    if (openOnLoans.isEmpty()) {
+  /** Sends what waits for no commit. It comes last in a turn, so that the turn's writes fold in. */
+  public void sendDue() {
+    for (int i = 0; i < due.size(); i++) {
+      Batch batch = due.get(i);
+      if (!batch.isOpen || batch.keysAwaited > 0) {
+        continue;
+      }
+      if (!context.joined() || batch.mayWriteAKeyTwice()) {
+        ownership.abandon(batch);
+      } else {
+        send(batch);
+      }
+    }
+    due.clear();
+  }
+
+  private void send(Batch batch) {
+    batch.isOpen = false;
+    crowd = crowd == batch ? null : crowd;
+    List<Commit.Write> writes = new ArrayList<>(batch.keyCount());
+    List<Value> values = new ArrayList<>(batch.owned.size());
+    boolean showsOld = batch.isUnclaimable();
+    batch.sentNanos = context.now();
+    for (int i = 0; i < batch.owned.size(); i++) {
+      KeyState state = batch.owned.get(i);
+      values.add(state.draft().value);
+      writes.add(sealOwned(state, batch, showsOld));
+    }
+    for (int i = 0; i < batch.loans.size(); i++) {
+      writes.add(sealLoan(batch.loans.get(i), batch));
+    }
+    batch.waiting.forEach(jobs::resume);
+    batch.waiting = List.of();
+    lastNumber = context.nextNumber();
+    batch.number = lastNumber;
+    int showOldMillis = showsOld ? Timing.SHOW_OLD_VALUE_MILLIS : 0;
+    Commit commit = new Commit(context.self().id(), batch.number, showOldMillis, writes);
+    context.count(Counters.Counter.COMMITS);
+    batch.call = context.store().commit(commit, landed -> answered(batch, commit, values, landed));
+  }
+
+  private Commit.Write sealOwned(KeyState state, Batch batch, boolean showsOld) {
+    state.sendBatch();
+    boolean claims = ownership.unowned.commits(state);
+    Entry entry = state.entry;
+    Commit.Write write = seal(state.draft(), entry.epoch, entry.version, entry.committed());
+    if (showsOld) {
+      entry.showBriefly(context.env.clock());
+      if (!batch.loans.isEmpty()) {
+        entry.showOnlyBefore(batch.promisedMillis, context.steadyClock, context.env.clock());
+      }
+    } else {
+      entry.hide();
+    }
+    if (batch.isFull()) {
+      agenda.wake(state);
+    }
+    agenda.lookBy(state, batch.sentNanos + Tuning.SLOW_SERVER_NANOS);
+    return claims ? write.claiming() : write;
+  }
+
+  private Commit.Write sealLoan(Borrowed borrowed, Batch batch) {
+    borrowed.draft.open = null;
+    borrowed.draft.sent = batch;
+    borrowed.sent = borrowed.draft.value;
+    Commit.Write write =
+        seal(borrowed.draft, borrowed.loan.epoch(), borrowed.version(), borrowed.stored);
+    return borrowed.commits++ == 0 && borrowed.loan.vacant() ? write.claiming() : write;
+  }
+
+  private void answered(Batch batch, Commit commit, List<Value> values, boolean landed) {
+    if (context.isAbandoned()) {
       return;
     }
-    for (Key lead : List.copyOf(openOnLoans.keySet())) {
-      if (!sentOnLoans.containsKey(lead)) {
-        Batch batch = Objects.requireNonNull(openOnLoans.remove(lead));
-        if (!context.joined() || batch.mayWriteAKeyTwice()) {
-          batch.abandon(jobs, null);
-        } else {
-          sentOnLoans.put(lead, batch);
-          send(batch, lead, null);
-        }
-      }
+    ownership.storePace.answered(batch.jobs.get(0).shard, batch.sentNanos);
+    recorder.answered(commit, landed);
+    if (landed) {
+      landed(batch, values, commit.writes());
+    } else {
+      ownership.abandon(batch);
     }
   }
 
-  /** Sends a key's open batch, unless an earlier one is still out. */
-  public void sendOpen(KeyState state) {
-    if (state.phase() == Phase.SERVING && state.open() != null && state.sent() == null) {
-      if (state.open().mayWriteAKeyTwice()) {
-        ownership.fence(state);
-        return;
-      }
-      Batch batch = state.sendBatch();
-      send(batch, state.key, state);
-      agenda.lookBy(state, batch.sentNanos + Tuning.SLOW_SERVER_NANOS);
-    }
-  }
-
-  private void send(Batch batch, Key lead, @Nullable KeyState state) {
-    List<Commit.Write> writes = new ArrayList<>(batch.loans.size() + 1);
-    boolean claims = state != null && ownership.unowned.commits(state);
-    // Whoever claims a borrowed key may show this commit before we hear of it.
-    boolean showsOld =
-        batch.promisedMillis != 0 && state != null && state.tenure() == Tenure.GRANTED;
-    Value value = state == null ? Value.ABSENT : state.draft().value;
-    if (state != null) {
-      Entry entry = state.entry;
-      Commit.Write own = seal(state.draft(), entry.epoch, entry.version, entry.committed());
-      writes.add(claims ? own.claiming() : own);
-      if (showsOld) {
-        entry.showBriefly(context.env.clock());
-        if (!batch.loans.isEmpty()) {
-          entry.showOnlyBefore(batch.promisedMillis, context.steadyClock, context.env.clock());
-        }
-      } else {
-        entry.hide();
-      }
-    }
-    for (Borrowed borrowed : batch.loans) {
-      borrowed.sent = borrowed.draft.value;
-      Commit.Write write =
-          seal(borrowed.draft, borrowed.loan.epoch(), borrowed.version(), borrowed.stored);
-      writes.add(borrowed.commits++ == 0 && borrowed.loan.vacant() ? write.claiming() : write);
-    }
-    int showOldMillis = showsOld ? Timing.SHOW_OLD_VALUE_MILLIS : 0;
-    Commit commit = new Commit(context.self().id(), context.nextNumber(), showOldMillis, writes);
-    context.count(Counters.Counter.COMMITS);
-    batch.sentNanos = context.now();
-    batch.call =
-        context
-            .store()
-            .commit(
-                commit,
-                landed -> {
-                  if (context.isAbandoned()) {
-                    return;
-                  }
-                  ownership.storePace.answered(batch.jobs.get(0).shard, batch.sentNanos);
-                  recorder.answered(commit, landed);
-                  if (state == null) {
-                    sentOnLoans.remove(lead);
-                  }
-                  if (landed) {
-                    landed(batch, state, value, writes);
-                  } else if (state == null) {
-                    batch.abandon(jobs, null);
-                    // What ran next saw these changes, and may have had to follow these writes.
-                    Optional.ofNullable(openOnLoans.remove(lead))
-                        .ifPresent(next -> next.abandon(jobs, null));
-                  } else {
-                    ownership.fence(state);
-                  }
-                });
-  }
-
-  private void landed(Batch batch, @Nullable KeyState state, Value value, List<Commit.Write> sent) {
+  private void landed(Batch batch, List<Value> values, List<Commit.Write> sent) {
     batch.leaveBudget();
-    if (state != null) {
+    // A reader that has seen one key's new value must not see another's old one.
+    for (int i = 1; i < batch.owned.size(); i++) {
+      batch.owned.get(i).entry.hide();
+    }
+    for (int i = 0; i < batch.owned.size(); i++) {
+      KeyState state = batch.owned.get(i);
       state.batchLanded();
       ownership.unowned.landed(state);
       agenda.wake(state);
       state.draft().ledger.committed();
-      keys.publish(state, sent.get(0).row().version(), value);
+      keys.publish(state, sent.get(i).row().version(), values.get(i));
     }
-    int firstLoan = sent.size() - batch.loans.size();
     for (int i = 0; i < batch.loans.size(); i++) {
-      jobs.loans.landed(batch.loans.get(i), batch, sent.get(firstLoan + i).row());
+      jobs.loans.landed(batch.loans.get(i), sent.get(values.size() + i).row());
+    }
+    for (int i = 0; i < batch.keyCount(); i++) {
+      Batch next = batch.draft(i).open;
+      if (next != null) {
+        next.awaitsUpTo = Math.min(next.awaitsUpTo, lastNumber);
+        if (--next.keysAwaited == 0) {
+          due.add(next);
+        }
+      }
     }
     for (int i = 0; i < batch.jobs.size(); i++) {
       Job job = batch.jobs.get(i);
       // A removal ends a read, and the state just after it may not be one that was committed.
-      boolean reads = job.ask() instanceof Ask.Expire;
-      jobs.answer(job, reads ? new Result.Found(value) : Objects.requireNonNull(job.result));
+      jobs.answer(
+          job,
+          job.ask() instanceof Ask.Expire
+              ? new Result.Found(Objects.requireNonNull(job.entry()).committed())
+              : Objects.requireNonNull(job.result));
+    }
+  }
+
+  /**
+   * Takes a chain apart whose commit is stuck, as a lender takes its key back. A shard that is down
+   * then stops only its own keys.
+   */
+  public void timeOut(KeyState state, long nowNanos) {
+    Batch sent = state.sent();
+    if (sent != null
+        && nowNanos - sent.sentNanos
+            > Tuning.LONGEST_LOAN_NANOS + 2 * ownership.storePace.slowestNanos(nowNanos)) {
+      Chain chain = Chain.of(sent);
+      if (chain.owned().size() > 1 && chain.holdsUpCalls()) {
+        ownership.fence(state);
+      }
     }
   }
 
@@ -200,6 +263,10 @@ public final class Committer {
             context.store().takesPatches() ? stored : null,
             draft.value,
             context.env.clock().wallMillis());
+    if (draft.timers != null) {
+      write = draft.timers.attachTo(write);
+      draft.timers = null;
+    }
     return recorder.seal(draft.records, write);
   }
 }

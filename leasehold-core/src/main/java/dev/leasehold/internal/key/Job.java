@@ -47,6 +47,12 @@ public final class Job extends Timer {
   /** The keys that a transaction has borrowed so far. */
   public List<Borrowed> loans = List.of();
 
+  /** Its other keys that this member owns, and that it therefore need not borrow. */
+  public List<KeyState> partners = List.of();
+
+  /** The states of all of its keys, in its caller's order, while it runs. */
+  public List<Draft> drafts = List.of();
+
   /** The loans that it has asked for without waiting, and that have not been answered. */
   public int triesOut;
 
@@ -56,8 +62,8 @@ public final class Job extends Timer {
   /** Whether its values pass a transaction's limit. It then needs only its lead, to fail on. */
   boolean oversize;
 
-  /** Whether it is a transaction that has been at the front of its key's queue. */
-  public boolean hadTurn;
+  /** How often a transaction has been at the front of a queue. */
+  public int turns;
 
   /** How often it has let go of its own key to wait for a later one. */
   public int unheldWaits;
@@ -95,15 +101,17 @@ public final class Job extends Timer {
 
   long lastKeyNanos;
 
-  /** The write that must take effect before this one, and those that wait for this one. */
-  @Nullable Job earlier;
+  /** The batch that has its write, once it has run. */
+  @Nullable Batch batch;
 
+  /** The writes that must take effect before this one, and had not ended when it came. */
+  List<Job> earlier = List.of();
+
+  /** Whether it was to follow one of which this member knows nothing. */
+  boolean lacksEarlier;
+
+  /** The writes that wait for this one. */
   List<Job> later = List.of();
-
-  /** Whether the write before it had ended when it came, and whether one after it has come. */
-  boolean followsEnded;
-
-  boolean followed;
 
   /** The key that counts it while it waits, with no hold, for that write or for a loan. */
   @Nullable KeyState outside;
@@ -130,10 +138,13 @@ public final class Job extends Timer {
   private List<Value> sideInputs = List.of();
   private @Nullable Effect sideEffect;
 
-  /** The states on which its last run aside began, and the name that its own key's had. */
+  /** The states on which its last run aside began, and their names then. */
   private List<Draft> begunOn = List.of();
 
-  private long begunAfter;
+  private List<Long> begunAfter = List.of();
+
+  /** The last state that its key was seen in. */
+  private @Nullable KeyState lead;
 
   Job(
       Jobs jobs,
@@ -178,16 +189,24 @@ public final class Job extends Timer {
     return held == state;
   }
 
-  /** Whether the write that it must follow has yet to run. */
+  /** Whether a write that it must follow has yet to run. */
   public boolean waitsForEarlier() {
-    return earlier != null && earlier.stage == Stage.WAITING;
+    for (int i = 0; i < earlier.size(); i++) {
+      if (earlier.get(i).stage == Stage.WAITING) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** Whether it follows no write, or one that has ended. */
-  boolean earlierHasEnded() {
-    return forward.after() == 0
-        || followsEnded
-        || (earlier != null && earlier.stage == Stage.ENDED);
+  /** Whether all writes that it follows have ended. */
+  boolean earlierHaveEnded() {
+    for (int i = 0; i < earlier.size(); i++) {
+      if (earlier.get(i).stage != Stage.ENDED) {
+        return false;
+      }
+    }
+    return !lacksEarlier;
   }
 
   public boolean holdsItsKey() {
@@ -208,19 +227,23 @@ public final class Job extends Timer {
     return sideEffect != null;
   }
 
-  /** Notes that its code begins on the side thread, while its own key is held for it. */
-  public void beginAside(List<Draft> drafts, Draft own) {
-    begunOn = drafts;
-    begunAfter = own.name;
+  /** Notes that its code begins on the side thread, while its own keys are held for it. */
+  public void beginAside(List<Draft> present) {
+    begunOn = present;
+    begunAfter = names(present);
     expiresNanos = budgetNanos;
   }
 
   /**
    * Whether no write has passed it on any of its keys since its code began. A write here renames
-   * its own key's state, and one elsewhere replaces a draft, or makes this one's commit fail.
+   * its keys' states, and one elsewhere replaces a draft, or makes this one's commit fail.
    */
-  public boolean hasKeptItsPlace(List<Draft> drafts, Draft own) {
-    return drafts.equals(begunOn) && own.name == begunAfter;
+  public boolean hasKeptItsPlace() {
+    return drafts.equals(begunOn) && names(drafts).equals(begunAfter);
+  }
+
+  private static List<Long> names(List<Draft> states) {
+    return states.stream().map(draft -> draft.name).toList();
   }
 
   /** Keeps what its code did on the side thread. */
@@ -234,6 +257,8 @@ public final class Job extends Timer {
     sideInputs = List.of();
     sideEffect = null;
     begunOn = List.of();
+    drafts = List.of();
+    lead = null;
   }
 
   /**
@@ -254,7 +279,21 @@ public final class Job extends Timer {
 
   /** Returns the key's present entry, which may be another than when the job came. */
   public @Nullable Entry entry() {
-    return table.entries.get(key().name());
+    if (lead != null && lead.isCurrent()) {
+      return lead.entry;
+    }
+    Entry entry = table.entries.get(key().name());
+    lead = entry == null ? null : entry.state;
+    return entry;
+  }
+
+  /**
+   * Returns its key if it must keep to that key's commits, and null if it may join any others. A
+   * key that has no grant here is soon loaded anew, which would void all of its chain.
+   */
+  public @Nullable Key soleLead() {
+    Entry entry = borrowsAll ? null : entry();
+    return entry != null && entry.loaded() && !entry.standsIn() ? null : key();
   }
 
   public Member caller() {
@@ -308,21 +347,31 @@ public final class Job extends Timer {
       loans.removeIf(borrowed -> borrowed.closed);
     }
     List<Key> keys = neededKeys();
-    int count = keys.size() - (borrowsAll() ? 0 : 1) - loans.size();
+    int count = keys.size() - (borrowsAll() ? 0 : 1) - loans.size() - partners.size();
     if (count == 0) {
       return List.of();
     }
     List<Key> missing = new ArrayList<>(count);
     for (Key key : keys) {
-      if ((borrowsAll() || !key.equals(key())) && loan(key) == null) {
+      if ((borrowsAll() || !key.equals(key())) && loan(key) == null && partner(key) == null) {
         missing.add(key);
       }
     }
     return missing;
   }
 
+  public @Nullable KeyState partner(Key key) {
+    for (int i = 0; i < partners.size(); i++) {
+      if (partners.get(i).key.equals(key)) {
+        return partners.get(i);
+      }
+    }
+    return null;
+  }
+
   public @Nullable Borrowed loan(Key key) {
-    for (Borrowed borrowed : loans) {
+    for (int i = 0; i < loans.size(); i++) {
+      Borrowed borrowed = loans.get(i);
       if (!borrowed.closed && borrowed.loan.key().equals(key)) {
         return borrowed;
       }

@@ -28,16 +28,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The jobs that have no answer yet. Each is answered once, and gives back its loans by then.
  *
- * <p>A write may name an earlier one that its caller still has under way. It runs only after that
- * one has, in the same chain of commits, and is turned away if that one is.
+ * <p>A write may name earlier ones that its caller still has under way. It runs only after those
+ * have, in the same chain of commits, and is turned away if one of them is.
  */
 public final class Jobs {
-  private static final int ENDED_WRITES = 1024;
 
   /** About the heap that a job takes, besides what it carries. */
   private static final int JOB_BYTES = 512;
 
   public final Loans loans;
+  public final Partners partners;
 
   /** The keys that large transactions keep in memory, whatever the cap says. */
   private final Quota roomForKeys;
@@ -49,22 +49,19 @@ public final class Jobs {
   /** By the numbers of their calls, which start at random in each process. */
   private final LongMap<Job> writes = new LongMap<>();
 
-  /**
-   * Writes that have lately ended with none behind them. Without it, a write that crossed the
-   * answer to the one before would be turned away, and with it all that its thread had sent since.
-   */
-  private final long[] ended = new long[ENDED_WRITES];
+  private final EndedWrites ended = new EndedWrites();
 
   private final Queue<Job> resumed = new ArrayDeque<>();
   private final Quota count;
   private final Quota bytes;
   private final Quota ownWriteBytes;
 
-  public Jobs(Context context, Agenda agenda, Peers peers) {
+  public Jobs(Context context, OwnedKeys keys, Agenda agenda, Peers peers) {
     this.context = context;
     this.agenda = agenda;
     this.peers = peers;
     loans = new Loans(context);
+    partners = new Partners(keys, agenda);
     count = new Quota(context.shards, 2L * context.settings.maxInFlight());
     bytes = new Quota(context.shards, context.settings.bytesHeld());
     ownWriteBytes = new Quota(context.shards, 2 * context.settings.bytesHeld());
@@ -113,11 +110,10 @@ public final class Jobs {
     if (job.ask() instanceof Ask.Write) {
       writes.put(forward.call(), job);
       if (forward.after() != 0) {
-        job.earlier = writes.get(forward.after());
-        job.followsEnded = ended[slot(forward.after())] == forward.after();
-        if (job.earlier != null) {
-          job.earlier.followed = true;
-        }
+        follow(job, forward.after());
+      }
+      for (int i = 0; i < forward.alsoAfter().size(); i++) {
+        follow(job, forward.alsoAfter().get(i));
       }
     }
     if (job.ask() instanceof Ask.Run run && !run.loans().isEmpty()) {
@@ -128,6 +124,16 @@ public final class Jobs {
       }
     }
     return job;
+  }
+
+  private void follow(Job job, long call) {
+    Job earlier = writes.get(call);
+    if (earlier == null) {
+      job.lacksEarlier |= !ended.contains(call);
+    } else {
+      job.earlier = job.earlier.isEmpty() ? new ArrayList<>(2) : job.earlier;
+      job.earlier.add(earlier);
+    }
   }
 
   /** Most writes have run by now, and so never need a timer. */
@@ -159,28 +165,58 @@ public final class Jobs {
   }
 
   /**
-   * Returns whether a job may run as far as its caller's earlier write goes. If not, it has been
-   * turned away, or is resumed once that write has run.
+   * Returns whether a job may run as far as its caller's earlier writes go. If not, it has been
+   * turned away, or is resumed once the one that it waits for has run.
    */
   public boolean isInOrder(Job job) {
-    Job earlier = job.earlier;
-    if (job.earlierHasEnded()) {
-      return true;
-    } else if (earlier == null || earlier.stage() == Stage.TURNED_AWAY || !earlier.leavesReceipt) {
+    boolean broken = job.lacksEarlier;
+    Job awaited = null;
+    for (int i = 0; i < job.earlier.size(); i++) {
+      Job earlier = job.earlier.get(i);
+      broken |= earlier.stage() == Stage.TURNED_AWAY || !earlier.leavesReceipt;
+      awaited = awaited == null && earlier.stage() == Stage.WAITING ? earlier : awaited;
+    }
+    if (broken) {
       answer(job, Result.Plain.OUT_OF_ORDER);
-      return false;
-    } else if (earlier.stage() == Stage.WAITING) {
-      if (earlier.later.isEmpty()) {
-        earlier.later = new ArrayList<>(1);
+    } else if (awaited != null) {
+      await(job, awaited);
+    }
+    return !broken && awaited == null;
+  }
+
+  /**
+   * Returns whether a job that is in order would fail with each earlier write that has yet to land.
+   * It would not if their common key has been loaded or lent anew, and then waits for the outcome.
+   */
+  public boolean isChainedToEarlier(Job job) {
+    for (int i = 0; i < job.earlier.size(); i++) {
+      Job earlier = job.earlier.get(i);
+      if (earlier.stage() == Stage.RAN && !sharesAKey(job, earlier.batch)) {
+        await(job, earlier);
+        return false;
       }
-      earlier.later.add(job);
-      // The earlier one may have to queue behind a borrower, which would wait for this hold.
-      unhold(job);
-      loans.keepUntilWanted(job);
-      waitOutside(job);
-      return false;
     }
     return true;
+  }
+
+  private static boolean sharesAKey(Job job, @Nullable Batch batch) {
+    for (int i = 0; i < job.drafts.size() && batch != null; i++) {
+      if (job.drafts.get(i).open == batch || job.drafts.get(i).sent == batch) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void await(Job job, Job earlier) {
+    if (earlier.later.isEmpty()) {
+      earlier.later = new ArrayList<>(2);
+    }
+    earlier.later.add(job);
+    // The earlier one may have to queue behind a borrower, which would wait for this hold.
+    unhold(job);
+    loans.keepUntilWanted(job);
+    waitOutside(job);
   }
 
   /** Turns a write away unless it has run, and returns whether it did. */
@@ -216,13 +252,13 @@ public final class Jobs {
   private void stopWaitingOutside(Job job) {
     if (job.outside != null) {
       job.outside.queue.outside--;
-      agenda.wake(job.outside);
+      agenda.wakeIfUnused(job.outside);
       job.outside = null;
     }
   }
 
-  private static int slot(long call) {
-    return (int) call & (ENDED_WRITES - 1);
+  public boolean hasResumed() {
+    return !resumed.isEmpty();
   }
 
   public @Nullable Job nextResumed() {
@@ -233,6 +269,10 @@ public final class Jobs {
   public void answerAfter(Batch batch, Job job, Result result) {
     leaveWaiting(job, Stage.RAN);
     job.result = result;
+    if (!job.isTransaction()) {
+      // A repeat of a transaction is answered with a batch that may have none of its other keys.
+      job.batch = batch;
+    }
     batch.jobs.add(job);
   }
 
@@ -241,9 +281,10 @@ public final class Jobs {
       return;
     }
     // A repeat is told its first try's outcome, which may be durable while the write before is not.
-    boolean mayBeFollowed = result.isOutcome() && job.leavesReceipt && job.earlierHasEnded();
+    boolean mayBeFollowed = result.isOutcome() && job.leavesReceipt && job.earlierHaveEnded();
     leaveWaiting(job, mayBeFollowed ? Stage.ENDED : Stage.TURNED_AWAY);
-    job.earlier = null;
+    job.earlier = List.of();
+    job.batch = null;
     if (job.onAnswer != null) {
       job.onAnswer.run();
     }
@@ -251,8 +292,8 @@ public final class Jobs {
 
     if (job.ask() instanceof Ask.Write) {
       writes.remove(job.forward.call());
-      if (job.stage() == Stage.ENDED && !job.followed) {
-        ended[slot(job.forward.call())] = job.forward.call();
+      if (job.stage() == Stage.ENDED) {
+        ended.add(job.forward.call());
       }
     }
     context.respond(job.from, job.forward.call(), result);
@@ -267,6 +308,7 @@ public final class Jobs {
     stopWaitingOutside(job);
     context.timers.cancel(job);
     giveBackKeys(job);
+    partners.letGo(job);
     if (!job.later.isEmpty()) {
       job.later.forEach(this::resume);
       job.later = List.of();
@@ -276,7 +318,10 @@ public final class Jobs {
   /** Gives a waiting job a share of a loan. */
   public void addLoan(Job job, Borrowed borrowed) {
     Key key = borrowed.loan.key();
-    if (job.isAnswered() || job.loan(key) != null || (job.oversize && !key.equals(job.key()))) {
+    if (job.isAnswered()
+        || job.loan(key) != null
+        || job.partner(key) != null
+        || (job.oversize && !key.equals(job.key()))) {
       return;
     }
     borrowed.users++;
@@ -296,8 +341,13 @@ public final class Jobs {
       Borrowed borrowed = job.loans.get(i);
       valueBytes += borrowed.closed ? 0 : liveBytes(borrowed.draft.value);
     }
+    for (int i = 0; i < job.partners.size(); i++) {
+      KeyState partner = job.partners.get(i);
+      valueBytes += partner.isFree() ? liveBytes(partner.draft().value) : 0;
+    }
     if (valueBytes > Limits.MAX_TRANSACTION_BYTES) {
       job.oversize = true;
+      partners.letGo(job);
       giveBack(job, key -> !key.equals(job.key()));
     }
   }

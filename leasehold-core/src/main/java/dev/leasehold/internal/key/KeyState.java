@@ -1,7 +1,6 @@
 package dev.leasehold.internal.key;
 
 import dev.leasehold.RequestId;
-import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Transition.Hold;
 import dev.leasehold.internal.key.Transition.Phase;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyState extends Timer {
   /** A loan that is out. Nobody may claim its key before {@code promisedNanos}. */
-  public record Lent(long loan, Address borrower, long sinceNanos, long promisedNanos) {}
+  public record Lent(long loan, Member borrower, long sinceNanos, long promisedNanos) {}
 
   /** Who gets the key, once the queue has passed this many jobs in all. */
   public record Heir(Member member, Reason reason, long afterJobs) {}
@@ -62,8 +61,6 @@ public final class KeyState extends Timer {
   private Hold hold = Hold.FREE;
   private @Nullable Taking taking;
   private @Nullable Draft draft;
-  private @Nullable Batch open;
-  private @Nullable Batch sent;
   private @Nullable Lent lent;
   private @Nullable Sharing sharing;
   private @Nullable Heir heir;
@@ -101,7 +98,7 @@ public final class KeyState extends Timer {
 
   private void checkInvariants() {
     boolean taken = phase == Phase.SERVING || phase == Phase.IDLE;
-    boolean clean = open == null && sent == null;
+    boolean clean = draft == null || draft.isClean();
     Invariant.check(entry.loaded() == taken, "a key has a row exactly while it is served");
     Invariant.check((entry.epoch == 0) == (tenure == Tenure.NONE), "a tenure has an epoch");
     Invariant.check(
@@ -209,27 +206,24 @@ public final class KeyState extends Timer {
 
   // Commits.
 
-  /** Returns the batch that the next write joins. */
-  public Batch openBatch() {
-    if (open == null) {
-      open = new Batch();
-      justLoaded = false;
-      make(Transition.OPEN_BATCH);
-    }
-    return open;
+  /** Notes the batch that has its unsent writes from now on. */
+  void openBatch(Batch batch) {
+    Invariant.check(phase == Phase.SERVING, "only a served key commits");
+    draft().open = batch;
+    justLoaded = false;
+    make(Transition.OPEN_BATCH);
   }
 
-  public Batch sendBatch() {
-    Invariant.check(sent == null && open != null, "a key has one commit out at a time");
-    sent = open;
-    open = null;
+  void sendBatch() {
+    Invariant.check(sent() == null && open() != null, "a key has one commit out at a time");
+    draft().sent = open();
+    draft().open = null;
     make(Transition.SEND_BATCH);
-    return Objects.requireNonNull(sent);
   }
 
-  public void batchLanded() {
-    Invariant.check(sent != null, "only a commit that was sent lands");
-    sent = null;
+  void batchLanded() {
+    Invariant.check(sent() != null, "only a commit that was sent lands");
+    draft().sent = null;
     make(Transition.BATCH_LANDED);
   }
 
@@ -282,11 +276,11 @@ public final class KeyState extends Timer {
   }
 
   public @Nullable Batch open() {
-    return open;
+    return draft == null ? null : draft.open;
   }
 
   public @Nullable Batch sent() {
-    return sent;
+    return draft == null ? null : draft.sent;
   }
 
   public @Nullable Lent lent() {
@@ -323,7 +317,7 @@ public final class KeyState extends Timer {
 
   /** Returns the batch that lands last, or null if the store has all that is known of the key. */
   public @Nullable Batch newest() {
-    return open != null ? open : sent;
+    return open() != null ? open() : sent();
   }
 
   /** Whether the store has this version of the key, and no write has run since. */
@@ -333,6 +327,8 @@ public final class KeyState extends Timer {
 
   /** Returns the batch that must land before a receipt of this key's is durable, if any must. */
   public @Nullable Batch committing(RequestId id) {
+    Batch sent = sent();
+    Batch open = open();
     if (sent != null && sent.answers(id)) {
       return sent;
     }
@@ -350,12 +346,29 @@ public final class KeyState extends Timer {
 
   /** Whether the key is served, and the store has all that is known of it. */
   public boolean isClean() {
-    return phase == Phase.SERVING && open == null && sent == null && hold != Hold.LENT;
+    return phase == Phase.SERVING && (draft == null || draft.isClean()) && hold != Hold.LENT;
   }
 
   /** Whether the key is served, and under no hold. */
   public boolean isFree() {
     return phase == Phase.SERVING && hold == Hold.FREE;
+  }
+
+  /**
+   * Whether a transaction whose turn has come at another key may write this one now. It passes the
+   * writes that are queued here, but nothing that it would void, or keep from finding the key
+   * clean.
+   */
+  public boolean takesPassersBy() {
+    Job first = queue.first();
+    return isFree()
+        && heir == null
+        && (first == null || (first.ask() instanceof Ask.Write && !queue.startsWithResult()));
+  }
+
+  /** Whether it is still the state of its key, which has neither rested nor gone since. */
+  boolean isCurrent() {
+    return entry.state == this;
   }
 
   /** Whether it is {@linkplain UnownedWrites written} with no grant asked for. */
@@ -379,11 +392,10 @@ public final class KeyState extends Timer {
   /** Returns every job that is waiting for this key. */
   public List<Job> jobs() {
     List<Job> jobs = queue.all();
-    if (sent != null) {
-      jobs.addAll(sent.jobs);
-    }
-    if (open != null) {
-      jobs.addAll(open.jobs);
+    for (Batch batch : new Batch[] {sent(), open()}) {
+      if (batch != null) {
+        jobs.addAll(batch.jobs);
+      }
     }
     return jobs;
   }

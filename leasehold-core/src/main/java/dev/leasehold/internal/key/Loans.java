@@ -19,9 +19,9 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys that this member has on loan. All transactions that run on one key share a loan: each
- * sees what the one before it left, as with that key, and that key's chain of commits carries both.
- * To the lender it is one loan, which ends with the newest row.
+ * The keys that this member has on loan. Transactions share a loan: each sees what the one before
+ * it left, as with an owned key, and commits with it or after it. To the lender it is one loan,
+ * which ends with the newest row.
  */
 public final class Loans {
   /** A loan that others wait for takes on no more transactions after so many commits. */
@@ -74,7 +74,8 @@ public final class Loans {
     Set<Address> told = new HashSet<>();
     for (Borrowed borrowed : newest.values()) {
       long ageNanos = nowNanos - borrowed.sinceNanos;
-      if (context.isSelf(borrowed.lender) || (borrowed.batch != null && ageNanos > lapsedNanos)) {
+      if (context.isSelf(borrowed.lender)
+          || (!borrowed.draft.isClean() && ageNanos > lapsedNanos)) {
         continue;
       }
       if (ageNanos >= Tuning.PING_NANOS / 2 && told.add(borrowed.lender)) {
@@ -95,8 +96,7 @@ public final class Loans {
     Borrowed borrowed = newest.get(key);
     return borrowed != null
             && !borrowed.closed
-            && job.borrowsAll() == borrowed.leadIsBorrowed
-            && job.key().equals(borrowed.lead)
+            && borrowed.isFor(job)
             && (takesMore(borrowed) || isOwedTo(job, borrowed))
         ? borrowed
         : null;
@@ -161,7 +161,7 @@ public final class Loans {
       Borrowed borrowed = job.loans.get(i);
       if (isOld(borrowed)) {
         borrowed.closed = true;
-        if (borrowed.batch == null) {
+        if (borrowed.draft.isClean()) {
           giveBack(borrowed);
         }
       }
@@ -170,6 +170,11 @@ public final class Loans {
 
   private boolean isOld(Borrowed borrowed) {
     return borrowed.uses > 0 && context.now() - borrowed.sinceNanos > Tuning.OLD_LOAN_NANOS;
+  }
+
+  /** Keeps other leads' transactions off the loans of a job whose code is about to run aside. */
+  public void reserveFor(Job job) {
+    job.loans.forEach(borrowed -> borrowed.soleLead = job.key());
   }
 
   /**
@@ -194,13 +199,10 @@ public final class Loans {
   }
 
   /** Hears that a batch with a loan has landed, with this row for it. */
-  void landed(Borrowed borrowed, Batch batch, Row row) {
+  void landed(Borrowed borrowed, Row row) {
     borrowed.landed(row);
-    if (borrowed.batch == batch) {
-      borrowed.batch = null;
-      if (borrowed.closed) {
-        giveBack(borrowed);
-      }
+    if (borrowed.closed && borrowed.draft.isClean()) {
+      giveBack(borrowed);
     }
     release(borrowed);
   }

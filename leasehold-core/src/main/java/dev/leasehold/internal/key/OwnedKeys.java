@@ -78,6 +78,11 @@ public final class OwnedKeys {
         .toList();
   }
 
+  /** Returns the tables on whose values this process may run code. */
+  public List<String> usableTables() {
+    return tables.values().stream().filter(OwnedTable::isUsable).map(table -> table.name).toList();
+  }
+
   public @Nullable Entry get(Key key) {
     return table(key.table()).entries.get(key.name());
   }

@@ -454,14 +454,48 @@ public final class Ownership {
       cancel(taking.claim);
       endClaim(state, taking);
     }
-    for (Batch batch : new Batch[] {state.sent(), state.open()}) {
-      if (batch != null) {
-        batch.abandon(jobs, next);
-      }
+    Batch batch = state.newest();
+    if (batch != null) {
+      abandon(Chain.of(batch), state, next);
     }
     Result redirect = new Result.Redirect(next, confirmed, false);
     for (Job job : state.queue.all()) {
-      jobs.answer(job, redirect);
+      if (job.key().equals(key)) {
+        jobs.answer(job, redirect);
+      } else {
+        // It runs at another key, and can borrow this one.
+        jobs.resume(job);
+      }
+    }
+  }
+
+  /** Gives up a chain of which one key has gone, and reloads the others. */
+  private void abandon(Chain chain, KeyState gone, @Nullable Member next) {
+    Member self = context.joined() ? context.self() : null;
+    for (Batch batch : chain.batches()) {
+      batch.abandon(jobs, job -> job.key().equals(gone.key) ? next : self);
+    }
+    for (KeyState state : chain.owned()) {
+      state.draft().open = null;
+      state.draft().sent = null;
+      state.entry.hide();
+    }
+    for (KeyState state : chain.owned()) {
+      if (state != gone && self != null) {
+        fence(state);
+      } else if (state != gone) {
+        drop(state.key, state.entry, null, false);
+      }
+    }
+  }
+
+  /** Gives up a batch that the store has rejected, or must not be sent, with all of its chain. */
+  void abandon(Batch batch) {
+    if (batch.owned.isEmpty()) {
+      // Transactions that borrow all of their keys share those with no others.
+      Chain.of(batch).batches().forEach(each -> each.abandon(jobs, job -> null));
+    } else {
+      fence(batch.owned.get(0));
     }
   }
 

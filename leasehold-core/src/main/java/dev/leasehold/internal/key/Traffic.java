@@ -25,6 +25,14 @@ public final class Traffic {
   /** Of the reads that earn a key its copies, each write takes this share away. */
   private static final int WRITE_SHARE = 8;
 
+  // The weights in the vote on an invitation, beside a call from another member, which counts 1.
+  private static final int LOAN_VOTES = 8;
+  private static final int LOCAL_VOTES = 4;
+  private static final int VOTES_TO_MOVE = 16;
+  private static final int MOST_VOTES_TO_STAY = 64;
+
+  private static final int BUSY_COMPANY = 1000;
+
   private long candidate;
   private int lead;
 
@@ -58,6 +66,15 @@ public final class Traffic {
   /** Calls since the window was full. */
   private byte overtime;
 
+  /** Transactions in which it has met another key of this owner, halved each second. */
+  private int meetings;
+
+  /** The most that any key had which it met there, halved likewise. */
+  private int company;
+
+  /** The vote on moving to keys elsewhere: for it if positive. */
+  private int drawn;
+
   public Traffic(int recentCalls, long nowNanos) {
     this.recentCalls = recentCalls;
     halvedNanos = nowNanos;
@@ -74,7 +91,9 @@ public final class Traffic {
     Wire.putNumber(out, remoteCalls);
     out.writeInt(servedBefore).writeInt(writtenMillis).writeShort(readCredit);
     out.writeBoolean(shared).writeByte(quickWrites).writeByte(overtime);
-    out.writeBoolean(callers != null);
+    Wire.putNumber(out, meetings);
+    Wire.putNumber(out, company);
+    out.writeByte(drawn).writeBoolean(callers != null);
     for (int i = 0; callers != null && i < callers.length; i++) {
       Wire.putNumber(out, callers[i]);
     }
@@ -96,6 +115,9 @@ public final class Traffic {
     traffic.shared = in.readBoolean();
     traffic.quickWrites = in.readByte();
     traffic.overtime = in.readByte();
+    traffic.meetings = (int) Wire.getNumber(in);
+    traffic.company = (int) Wire.getNumber(in);
+    traffic.drawn = in.readByte();
     if (in.readBoolean()) {
       traffic.callers = new long[2 * TRACKED_CALLERS];
       Arrays.setAll(traffic.callers, unused -> Wire.getNumber(in));
@@ -105,18 +127,66 @@ public final class Traffic {
 
   public void local(int calls) {
     lead = Math.max(0, lead - calls);
+    voteToStay(LOCAL_VOTES * calls);
     localCalls = (int) Math.min(Integer.MAX_VALUE / 4, (long) localCalls + calls);
+  }
+
+  private void voteToStay(int votes) {
+    drawn = Math.max(-MOST_VOTES_TO_STAY, drawn - votes);
+  }
+
+  /** Counts a transaction that has written this key and another of the same owner. */
+  public void ranWith(Traffic other, long nowNanos) {
+    fade(nowNanos);
+    other.fade(nowNanos);
+    meetings++;
+    other.meetings++;
+    int busier = Math.max(meetings, other.meetings);
+    company = Math.max(company, busier);
+    other.company = Math.max(other.company, busier);
+    voteToStay(1);
+    other.voteToStay(1);
+  }
+
+  /** Returns how busy the busiest key is that it has lately met here, itself included. */
+  public int company(long nowNanos) {
+    fade(nowNanos);
+    return meetings == 0 ? 0 : company;
+  }
+
+  /** Whether that key had a transaction for every commit, as of this one's last call. */
+  boolean hasBusyCompany() {
+    return company >= BUSY_COMPANY;
+  }
+
+  /** Whether it meets other keys here in so many of its calls that it must not leave them. */
+  public boolean isTied(long nowNanos) {
+    fade(nowNanos);
+    return (long) meetings * LOAN_VOTES > recentCalls;
+  }
+
+  /** Counts transactions that it has had with keys elsewhere, and returns whether it should go. */
+  public boolean invited(int uses) {
+    drawn = (int) Math.min(VOTES_TO_MOVE, drawn + (long) LOAN_VOTES * uses);
+    return drawn == VOTES_TO_MOVE;
+  }
+
+  private void fade(long nowNanos) {
+    if (nowNanos - halvedNanos >= Timing.SECOND_NANOS) {
+      long seconds = (nowNanos - halvedNanos) / Timing.SECOND_NANOS;
+      int halvings = (int) Math.min(seconds, Integer.SIZE - 1);
+      recentCalls >>= halvings;
+      meetings >>= halvings;
+      company >>= halvings;
+      bar = MOVE_COST + ((bar - MOVE_COST) >> halvings);
+      halvedNanos = nowNanos;
+    }
   }
 
   /** Counts a call from another member, and returns whether that member should have the key. */
   public boolean remote(long member, long nowNanos) {
-    long seconds = (nowNanos - halvedNanos) / Timing.SECOND_NANOS;
-    if (seconds > 0) {
-      int halvings = (int) Math.min(seconds, Integer.SIZE - 1);
-      recentCalls >>= halvings;
-      bar = MOVE_COST + ((bar - MOVE_COST) >> halvings);
-      halvedNanos = nowNanos;
-    }
+    fade(nowNanos);
+    voteToStay(1);
     if (lead == 0) {
       candidate = member;
       bar = MOVE_COST + recentCalls;
@@ -245,6 +315,6 @@ public final class Traffic {
 
   /** Whether it is {@link #shared}, and another member has called in the last second or two. */
   public boolean isContended(long nowNanos) {
-    return shared && nowNanos - halvedNanos < 2 * Timing.SECOND_NANOS;
+    return shared && recentCalls > 0 && nowNanos - halvedNanos < 2 * Timing.SECOND_NANOS;
   }
 }

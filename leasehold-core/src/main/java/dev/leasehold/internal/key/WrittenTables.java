@@ -25,12 +25,6 @@ public record WrittenTables(List<OwnedTable> tables) {
     return codecs;
   }
 
-  /** Returns the names of the fields that one key's table has gained. */
-  public List<String> addedFields(int index) {
-    TableSchema schema = tables.get(index).schema;
-    return schema == null ? List.of() : schema.added();
-  }
-
   /** Returns the write's logic, as one that fails if it sets a field which an entry holds. */
   public Logic settingNoHeldField(Logic logic) {
     return logic.checkedBy(

@@ -10,6 +10,7 @@ public final class CoordinatorMessages {
           .or(MarkMessages.READER)
           .or(ExpiryMessages.READER)
           .or(HistoryPermitMessages.READER)
+          .or(TimerMessages.READER)
           .or(FleetMessages.READER)
           .or(GatewayMessages.READER);
 

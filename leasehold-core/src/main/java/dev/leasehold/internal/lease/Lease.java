@@ -13,6 +13,7 @@ public final class Lease {
   private volatile boolean renewsEarly;
   private volatile boolean ended;
   private volatile boolean allowsExpiry;
+  private volatile boolean allowsTimers;
   private volatile long retentionMillis;
 
   /** {@code renewEarly} runs, on any thread, when the clocks are found to disagree about it. */
@@ -63,6 +64,15 @@ public final class Lease {
 
   void allowExpiry() {
     allowsExpiry = true;
+  }
+
+  /** Whether the coordinator has said that the cluster has timers. */
+  public boolean allowsTimers() {
+    return allowsTimers;
+  }
+
+  public void allowTimers() {
+    allowsTimers = true;
   }
 
   /** Returns how long receipts are kept, if a renewal has told that. */

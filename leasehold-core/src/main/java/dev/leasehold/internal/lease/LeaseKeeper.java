@@ -76,6 +76,8 @@ public final class LeaseKeeper implements Actor {
   /** The coordinator says so just before it grants a lease. */
   private boolean expiryInUse;
 
+  private boolean timersInUse;
+
   /** The last time that each coordinator has told since the present question was asked. */
   private final Map<Address, TimeBetween> times = new HashMap<>();
 
@@ -132,6 +134,12 @@ public final class LeaseKeeper implements Actor {
       expiryInUse = true;
       if (held != null) {
         held.lease.allowExpiry();
+      }
+    } else if (message instanceof TimerMessages.TimersInUse) {
+      timersInUse = true;
+      if (held != null && !held.lease.allowsTimers()) {
+        held.lease.allowTimers();
+        membership.allowedTimers();
       }
     } else if (message instanceof RetentionIs retention) {
       followed.onceAccepted(from, () -> told(retention));
@@ -280,6 +288,9 @@ public final class LeaseKeeper implements Actor {
     if (expiryInUse) {
       lease.allowExpiry();
     }
+    if (timersInUse) {
+      lease.allowTimers();
+    }
     held = new Held(lease, new Identity(clusterId, joined.member(), nonce));
     // A rebuilt coordinator's partitions may be elsewhere than the book says.
     coordinators.askForServers();
@@ -305,6 +316,7 @@ public final class LeaseKeeper implements Actor {
     held = null;
     dueNanos = 0;
     expiryInUse = false;
+    timersInUse = false;
     membership.expired(lease);
   }
 

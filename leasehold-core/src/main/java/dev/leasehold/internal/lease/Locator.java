@@ -13,6 +13,7 @@ import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Routes;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import java.util.List;
@@ -44,9 +45,14 @@ public final class Locator {
 
   /** Sends {@link UseHistory}. The reply names the members that are too old. */
   public Call useHistory(Consumer<List<Address>> reply) {
-    leases = leases != null ? leases : dial.get();
-    return leases.call(
+    return askLeases(
         new UseHistory(), answer -> reply.accept(((TooOldForHistory) answer).members()));
+  }
+
+  /** Asks the lease group's leader. */
+  public Call askLeases(Message question, Consumer<Message> reply) {
+    leases = leases != null ? leases : dial.get();
+    return leases.call(question, reply);
   }
 
   /** Like {@link #locate}, but any replica answers, so the hint may lack the last few grants. */

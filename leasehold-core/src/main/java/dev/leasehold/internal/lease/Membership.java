@@ -19,6 +19,9 @@ public interface Membership {
    */
   default void toldTime(long earliestMillis, long latestMillis, long ageNanos) {}
 
+  /** The present lease has come to {@linkplain Lease#allowsTimers allow timers}. */
+  default void allowedTimers() {}
+
   /** The coordinator has expired the lease, which has been ended. The keeper joins again. */
   void expired(Lease lease);
 

@@ -2,6 +2,7 @@ package dev.leasehold.internal.member;
 
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.store.Key;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,18 @@ public final class Shards {
   public int lastKnownOf(Key key) {
     RangeMap known = map;
     return known == null || count == 1 ? 0 : known.groupOf(key);
+  }
+
+  /** Returns the first position after this one that is believed to be in another shard. */
+  public long borderAfter(long position) {
+    count();
+    RangeMap known = map;
+    List<RangeMap.Range> ranges = known == null ? List.of() : known.ranges();
+    return ranges.stream()
+        .mapToLong(RangeMap.Range::start)
+        .filter(start -> start > position)
+        .findFirst()
+        .orElse(RangeMap.SPACE);
   }
 
   @SuppressWarnings("ReferenceEquality") // An equal map is only counted again.

@@ -194,6 +194,30 @@ public final class Tuning {
   /** How often a watch looks at the clock while its key has a time to live. */
   public static final long EXPIRY_LOOK_NANOS = 1000 * MS;
 
+  // Timers.
+
+  /** How often a runner looks for due timers, and for failing ones whose pause is over. */
+  public static final long DUE_POLL_NANOS = 50 * MS;
+
+  public static final long FAILING_POLL_NANOS = 500 * MS;
+
+  /** How often a runner asks to keep its sectors, and how often any other member offers. */
+  public static final long RUNNER_OFFER_NANOS = 250 * MS;
+
+  public static final long STANDBY_OFFER_NANOS = 1000 * MS;
+
+  /** A runner that is quiet this long is replaced. That is well before its own keys are free. */
+  public static final long SILENT_RUNNER_NANOS = 1000 * MS;
+
+  /** A run that takes longer waits for something, and keeps no other from starting. */
+  public static final long YOUNG_RUN_NANOS = 100 * MS;
+
+  /** The timeout of a run. It outlasts a dead owner's lease. */
+  public static final long TIMER_RUN_NANOS = 4000 * MS;
+
+  /** How long a runner waits for a member that it has asked to run a timer. */
+  public static final long QUIET_DELEGATE_NANOS = 3000 * MS;
+
   // The member.
 
   /** The least time between two warnings about the same thing. */

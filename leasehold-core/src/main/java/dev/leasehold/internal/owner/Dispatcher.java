@@ -7,7 +7,6 @@ import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Alarms;
 import dev.leasehold.internal.key.Batch;
-import dev.leasehold.internal.key.Committer;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.Jobs;
@@ -15,7 +14,6 @@ import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.key.Ownership;
 import dev.leasehold.internal.key.Reservation;
 import dev.leasehold.internal.key.Transition.Hold;
-import dev.leasehold.internal.key.Transition.Phase;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
@@ -27,8 +25,6 @@ import dev.leasehold.internal.placement.Evictor;
 import dev.leasehold.internal.txn.Borrower;
 import dev.leasehold.internal.txn.Lender;
 import dev.leasehold.internal.value.Value;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each key's jobs in order, as far as the key's state allows. */
@@ -46,8 +42,6 @@ final class Dispatcher {
   private final ColdKeys coldKeys;
   private final CopyGrants copyGrants;
   private final Alarms alarms;
-  private final Committer committer;
-  private final List<KeyState> toCommit = new ArrayList<>();
 
   Dispatcher(
       Context context,
@@ -59,7 +53,6 @@ final class Dispatcher {
       Lender lender,
       Borrower borrower,
       Writer writer,
-      Committer committer,
       Evictor evictor,
       ColdKeys coldKeys,
       CopyGrants copyGrants,
@@ -77,7 +70,6 @@ final class Dispatcher {
     this.lender = lender;
     this.borrower = borrower;
     this.writer = writer;
-    this.committer = committer;
   }
 
   /** Puts a job in line, for the first time or after it has been away. */
@@ -118,10 +110,8 @@ final class Dispatcher {
     }
     if (context.env.inline()) {
       context.env.execute(() -> jobs.resume(job));
-    } else if (committer.hasRoomOnLoans(job.key())) {
-      writer.run(job, null);
     } else {
-      jobs.answer(job, Result.Plain.OVERLOADED);
+      writer.run(job, null);
     }
   }
 
@@ -178,7 +168,7 @@ final class Dispatcher {
 
   /** One that only waited for its thread's earlier write does not queue again behind borrowers. */
   private static boolean keepsItsTurn(Job job, KeyState state) {
-    return job.hadTurn && state.lent() == null && job.missingLoans().isEmpty();
+    return job.turns > 0 && state.lent() == null && job.missingLoans().isEmpty();
   }
 
   /** Runs a lambda's result at once, and returns true, if the key is reserved for its caller. */
@@ -227,6 +217,11 @@ final class Dispatcher {
     }
   }
 
+  /** Whether {@link #advance} has anything to look at. */
+  boolean hasWorkDue() {
+    return jobs.hasResumed() || agenda.hasDue();
+  }
+
   /** Looks at every job and key that is due, and returns whether there was any. */
   boolean advance() {
     boolean any = submitResumed();
@@ -259,22 +254,11 @@ final class Dispatcher {
     runQueue(state);
     lender.askBackIfWanted(state);
 
-    if (state.phase() == Phase.SERVING && state.open() != null && state.sent() == null) {
-      toCommit.add(state);
-    } else if (state.isIdle()) {
+    if (state.isIdle()) {
       agenda.rest(state);
     } else if (ownership.forgetIfOnlyWritten(state)) {
       coldKeys.used(state.key, state.table, state.entry.hasValue());
     }
-  }
-
-  /** Sends the open batches. It comes last in a turn, so that all of the turn's writes fold in. */
-  void commit() {
-    for (int i = 0; i < toCommit.size(); i++) {
-      committer.sendOpen(toCommit.get(i));
-    }
-    toCommit.clear();
-    committer.sendOpenOnLoans();
   }
 
   void timeOut(KeyState state, long nowNanos) {
@@ -377,14 +361,11 @@ final class Dispatcher {
   }
 
   private void start(Job job, KeyState state) {
-    if (job.ask() instanceof Ask.Write) {
-      if (job.isTransaction()) {
-        // It keeps its place while it is away for a loan.
-        jobs.hold(job, state);
-        job.hadTurn = true;
-        jobs.loans.closeOld(job);
-      }
-      if (borrower.gather(job) && !writer.looksUpEarly(job, state) && jobs.isInOrder(job)) {
+    if (job.isTransaction()) {
+      startTransaction(job, state);
+      return;
+    } else if (job.ask() instanceof Ask.Write) {
+      if (!writer.looksUpEarly(job, state) && jobs.isInOrder(job)) {
         writer.run(job, state);
       }
       return;
@@ -399,6 +380,45 @@ final class Dispatcher {
       }
       case READ, WATCH -> throw new IllegalStateException("A read is never queued");
     }
+  }
+
+  /** Takes a transaction's turn in the queue of its lead, or of a partner that was busy. */
+  private void startTransaction(Job job, KeyState turnAt) {
+    job.turns++;
+    Entry entry = job.entry();
+    KeyState lead = entry == null ? null : entry.state();
+    if (lead == null) {
+      jobs.resume(job);
+      return;
+    } else if (lead != turnAt && !lead.takesPassersBy()) {
+      queueAt(lead, job);
+      return;
+    }
+    // It keeps its place while it is away for a loan.
+    jobs.hold(job, lead);
+    jobs.loans.closeOld(job);
+    if (!borrower.gather(job) || writer.looksUpEarly(job, lead) || !jobs.isInOrder(job)) {
+      return;
+    }
+    for (int i = 0; i < job.partners.size(); i++) {
+      KeyState partner = job.partners.get(i);
+      if (partner != turnAt && !partner.takesPassersBy()) {
+        queueAt(partner, job);
+        return;
+      }
+    }
+    writer.run(job, lead);
+  }
+
+  private void queueAt(KeyState state, Job job) {
+    jobs.unhold(job);
+    jobs.waitOutside(job);
+    if (Lender.isInDemand(state)) {
+      jobs.giveBackAfter(job, state.key);
+    }
+    job.queuedNanos = context.now();
+    state.queue.add(job);
+    agenda.wake(state);
   }
 
   private void take(Job job, KeyState state) {

@@ -14,6 +14,7 @@ import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.Jobs;
 import dev.leasehold.internal.key.KeyState;
+import dev.leasehold.internal.key.OldCallers;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.key.Ownership;
@@ -31,9 +32,11 @@ import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.placement.ColdKeys;
 import dev.leasehold.internal.placement.Evictor;
+import dev.leasehold.internal.placement.Meetings;
 import dev.leasehold.internal.placement.Mover;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.timer.TimerChanges;
 import dev.leasehold.internal.txn.Borrower;
 import dev.leasehold.internal.txn.Lender;
 import dev.leasehold.internal.value.Value;
@@ -52,11 +55,13 @@ public final class Host implements Directory.Listener {
   public final Ownership ownership;
   public final Lender lender;
   public final Mover mover;
+  public final Meetings meetings;
   public final Evictor evictor;
   public final ColdKeys coldKeys;
   public final CopyGrants copyGrants;
   public final Alarms alarms;
   public final Inspector inspector;
+  public final TimerChanges timers;
 
   private final Context context;
   private final Hints hints;
@@ -64,6 +69,7 @@ public final class Host implements Directory.Listener {
   private final Jobs jobs;
   private final Procedures procedures;
   private final Dispatcher dispatcher;
+  private final Committer committer;
   private final Recorder recorder;
   private boolean leaving;
 
@@ -82,17 +88,20 @@ public final class Host implements Directory.Listener {
     alarms = new Alarms(context);
     keys.ringOnChange(alarms);
     agenda = new Agenda(context, keys);
-    jobs = new Jobs(context, agenda, peers);
+    jobs = new Jobs(context, keys, agenda, peers);
     ownership = new Ownership(context, keys, agenda, jobs, peers, hints, budgets, alarms);
-    lender = new Lender(context, keys, agenda, ownership, peers);
+    OldCallers oldCallers = new OldCallers(context);
+    lender = new Lender(context, keys, agenda, ownership, peers, oldCallers);
     mover = new Mover(context, keys, agenda, ownership);
+    meetings = new Meetings(context, keys, agenda, ownership, mover);
     evictor = new Evictor(context, keys, ownership, alarms);
     coldKeys = new ColdKeys(context, keys, ownership, hints);
     copyGrants = new CopyGrants(context, keys, agenda, mover::gather);
     inspector = new Inspector(context, keys, agenda, ownership, this::whenUnseen);
-    procedures = new Procedures(context.settings.procedures(), keys);
+    procedures = new Procedures(context.settings.procedures(), keys, oldCallers);
     recorder = new Recorder(context);
-    Committer committer = new Committer(context, keys, agenda, jobs, ownership, budgets, recorder);
+    timers = new TimerChanges(context);
+    committer = new Committer(context, keys, agenda, jobs, ownership, budgets, recorder);
     Repeats repeats = new Repeats(context, jobs, committer, ownership.storePace, mover);
     Writer writer =
         new Writer(
@@ -105,7 +114,9 @@ public final class Host implements Directory.Listener {
             sideThread,
             turnGuard,
             repeats,
-            recorder);
+            meetings,
+            recorder,
+            timers);
     dispatcher =
         new Dispatcher(
             context,
@@ -117,7 +128,6 @@ public final class Host implements Directory.Listener {
             lender,
             new Borrower(jobs, loans),
             writer,
-            committer,
             evictor,
             coldKeys,
             copyGrants,
@@ -389,7 +399,11 @@ public final class Host implements Directory.Listener {
 
   /** Sends the turn's commits, and evicts if memory is short. */
   public void endTurn(long nowNanos) {
-    dispatcher.commit();
+    committer.sendDue();
+    if (dispatcher.hasWorkDue()) {
+      // What waited for a batch to be sent runs in a turn of its own, while that commit is out.
+      context.env.execute(() -> {});
+    }
     evictor.endTurn(nowNanos);
   }
 
@@ -397,6 +411,9 @@ public final class Host implements Directory.Listener {
     dispatcher.timeOut(state, nowNanos);
     copyGrants.timeOut(state, nowNanos);
     lender.timeOut(state, nowNanos);
+    if (state.phase() != Phase.GONE) {
+      committer.timeOut(state, nowNanos);
+    }
     if (state.phase() != Phase.GONE) {
       mover.timeOut(state, nowNanos);
     }

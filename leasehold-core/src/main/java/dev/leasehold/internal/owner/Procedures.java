@@ -2,12 +2,15 @@ package dev.leasehold.internal.owner;
 
 import dev.leasehold.Codec;
 import dev.leasehold.Procedure;
+import dev.leasehold.internal.key.Job;
+import dev.leasehold.internal.key.OldCallers;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.WrittenTables;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Terms;
 import dev.leasehold.internal.value.Logic;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Level;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,9 +33,11 @@ final class Procedures {
   }
 
   private final OwnedKeys owned;
+  private final OldCallers oldCallers;
   private final Map<String, List<Registered>> byName = new HashMap<>();
 
-  Procedures(List<Procedure<?, ?>> registered, OwnedKeys owned) {
+  Procedures(List<Procedure<?, ?>> registered, OwnedKeys owned, OldCallers oldCallers) {
+    this.oldCallers = oldCallers;
     this.owned = owned;
     for (Procedure<?, ?> procedure : registered) {
       byName
@@ -60,7 +65,7 @@ final class Procedures {
   }
 
   /** Returns the code for a call that this process {@linkplain #canRun can run}. */
-  Logic logic(Ask.Run run, boolean isOwnCall, Level caller) {
+  Logic logic(Ask.Run run, boolean isOwnCall, long caller, Level level) {
     if (run.logic() != null) {
       return run.logic();
     }
@@ -73,15 +78,21 @@ final class Procedures {
       registered.runs = Math.min(PROVING_RUNS, registered.runs + 1);
       logic = Logic.ofRegistered(registered.procedure, run.argument());
     }
+    if (run.stamp().timer() != null) {
+      logic = logic.asTimer(run.stamp().timer().setForMillis());
+    }
     Terms terms = run.procedure().terms();
     if (!isOwnCall && !terms.unseen().isEmpty()) {
       logic = logic.checkedBy(cells -> terms.requireUnseenKept(cells, tables.codecs()));
-    } else if (!isOwnCall && registered != null && !caller.has(Level.V0_9)) {
-      logic =
-          logic.checkedBy(
-              cells -> Terms.requireNoneRemoved(cells, tables.codecs(), tables::addedFields));
+    } else if (!isOwnCall && registered != null && !level.has(Level.V0_9)) {
+      logic = oldCallers.keepingUnproven(logic, caller, tables);
     }
     return tables.settingNoHeldField(logic).living(run.livesMillis());
+  }
+
+  /** See {@link OldCallers#stored}. */
+  void ranAtCaller(Job job, Value before, Value after) {
+    oldCallers.stored(job.caller(), job.table, before, after);
   }
 
   /** Whether a call's code may run in a turn that its caller's thread takes. */

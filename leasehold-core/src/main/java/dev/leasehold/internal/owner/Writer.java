@@ -2,7 +2,6 @@ package dev.leasehold.internal.owner;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
-import dev.leasehold.Codecs;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.FieldRefusal;
@@ -25,8 +24,11 @@ import dev.leasehold.internal.peer.Cause;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.placement.Meetings;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.timer.TimerChanges;
 import dev.leasehold.internal.value.Effect;
+import dev.leasehold.internal.value.Intent;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -54,7 +56,9 @@ final class Writer {
   private final SideThread sideThread;
   private final TurnGuard turnGuard;
   private final Repeats repeats;
+  private final Meetings meetings;
   private final Recorder recorder;
+  private final TimerChanges timers;
 
   Writer(
       Context context,
@@ -66,7 +70,10 @@ final class Writer {
       SideThread sideThread,
       TurnGuard turnGuard,
       Repeats repeats,
-      Recorder recorder) {
+      Meetings meetings,
+      Recorder recorder,
+      TimerChanges timers) {
+    this.timers = timers;
     this.recorder = recorder;
     this.context = context;
     this.keys = keys;
@@ -77,6 +84,7 @@ final class Writer {
     this.sideThread = sideThread;
     this.turnGuard = turnGuard;
     this.repeats = repeats;
+    this.meetings = meetings;
   }
 
   /** Whether a job may start in a turn that a caller's thread takes, which it must not hold up. */
@@ -91,6 +99,11 @@ final class Writer {
    * One thread's writes would otherwise wait for the store one after another.
    */
   boolean looksUpEarly(Job job, @Nullable KeyState state) {
+    for (int i = 0; i < job.partners.size(); i++) {
+      if (!job.partners.get(i).isFree()) {
+        return false;
+      }
+    }
     return job.waitsForEarlier() && startsLookUp(job, state);
   }
 
@@ -136,12 +149,16 @@ final class Writer {
   /** Runs a job that has all of its loans. {@code state} is null if it has borrowed every key. */
   void run(Job job, @Nullable KeyState state) {
     Ask.Write write = (Ask.Write) job.ask();
-    if (isTooLate(job, state)) {
+    jobs.weigh(job, state == null ? Value.ABSENT : state.draft().value);
+    List<Draft> drafts = drafts(job, state);
+    job.drafts = drafts;
+    if (isTooLate(job)) {
       jobs.answer(job, Result.Plain.EXPIRED);
       return;
     }
-    jobs.weigh(job, state == null ? Value.ABSENT : state.draft().value);
-    List<Draft> drafts = drafts(job, state);
+    if (!jobs.isChainedToEarlier(job) || !committer.admits(job)) {
+      return;
+    }
     if (write instanceof Ask.Expire expire) {
       expire(job, expire, Objects.requireNonNull(state));
       return;
@@ -149,7 +166,11 @@ final class Writer {
     if (!repeats.isFirstRun(job, write.stamp(), drafts, state)) {
       return;
     }
-    if (job.isOversize()) {
+    Stamp.DueTimer timer = write.stamp().timer();
+    if (timer != null && timers.isInDoubt(job.key(), timer, drafts.get(0).timers)) {
+      job.leavesReceipt = false;
+      committer.add(job, Result.Plain.TIMER_IN_DOUBT, 0, state);
+    } else if (job.isOversize()) {
       failAsTooLarge(job, drafts, state);
     } else if (write instanceof Ask.Run run) {
       invoke(job, run, drafts, state);
@@ -163,11 +184,11 @@ final class Writer {
   }
 
   /** Once its time to start is over, its caller may make a later write, which it must not undo. */
-  private boolean isTooLate(Job job, @Nullable KeyState state) {
+  private boolean isTooLate(Job job) {
     long nowNanos = context.now();
     return nowNanos >= job.expiresNanos
         || (context.steadyClock.millis(nowNanos) >= job.forward.startByMillis()
-            && (state == null || !job.hasKeptItsPlace(drafts(job, state), state.draft())));
+            && !job.hasKeptItsPlace());
   }
 
   private void invoke(Job job, Ask.Run run, List<Draft> drafts, @Nullable KeyState state) {
@@ -179,7 +200,9 @@ final class Writer {
     }
     Effect effect = job.effectOn(values);
     if (effect == null) {
-      Logic logic = procedures.logic(run, context.isSelf(job.from), context.env.level(job.from));
+      Logic logic =
+          procedures.logic(
+              run, context.isSelf(job.from), job.forward.fromMember(), context.env.level(job.from));
       Invocation call =
           new Invocation(logic.function(), run.keys(), run.argument(), run.stamp().id());
       if (sideThread.bars(call)) {
@@ -191,11 +214,18 @@ final class Writer {
           || sideThread.hasLeftBehind(call)) {
         Clock now = context.env.clock().stopped();
         sideThread.run(
-            setAside(job, state, call, drafts, values, () -> Effect.of(logic, codecs, values, now)),
+            setAside(
+                job,
+                state,
+                call,
+                drafts,
+                values,
+                () -> Effect.of(logic, run.keys(), codecs, values, now)),
             !job.loans.isEmpty());
         return;
       }
-      Supplier<Effect> code = () -> Effect.of(logic, codecs, values, context.env.clock());
+      Supplier<Effect> code =
+          () -> Effect.of(logic, run.keys(), codecs, values, context.env.clock());
       effect = turnGuard.run(code, () -> setAside(job, state, call, drafts, values, code));
     }
     if (effect.cause() instanceof CodecException && !context.isSelf(job.from)) {
@@ -248,23 +278,25 @@ final class Writer {
       List<Draft> drafts,
       List<Value> inputs,
       Supplier<Effect> code) {
+    List<KeyState> owned = new ArrayList<>(job.partners);
+    if (state != null) {
+      owned.add(0, state);
+      job.beginAside(drafts);
+      jobs.hold(job, state);
+    }
     Runnable goOn =
         () -> {
           job.onAnswer = null;
           job.computing = false;
-          if (state != null) {
-            state.endComputing();
-            agenda.wake(state);
-          }
+          owned.forEach(KeyState::endComputing);
+          owned.forEach(agenda::wake);
         };
-    if (state != null) {
-      job.beginAside(drafts, state.draft());
-      jobs.hold(job, state);
-      state.compute();
-      state.computedFor = call.id();
-      // If the turn was taken from the code, the writes before it have yet to be committed.
-      agenda.wake(state);
+    for (KeyState held : owned) {
+      held.compute();
+      held.computedFor = call.id();
+      agenda.wake(held);
     }
+    jobs.loans.reserveFor(job);
     jobs.expireIfWaiting(job);
     job.onAnswer = goOn;
     job.computing = true;
@@ -290,7 +322,8 @@ final class Writer {
       return;
     }
     Value value = swap.replace(draft.value);
-    Effect effect = new Effect(swap.outcome(), List.of(value), swap.result(), null);
+    procedures.ranAtCaller(job, draft.value, value);
+    Effect effect = new Effect(swap.outcome(), List.of(value), swap.result(), null, swap.intents());
     job.leavesReceipt = swap.leavesReceipt();
     record(job, List.of(draft), effect, state, Result.Plain.OK);
   }
@@ -319,15 +352,14 @@ final class Writer {
       jobs.answer(job, Result.Plain.NO_PROCEDURE);
       return;
     }
-    state.draft().ledger.erase();
+    Draft draft = state.draft();
+    draft.ledger.erase(context.env.clock().issueMillis());
     if (context.store().keepsHistory()) {
-      state.draft().records.erase();
+      draft.records.erase(draft.ledger.life());
     }
-    // By this its caller, and any retry, tells the key's earlier transactions from its later ones.
-    Value version = Value.of(Codecs.int64().encode(state.draft().records.version()));
-    Effect effect = new Effect(Receipt.Outcome.APPLIED, List.of(Value.ABSENT), version, null);
-    Result done = new Result.Done(effect.outcome(), version, null);
-    record(job, List.of(state.draft()), effect, state, done);
+    Effect effect = new Effect(Receipt.Outcome.APPLIED, List.of(Value.ABSENT), Value.ABSENT, null);
+    Result done = new Result.Done(effect.outcome(), Value.ABSENT, null);
+    record(job, List.of(draft), effect, state, done);
   }
 
   /**
@@ -344,12 +376,25 @@ final class Writer {
   private void record(
       Job job, List<Draft> drafts, Effect effect, @Nullable KeyState state, Result result) {
     Stamp stamp = ((Ask.Write) job.ask()).stamp();
-    Receipt receipt =
-        new Receipt(stamp.id(), stamp.fingerprint(), effect.outcome(), effect.result().bytes());
+    if (stamp.timer() != null || !effect.intents().isEmpty()) {
+      Result refusal = timers.permit.refusalOf(effect.intents());
+      if (refusal != null) {
+        jobs.answer(job, refusal);
+        return;
+      }
+      timers.add(stamp.timer(), effect, i -> drafts.get(i).openTimers());
+      for (Intent intent : effect.intents()) {
+        if (intent instanceof Intent.Emit emit) {
+          recorder.emit(drafts.get(emit.cell()).records, stamp.id(), emit.topic(), emit.body());
+        }
+      }
+    }
+    Receipt receipt = stamp.receipt(effect.outcome(), effect.result().bytes());
     long historyBytes = addToHistory(job, drafts, effect, receipt);
     for (int i = 0; i < drafts.size(); i++) {
       Draft draft = drafts.get(i);
       draft.value = effect.values().get(i);
+      draft.name = job.forward.call();
       // A retry looks at all of its keys, so one receipt would do; a caller's id is on each key so
       // that its reuse is noticed on any of them.
       if (job.leavesReceipt
@@ -359,8 +404,13 @@ final class Writer {
       }
     }
     if (state != null) {
-      state.draft().name = job.forward.call();
       state.overwritten();
+    }
+    for (int i = 0; i < job.partners.size(); i++) {
+      job.partners.get(i).overwritten();
+    }
+    if (state != null && job.isTransaction()) {
+      meetings.ran(job, state);
     }
     committer.add(job, result, resultBytes(effect) + historyBytes, state);
   }
@@ -382,9 +432,9 @@ final class Writer {
     return bytes;
   }
 
-  /** Each key keeps the result. */
+  /** Each key keeps the result. Its intents count with it. */
   private static long resultBytes(Effect effect) {
-    return (long) effect.result().size() * effect.values().size();
+    return (long) effect.result().size() * effect.values().size() + effect.intentBytes();
   }
 
   private static long bytesOf(List<Value> values) {
@@ -402,9 +452,11 @@ final class Writer {
     }
     List<Key> keys = job.neededKeys();
     List<Draft> drafts = new ArrayList<>(keys.size());
-    for (Key key : keys) {
-      Borrowed borrowed = job.loan(key);
-      drafts.add(borrowed != null ? borrowed.draft : Objects.requireNonNull(state).draft());
+    for (int i = 0; i < keys.size(); i++) {
+      Borrowed borrowed = job.loan(keys.get(i));
+      KeyState partner = job.partner(keys.get(i));
+      KeyState owned = partner != null ? partner : state;
+      drafts.add(borrowed != null ? borrowed.draft : Objects.requireNonNull(owned).draft());
     }
     return drafts;
   }

@@ -3,6 +3,7 @@ package dev.leasehold.internal.peer;
 import dev.leasehold.History;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.value.Intent;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
@@ -43,7 +44,7 @@ public sealed interface Ask {
               Wire.getList(in, Loan::get),
               kind == Run.KIND ? List.of() : Wire.getList(in, Wire::getNumber),
               null);
-      case Swap.KIND, Swap.CAUSED_KIND -> Swap.get(in, kind == Swap.CAUSED_KIND);
+      case Swap.KIND, Swap.CAUSED_KIND, Swap.INTENTS_KIND -> Swap.get(in, kind);
       case Restore.KIND ->
           new Restore(Stamp.get(in), Wire.getNumber(in), Value.get(in), Value.get(in));
       case Erase.KIND -> new Erase(Stamp.get(in));
@@ -137,14 +138,33 @@ public sealed interface Ask {
       Receipt.Outcome outcome,
       Value value,
       Value result,
-      Cause cause)
+      Cause cause,
+      List<Intent> intents)
       implements Write {
     static final int KIND = 65;
 
     /** It ends with its cause, since its values imply another. Only level 0.9 reads that. */
     static final int CAUSED_KIND = 69;
 
+    /** It ends with its cause and its intents. Only level 0.9 reads that. */
+    static final int INTENTS_KIND = 71;
+
+    /** No key's state has this name. */
+    private static final long NO_WRITE = Long.MAX_VALUE;
+
     private static final Value NO_RECEIPT = Value.of(new byte[0]);
+
+    /** One with no intents. */
+    public Swap(
+        Stamp stamp,
+        long after,
+        boolean endsReservation,
+        Receipt.Outcome outcome,
+        Value value,
+        Value result,
+        Cause cause) {
+      this(stamp, after, endsReservation, outcome, value, result, cause, List.of());
+    }
 
     /**
      * Returns the marks of an outcome other than applied. Up to 0.4.0, owners ignore them.
@@ -174,10 +194,20 @@ public sealed interface Ask {
       return value.size() > 0 ? Value.ABSENT : before;
     }
 
-    /** Returns it as a member before level 0.9 can read it. */
+    /**
+     * Returns it as a member before level 0.9 can read it. That one must not commit a value without
+     * its intents, and so is made to find a conflict.
+     */
     Swap withImpliedCause() {
+      long follows = intents.isEmpty() ? after : NO_WRITE;
       return new Swap(
-          stamp, after, endsReservation, outcome, value, result, implied(value, result));
+          stamp.withoutProof(),
+          follows,
+          endsReservation,
+          outcome,
+          value,
+          result,
+          implied(value, result));
     }
 
     private static Cause implied(Value value, Value result) {
@@ -188,27 +218,32 @@ public sealed interface Ask {
     public void put(Buffer out) {
       boolean caused =
           outcome == Receipt.Outcome.APPLIED && cause.kind() != implied(value, result).kind();
-      Stamp.put(out.writeByte(caused ? CAUSED_KIND : KIND), stamp);
+      int kind = !intents.isEmpty() ? INTENTS_KIND : caused ? CAUSED_KIND : KIND;
+      Stamp.put(out.writeByte(kind), stamp);
       out.writeLong(after).writeBoolean(endsReservation).writeByte(outcome.ordinal());
       Value.put(out, value);
       out.writeBoolean(result == value);
       if (result != value) {
         Value.put(out, result);
       }
-      if (caused) {
+      if (kind != KIND) {
         Cause.put(out, cause);
+      }
+      if (kind == INTENTS_KIND) {
+        Wire.putList(out, intents, Intent::put);
       }
     }
 
-    private static Swap get(Buffer in, boolean caused) {
+    private static Swap get(Buffer in, int kind) {
       Stamp stamp = Stamp.get(in);
       long after = in.readLong();
       boolean endsReservation = in.readBoolean();
       Receipt.Outcome outcome = Encodings.getOutcome(in);
       Value value = Value.get(in);
       Value result = in.readBoolean() ? value : Value.get(in);
-      Cause cause = caused ? Cause.get(in) : implied(value, result);
-      return new Swap(stamp, after, endsReservation, outcome, value, result, cause);
+      Cause cause = kind != KIND ? Cause.get(in) : implied(value, result);
+      List<Intent> intents = kind == INTENTS_KIND ? Wire.getList(in, Intent::get) : List.of();
+      return new Swap(stamp, after, endsReservation, outcome, value, result, cause, intents);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.leasehold.internal.peer;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.QueueTime;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
@@ -24,7 +25,7 @@ public sealed interface PeerMessage extends Message {
 
   private static @Nullable Message read(int tag, Buffer in) {
     return switch (tag) {
-      case Forward.TAG, Forward.SHORT_TAG -> inForm(tag, Forward.get(in, tag == Forward.TAG));
+      case Forward.TAG, Forward.SHORT_TAG, Forward.LONG_TAG -> inForm(tag, Forward.get(in, tag));
       case Response.TAG -> new Response(in.readLong(), Result.get(in), Wire.getNumber(in));
       case Response.QUEUED_TAG ->
           new Response(
@@ -65,6 +66,7 @@ public sealed interface PeerMessage extends Message {
    * @param startByMillis the receiver's steady clock at which a write must have started, however
    *     long it was on its way. A sender that does not know that clock gives 0, and learns it.
    * @param retry whether an earlier try may have hung the member that ran its code
+   * @param alsoAfter as {@code after}, for a transaction whose keys have different earlier writes
    */
   record Forward(
       long call,
@@ -79,16 +81,53 @@ public sealed interface PeerMessage extends Message {
       Ask ask,
       long after,
       long startByMillis,
-      boolean retry)
+      boolean retry,
+      List<Long> alsoAfter)
       implements PeerMessage {
     public static final long ANY_TIME = Long.MAX_VALUE;
 
     static final int TAG = 23;
 
-    /** The form without the last three fields, which most calls do not need. */
+    /** The form that ends with the ask, which is all that most calls need. */
     static final int SHORT_TAG = 16;
 
-    static Forward get(Buffer in, boolean whole) {
+    /** The form with the last field. Only level 0.9 reads it. */
+    static final int LONG_TAG = 236;
+
+    /** Makes one that follows one write at most. */
+    public Forward(
+        long call,
+        long sequence,
+        long fromMember,
+        long toMember,
+        Key key,
+        boolean confirmed,
+        boolean wantsKey,
+        int load,
+        int budgetMillis,
+        Ask ask,
+        long after,
+        long startByMillis,
+        boolean retry) {
+      this(
+          call,
+          sequence,
+          fromMember,
+          toMember,
+          key,
+          confirmed,
+          wantsKey,
+          load,
+          budgetMillis,
+          ask,
+          after,
+          startByMillis,
+          retry,
+          List.of());
+    }
+
+    static Forward get(Buffer in, int tag) {
+      boolean whole = tag != SHORT_TAG;
       return new Forward(
           in.readLong(),
           Wire.getNumber(in),
@@ -102,11 +141,15 @@ public sealed interface PeerMessage extends Message {
           Ask.get(in),
           whole ? Wire.getNumber(in) : 0,
           whole ? Wire.getNumber(in) : ANY_TIME,
-          whole && in.readBoolean());
+          whole && in.readBoolean(),
+          tag == LONG_TAG ? Wire.getList(in, Wire::getNumber) : List.of());
     }
 
     @Override
     public int tag() {
+      if (!alsoAfter.isEmpty()) {
+        return LONG_TAG;
+      }
       return after == 0 && startByMillis == ANY_TIME && !retry ? SHORT_TAG : TAG;
     }
 
@@ -115,16 +158,29 @@ public sealed interface PeerMessage extends Message {
     public @Nullable Message at(Level level) {
       if (level.has(Level.V0_9)) {
         return this;
+      } else if (!alsoAfter.isEmpty()
+          || (ask instanceof Ask.Write write && write.stamp().timer() != null)) {
+        return null;
       } else if (ask instanceof Ask.Run run && run.procedure().isBeyond(level)) {
         return asking(
             new Ask.Run(
-                run.stamp(),
+                run.stamp().withoutProof(),
                 Signature.NONE,
                 Value.ABSENT,
                 run.keys(),
                 run.loans(),
                 List.of(),
                 null));
+      } else if (ask instanceof Ask.Run run && run.stamp().proof() != 0) {
+        return asking(
+            new Ask.Run(
+                run.stamp().withoutProof(),
+                run.procedure(),
+                run.argument(),
+                run.keys(),
+                run.loans(),
+                run.livesMillis(),
+                run.logic()));
       } else if (ask instanceof Ask.Swap swap) {
         return asking(swap.withImpliedCause());
       }
@@ -159,10 +215,13 @@ public sealed interface PeerMessage extends Message {
       Wire.putNumber(out, load);
       Wire.putNumber(out, budgetMillis);
       ask.put(out);
-      if (tag() == TAG) {
+      if (tag() != SHORT_TAG) {
         Wire.putNumber(out, after);
         Wire.putNumber(out, startByMillis);
         out.writeBoolean(retry);
+      }
+      if (!alsoAfter.isEmpty()) {
+        Wire.putList(out, alsoAfter, Wire::putNumber);
       }
     }
   }
@@ -193,7 +252,8 @@ public sealed interface PeerMessage extends Message {
 
     @Override
     public @Nullable Message at(Level level) {
-      if (result == Result.Plain.FUNCTION_STUCK && !level.has(Level.V0_8)) {
+      if ((result == Result.Plain.FUNCTION_STUCK && !level.has(Level.V0_8))
+          || (result == Result.Plain.AWAITS_UPGRADE && !level.has(Level.V0_9))) {
         return new Response(call, Result.Plain.OVERLOADED, clockMillis);
       }
       return queuedMillis == 0 || level.has(Level.V0_9)
@@ -252,6 +312,22 @@ public sealed interface PeerMessage extends Message {
    */
   @Tag(151)
   record UsedTogether(Key key, long member, int calls) implements PeerMessage {}
+
+  /**
+   * Asks for a key that transactions use together with one of the host's.
+   *
+   * @param uses how many have done so since the last invitation
+   * @param company how busy the keys are that it would join
+   * @param lead the host's key, which the receiver may invite in turn; null in such an answer
+   */
+  @Tag(237)
+  record Invitation(Key key, Member host, int uses, int company, @Nullable Key lead)
+      implements PeerMessage {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_9) ? this : null;
+    }
+  }
 
   /** Tells a borrower that other calls are waiting for the key, so that it ends the loan soon. */
   @Tag(152)

@@ -62,7 +62,15 @@ public sealed interface Result {
     /** The write that it was to follow has not run here. */
     OUT_OF_ORDER,
     /** Earlier runs of its function have not returned here, and this one may not either. */
-    FUNCTION_STUCK;
+    FUNCTION_STUCK,
+    /** The write has intents, and the cluster does not allow those yet. */
+    AWAITS_UPGRADE,
+    STORE_LACKS_TIMERS,
+    /**
+     * The write's timer may be gone, so it is tried again only if the store still shows it. Unlike
+     * the others, this copy may be what ran it.
+     */
+    TIMER_IN_DOUBT;
 
     private static final List<Plain> ALL = List.of(values());
 

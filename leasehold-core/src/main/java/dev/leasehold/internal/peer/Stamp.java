@@ -7,6 +7,7 @@ import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Receipt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +15,36 @@ import org.jspecify.annotations.Nullable;
  *
  * @param supplied the caller gave the id, so it may come again long after it was answered
  * @param fingerprint of the arguments if the id was supplied; see {@link Fingerprints}
+ * @param timer null unless the write runs or postpones a timer. Only level 0.9 reads that.
+ * @param proof see {@link Receipt#proof}
  */
-public record Stamp(RequestId id, boolean supplied, long fingerprint) {
+public record Stamp(
+    RequestId id, boolean supplied, long fingerprint, @Nullable DueTimer timer, long proof) {
+  private static final int SUPPLIED = 1;
+  private static final int HAS_TIMER = 2;
+  private static final int HAS_PROOF = 3;
+
+  /** A timer of the write's key. The write commits only while the store has it, with this token. */
+  public record DueTimer(String name, long token, long setForMillis) {}
+
+  /** That of a caller's write. */
+  public Stamp(RequestId id, boolean supplied, long fingerprint) {
+    this(id, supplied, fingerprint, null);
+  }
+
+  public Stamp(RequestId id, boolean supplied, long fingerprint, @Nullable DueTimer timer) {
+    this(id, supplied, fingerprint, timer, 0);
+  }
+
+  public Receipt receipt(Receipt.Outcome outcome, byte @Nullable [] result) {
+    return new Receipt(id, fingerprint, outcome, result, proof);
+  }
+
+  /** Returns what an owner before level 0.9 can read. */
+  Stamp withoutProof() {
+    return new Stamp(id, supplied, fingerprint, timer);
+  }
+
   /**
    * Whether it repeats a call whose outcome was unknown: only then does a caller have the library's
    * id.
@@ -36,10 +65,28 @@ public record Stamp(RequestId id, boolean supplied, long fingerprint) {
 
   static void put(Buffer out, Stamp stamp) {
     Encodings.putRequestId(out, stamp.id);
-    Wire.putNumber(out.writeBoolean(stamp.supplied), stamp.fingerprint);
+    DueTimer timer = stamp.timer;
+    out.writeByte(
+        timer != null ? HAS_TIMER : stamp.proof != 0 ? HAS_PROOF : stamp.supplied ? SUPPLIED : 0);
+    Wire.putNumber(out, stamp.fingerprint);
+    if (timer != null) {
+      Wire.putString(out, timer.name);
+      Wire.putNumber(out.writeLong(timer.token), timer.setForMillis);
+    } else if (stamp.proof != 0) {
+      out.writeLong(stamp.proof);
+    }
   }
 
   static Stamp get(Buffer in) {
-    return new Stamp(Encodings.getRequestId(in), in.readBoolean(), Wire.getNumber(in));
+    RequestId id = Encodings.getRequestId(in);
+    int form = in.readUnsignedByte();
+    return new Stamp(
+        id,
+        form == SUPPLIED || form == HAS_PROOF,
+        Wire.getNumber(in),
+        form == HAS_TIMER
+            ? new DueTimer(Wire.getString(in), in.readLong(), Wire.getNumber(in))
+            : null,
+        form == HAS_PROOF ? in.readLong() : 0);
   }
 }

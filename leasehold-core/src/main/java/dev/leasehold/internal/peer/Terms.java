@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,28 +88,8 @@ public record Terms(long argument, List<String> unseen) {
     requireKept(cells, (i, value) -> setIn(tables.get(i), value, unseen));
   }
 
-  /**
-   * The same for a caller of an earlier release, which does not say what it has missed. It must
-   * itself run a call that removes a value, or a field that some build lacks.
-   *
-   * @param added gives the names of those fields for each key
-   */
-  public static void requireNoneRemoved(
-      ScratchCells cells, List<Codec<?>> tables, IntFunction<List<String>> added) {
-    requireKept(
-        cells,
-        (i, value) -> {
-          List<Setting> present = new ArrayList<>();
-          if (value.bytes() != null && tables.get(i).keepsUnknownFields()) {
-            present.add(Setting.UNNAMED);
-            setIn(tables.get(i), value, added.apply(i))
-                .forEach(set -> present.add(new Setting(set.field(), "")));
-          }
-          return present;
-        });
-  }
-
-  private static void requireKept(
+  /** The same for whatever {@code settings} finds in the value of the key with an index. */
+  public static void requireKept(
       ScratchCells cells, BiFunction<Integer, Value, List<Setting>> settings) {
     Map<Setting, List<Long>> expiries = new HashMap<>();
     for (int i = 0; i < cells.size(); i++) {

@@ -214,8 +214,13 @@ public final class Mover {
       case NEVER_MOVE -> null;
       case ADAPTIVE -> {
         if (entry.loaded() && isTooSlowFor(traffic, forward)) {
+          if (traffic.isTied(nowNanos)) {
+            // Or the keys that it has met here would draw it back.
+            unhealthyUntilNanos = nowNanos + Tuning.UNHEALTHY_NANOS;
+          }
           yield Reason.LOAD;
-        } else if (behind) {
+        } else if (behind
+            || (traffic.isTied(nowNanos) && !traffic.hasMajority(forward.fromMember()))) {
           yield null;
         } else if (won) {
           yield Reason.TRAFFIC;
@@ -276,7 +281,7 @@ public final class Mover {
     }
   }
 
-  private static Traffic trafficOf(Entry entry, long nowNanos) {
+  static Traffic trafficOf(Entry entry, long nowNanos) {
     if (entry.traffic == null) {
       entry.traffic = new Traffic(0, nowNanos);
     }

@@ -13,6 +13,9 @@ import java.util.List;
 public final class Encodings {
   private static final List<Receipt.Outcome> OUTCOMES = List.of(Receipt.Outcome.values());
 
+  /** Stands where a receipt's outcome would. */
+  private static final int PROOF_FOLLOWS = 0x80;
+
   private Encodings() {}
 
   public static void putKey(Buffer out, Key key) {
@@ -42,16 +45,47 @@ public final class Encodings {
         : new RequestId(Wire.getString(in), 0, 0, issuedAtMillis);
   }
 
+  /** Only level 0.9 can read one that has a proof. */
   public static void putReceipt(Buffer out, Receipt receipt) {
     putRequestId(out, receipt.id());
     Wire.putNumber(out, receipt.fingerprint());
+    if (receipt.proof() != 0) {
+      out.writeByte(PROOF_FOLLOWS).writeLong(receipt.proof());
+    }
     out.writeByte(receipt.outcome().ordinal());
     Wire.putOptionalBytes(out, receipt.result());
   }
 
   public static Receipt getReceipt(Buffer in) {
-    return new Receipt(
-        getRequestId(in), Wire.getNumber(in), getOutcome(in), Wire.getOptionalBytes(in));
+    RequestId id = getRequestId(in);
+    long fingerprint = Wire.getNumber(in);
+    long proof = 0;
+    if (in.readUnsignedByte() == PROOF_FOLLOWS) {
+      proof = in.readLong();
+    } else {
+      in.readerIndex(in.readerIndex() - 1);
+    }
+    return new Receipt(id, fingerprint, getOutcome(in), Wire.getOptionalBytes(in), proof);
+  }
+
+  /** Writes a receipt that ends its bytes. Its proof is last, where earlier releases ignore it. */
+  public static void putStoredReceipt(Buffer out, Receipt receipt) {
+    putReceipt(out, receipt.withProof(0));
+    putLastProof(out, receipt);
+  }
+
+  public static Receipt getStoredReceipt(Buffer in) {
+    return withLastProof(getReceipt(in), in);
+  }
+
+  public static void putLastProof(Buffer out, Receipt receipt) {
+    if (receipt.proof() != 0) {
+      out.writeLong(receipt.proof());
+    }
+  }
+
+  public static Receipt withLastProof(Receipt receipt, Buffer in) {
+    return in.isReadable() ? receipt.withProof(in.readLong()) : receipt;
   }
 
   public static Receipt.Outcome getOutcome(Buffer in) {

@@ -5,16 +5,16 @@ import dev.leasehold.store.Receipt;
 /**
  * The 64 bits by which a retry is told from another request under the same id. They are stored.
  *
- * <p>They hold the checksums of two forms of the arguments, and two requests match if they share
- * one. The canonical form has its sets and maps sorted. The other is the lasting form, which an
- * added field, the order of fields or a cipher does not change; where that is the canonical one, it
- * is the encoded bytes.
+ * <p>Two requests match if they share a checksum. That of the canonical bytes, whose sets and maps
+ * are sorted, is the same in every release. Those up to 0.8.0 stored a second where the {@link
+ * FormMark} now is.
  *
  * <pre>
- * bits 0-32   the CRC-32C of the other form, plus 1; 0 matches any request
+ * bits 0-32   the mark, or another CRC-32C plus 1; 0 matches any request
  * bit  33     the receipt holds a digest in place of its result
- * bits 34-61  the low bits of the CRC-32C of the canonical form
- * bit  62     the two forms differ; if not, bits 34-61 are 0
+ * bits 34-61  the low bits of the CRC-32C of the canonical bytes
+ * bit  62     bits 34-61 are in use; if not, the other checksum is the canonical one
+ * bit  63     part of the mark
  * </pre>
  */
 public final class Fingerprints {
@@ -29,10 +29,13 @@ public final class Fingerprints {
 
   private Fingerprints() {}
 
-  /** Makes one from the checksums of the two forms of a request's arguments. */
-  public static long of(long otherCrc, long canonicalCrc) {
-    long second = TWO_FORMS | (canonicalCrc & CANONICAL) << CANONICAL_SHIFT;
-    return (otherCrc + 1) | (canonicalCrc == otherCrc ? 0 : second);
+  static long ofCanonical(long crc) {
+    return TWO_FORMS | (crc & CANONICAL) << CANONICAL_SHIFT;
+  }
+
+  /** Whether one of a fingerprint's checksums is this one. */
+  public static boolean holdsSum(long fingerprint, long crc) {
+    return match(fingerprint, crc + 1);
   }
 
   /** Whether two requests have equal arguments, as far as can be told. */
@@ -63,7 +66,7 @@ public final class Fingerprints {
     return receipt.fingerprint() == Receipt.ERASED || (receipt.fingerprint() & DIGEST) != 0;
   }
 
-  private static long canonical(long fingerprint) {
+  static long canonical(long fingerprint) {
     return (fingerprint & TWO_FORMS) != 0
         ? CANONICAL & (fingerprint >>> CANONICAL_SHIFT)
         : shortOther(fingerprint);

@@ -101,8 +101,17 @@ public final class RangeMap {
   }
 
   public int groupAt(long position) {
+    return owners[rangeAt(position)];
+  }
+
+  /** Returns the next position that is not the same group's. */
+  public long endAt(long position) {
+    return end(rangeAt(position));
+  }
+
+  private int rangeAt(long position) {
     int found = Arrays.binarySearch(starts, position);
-    return owners[found >= 0 ? found : -found - 2];
+    return found >= 0 ? found : -found - 2;
   }
 
   public List<Range> ranges() {
@@ -114,6 +123,15 @@ public final class RangeMap {
   /** Returns the numbers of the groups that have a range, in order. */
   public List<Integer> owners() {
     return Arrays.stream(owners).distinct().sorted().boxed().toList();
+  }
+
+  /** Returns those of them that have a position from {@code from} and below {@code to}. */
+  public List<Integer> owners(long from, long to) {
+    return Arrays.stream(owners, rangeAt(from), rangeAt(to - 1) + 1)
+        .distinct()
+        .sorted()
+        .boxed()
+        .toList();
   }
 
   /** Returns how many positions a group has. */

@@ -35,10 +35,12 @@ import org.jspecify.annotations.Nullable;
  * looked for there whenever the key has archived anything within the retention.
  *
  * <p>An update returns the key's whole value. If that is large, the archive gets only its digest.
- * In the row it stays whole, and the positions of such receipts come last in the encoding.
+ * In the row it stays whole, and the positions of such receipts follow the margins.
  *
  * <p>The value's {@link Margins} follow the receipts, if it has any, so that a borrower or the next
  * owner can send a patch too. A ledger that lacks them costs one whole write.
+ *
+ * <p>The key's {@linkplain #life life} comes last, once the key has been erased.
  */
 public final class Ledger {
   private static final int FORMAT = 1;
@@ -83,6 +85,7 @@ public final class Ledger {
   private @Nullable ArchiveCache archive;
   private Margins margins = Margins.NONE;
   private boolean erasing;
+  private long life;
 
   /** The receipts, in the row or not yet sent to the archive, that hold a large value. */
   private @Nullable Set<RequestId> largeUpdates;
@@ -172,8 +175,28 @@ public final class Ledger {
     }
   }
 
-  /** Drops the results of all earlier requests, here and, with the next commit, in the store. */
-  public void erase() {
+  /**
+   * Returns a number that each erasure of the key raises, and so tells the transactions before one
+   * from those after it. Versions cannot, since they go back when a shard loses writes.
+   */
+  public long life() {
+    return life;
+  }
+
+  /** Returns the {@link #life} of a stored row. */
+  public static long lifeOf(Row row) {
+    return row.ledger().length == 0 ? 0 : decode(row.ledger(), Value.of(row.value())).life;
+  }
+
+  /**
+   * Drops the results of all earlier requests, here and, with the next commit, in the store. It
+   * also begins the key's next life.
+   */
+  public void erase(long nowMillis) {
+    // The time passes a life that a shard has lost. A row is purged only once the horizon has
+    // passed its life, and the next row's mark starts at that horizon.
+    life = Math.max(nowMillis, Math.max(life, archivedUpToMillis) + 1);
+    newestMillis = Math.max(newestMillis, life);
     inRow.values().forEach(this::toArchive);
     inRow.clear();
     largeUpdates = null;
@@ -318,11 +341,14 @@ public final class Ledger {
           out.writeBoolean(isValue), isValue ? withResult(receipt, null) : receipt);
     }
     boolean anyLarge = largeUpdates != null && !largeUpdates.isEmpty();
-    if (margins.bytes() > 0 || anyLarge) {
+    if (margins.bytes() > 0 || anyLarge || life != 0) {
       Encodings.putMargins(out, margins);
     }
-    if (anyLarge) {
+    if (anyLarge || life != 0) {
       putLargeUpdates(out);
+    }
+    if (life != 0) {
+      Wire.putNumber(out, life);
     }
   }
 
@@ -347,6 +373,7 @@ public final class Ledger {
       List<RequestId> ids = List.copyOf(ledger.inRow.keySet());
       BitSet.valueOf(Wire.getBytes(in)).stream().forEach(at -> ledger.noteLargeUpdate(ids.get(at)));
     }
+    ledger.life = in.isReadable() ? Wire.getNumber(in) : 0;
     return ledger;
   }
 

@@ -99,7 +99,8 @@ public final class Receipts {
             receipt.id(),
             Fingerprints.markDigest(receipt.fingerprint()),
             receipt.outcome(),
-            digest(ExpiryHeader.strip(result)));
+            digest(ExpiryHeader.strip(result)),
+            receipt.proof());
   }
 
   /** Two checksums with different polynomials, which processors compute at memory speed. */

@@ -75,7 +75,13 @@ public final class Routes {
    * map, all are asked again, so the answers are about each key exactly once.
    */
   public Call callAll(Function<RangeMap, Message> body, Consumer<List<Message>> reply) {
-    Broadcast call = new Broadcast(body, reply);
+    return callAll(0, RangeMap.SPACE, body, reply);
+  }
+
+  /** Does the same for the groups that have a position from {@code from} and below {@code to}. */
+  public Call callAll(
+      long from, long to, Function<RangeMap, Message> body, Consumer<List<Message>> reply) {
+    Broadcast call = new Broadcast(from, to, body, reply);
     call.send();
     return call;
   }
@@ -242,12 +248,16 @@ public final class Routes {
   }
 
   private final class Broadcast implements Call {
+    private final long from;
+    private final long to;
     private final Function<RangeMap, Message> body;
     private final Consumer<List<Message>> reply;
     private final List<Call> sent = new ArrayList<>();
     private boolean cancelled;
 
-    Broadcast(Function<RangeMap, Message> body, Consumer<List<Message>> reply) {
+    Broadcast(long from, long to, Function<RangeMap, Message> body, Consumer<List<Message>> reply) {
+      this.from = from;
+      this.to = to;
       this.body = body;
       this.reply = reply;
     }
@@ -256,7 +266,7 @@ public final class Routes {
       if (cancelled) {
         return;
       }
-      List<Integer> owners = map.owners();
+      List<Integer> owners = map.owners(from, to);
       Message request = body.apply(map);
       List<Message> answers = new ArrayList<>();
       for (int owner : owners) {

@@ -10,6 +10,7 @@ import dev.leasehold.internal.api.CallsInFlight;
 import dev.leasehold.internal.api.Client;
 import dev.leasehold.internal.api.Gate;
 import dev.leasehold.internal.api.OpenWatches;
+import dev.leasehold.internal.api.Subscriptions;
 import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.key.OwnedKeys;
@@ -33,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -52,6 +54,7 @@ public final class Assembly {
   private final Supervisor supervisor;
   private final LeaseKeeper keeper;
   private final Client client;
+  private final Subscriptions subscriptions;
   private final MemberProblems problems;
   private final BooleanSupplier mustNotBlock;
   private final Executor spareThread;
@@ -94,7 +97,9 @@ public final class Assembly {
         new Supervisor(env, settings, counters, keys, calls, watches, keeper.book(), reserve);
     problems = new MemberProblems(supervisor, counters, List.of(engineEnv, keeperEnv));
     CallersLink link = new CallersLink();
-    client = new Client(new Gate(env, settings, calls, watches, link), keys, counters, link);
+    Gate gate = new Gate(env, settings, calls, watches, link);
+    client = new Client(gate, keys, counters, link);
+    subscriptions = new Subscriptions(gate, keys, counters, link);
   }
 
   public Actor engine() {
@@ -108,6 +113,10 @@ public final class Assembly {
   /** Returns the API. It takes calls once {@link #admitted()} is complete. */
   public Leasehold leasehold() {
     return client;
+  }
+
+  public Subscriptions subscriptions() {
+    return subscriptions;
   }
 
   /** Completes, on the keeper's thread, when the coordinator first admits this member. */
@@ -159,6 +168,7 @@ public final class Assembly {
   /** Stops answering at once, as a crash would. */
   public void abort() {
     calls.shut(Long.MIN_VALUE);
+    subscriptions.abort();
     watches.close();
     calls.stop("The member stopped during the call");
     endLease();
@@ -194,6 +204,16 @@ public final class Assembly {
     }
 
     @Override
+    public Subscriptions subscriptions() {
+      return subscriptions;
+    }
+
+    @Override
+    public String clusterId() {
+      return admitted.join().clusterId();
+    }
+
+    @Override
     public boolean mustNotBlock() {
       return mustNotBlock.getAsBoolean();
     }
@@ -211,7 +231,8 @@ public final class Assembly {
 
     @Override
     public List<String> problems() {
-      return problems.sentences();
+      return Stream.concat(problems.sentences().stream(), subscriptions.problems().stream())
+          .toList();
     }
 
     @Override
@@ -221,6 +242,9 @@ public final class Assembly {
 
     @Override
     public void close() {
+      if (!mustNotBlock()) {
+        subscriptions.close();
+      }
       closer.run();
     }
   }
@@ -245,6 +269,11 @@ public final class Assembly {
       if (checkedClock.told(earliestMillis, latestMillis, ageNanos)) {
         settings.observer().toldTime(earliestMillis, latestMillis);
       }
+    }
+
+    @Override
+    public void allowedTimers() {
+      supervisor.leaseChanged();
     }
 
     @Override

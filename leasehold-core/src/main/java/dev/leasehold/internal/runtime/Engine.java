@@ -8,6 +8,8 @@ import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.copy.Copies;
 import dev.leasehold.internal.copy.CopyMessage;
+import dev.leasehold.internal.due.DelegateMessage;
+import dev.leasehold.internal.due.TimerRunner;
 import dev.leasehold.internal.inspect.InspectMessages;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.lease.CoordinatorMessages;
@@ -54,6 +56,7 @@ public final class Engine implements Actor {
           .or(AlarmMessages.READER)
           .or(HandOverMessages.READER)
           .or(CensusMessage.READER)
+          .or(DelegateMessage.READER)
           .or(
               Envelopes.reader(
                   ShardMessages.READER.or(CoordinatorMessages.READER).or(InspectMessages.READER)));
@@ -64,6 +67,7 @@ public final class Engine implements Actor {
   final Context context;
   final Router router;
   final Watches watches;
+  final TimerRunner timers;
   private final Host host;
   private final Copies copies;
 
@@ -80,6 +84,7 @@ public final class Engine implements Actor {
     router = new Router(context, keys, callers);
     host = router.host;
     watches = new Watches(context, router);
+    timers = new TimerRunner(context, router);
     copies = new Copies(context, keys);
     lastingRpc = Rpc.yielding(context.env, book);
     context.timeRepliesWith(lastingRpc::queuedNanos);
@@ -124,6 +129,8 @@ public final class Engine implements Actor {
       router.handOver.receive(from, answer);
     } else if (message instanceof CensusMessage census) {
       router.censuses.receive(from, census);
+    } else if (message instanceof DelegateMessage delegated) {
+      timers.receive(from, delegated);
     } else if (message instanceof Request request) {
       host.inspector.receive(from, request);
     } else if (message instanceof HaveSeen seen) {
@@ -169,6 +176,8 @@ public final class Engine implements Actor {
       host.lender.extend(extension);
     } else if (message instanceof PeerMessage.KeepReserved keep) {
       host.receive(keep, nowNanos);
+    } else if (message instanceof PeerMessage.Invitation invitation) {
+      host.meetings.receive(invitation, nowNanos);
     } else if (message instanceof PeerMessage.Offer offer) {
       host.receive(offer);
     }
@@ -182,6 +191,7 @@ public final class Engine implements Actor {
     }
     router.disconnected(peer);
     watches.lost(peer);
+    timers.disconnected(peer);
   }
 
   @Override
@@ -246,6 +256,7 @@ public final class Engine implements Actor {
     context.become(new Context.Incarnation(lease, directory.client));
     router.expiry.joined(lastingRpc, layout);
     router.fleet.joined(lastingRpc, layout);
+    timers.joined();
   }
 
   /** Drops everything that was held under the last lease. */
@@ -258,5 +269,6 @@ public final class Engine implements Actor {
     host.ownership.dropAll();
     host.copyGrants.droppedAll();
     copies.dropAll();
+    timers.left();
   }
 }

@@ -17,6 +17,8 @@ import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.shard.FeedMessages.FeedRead;
+import dev.leasehold.internal.shard.FeedMessages.ReadFeed;
 import dev.leasehold.internal.shard.HistoryMessages.HistoryRead;
 import dev.leasehold.internal.shard.HistoryMessages.HistorySettings;
 import dev.leasehold.internal.shard.HistoryMessages.ListHistory;
@@ -29,6 +31,8 @@ import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.shard.TimerMessages.ReadDueTimers;
+import dev.leasehold.internal.shard.TimerMessages.TimersRead;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.Key;
@@ -78,6 +82,10 @@ final class StubServers implements Actor {
       return new ReceiptFound(new Store.Lookup(null, 0));
     } else if (request instanceof ReadHistory read) {
       return new HistoryRead(HistoryQuery.Page.none(read.query().key().table()), false);
+    } else if (request instanceof ReadFeed read) {
+      return new FeedRead(read.nothing());
+    } else if (request instanceof ReadDueTimers) {
+      return TimersRead.NONE;
     } else if (request instanceof ListHistory) {
       return new HistorySettings(List.of());
     } else if (request instanceof Join) {

@@ -163,6 +163,8 @@ final class Supervisor implements Actor {
       engine.left();
     } else if (!context.joined() || context.incarnation().lease() != current.lease) {
       engine.joined(current.lease, current.layout);
+    } else {
+      engine.timers.reconsider();
     }
   }
 

@@ -2,6 +2,7 @@ package dev.leasehold.internal.schema;
 
 import dev.leasehold.internal.codec.json.EnumConstant;
 import dev.leasehold.internal.codec.json.FieldDefault;
+import dev.leasehold.internal.codec.json.Form;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.schema.Line.Note;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ final class BuildFields {
     places.add(top);
     Outline root = codec.outline();
     top.add(new Line(Step.VALUE, "", place(root), Set.of(root.kind()), Set.of(), null, Set.of()));
+    top.add(Forms.lineOf("", codec.form()));
     entry = new SchemaEntry(places, Rollout.NONE);
   }
 
@@ -60,6 +63,7 @@ final class BuildFields {
             line ->
                 (line.notes().contains(Note.LEFT_OUT) && !isComplete)
                     || line.step() == Step.COLUMN
+                    || (line.step() == Step.FORM && !Forms.isPlain(line))
                     || (line.step() == Step.CONSTANT
                         && !line.name().equalsIgnoreCase(String.join("", line.kinds()))));
   }
@@ -141,6 +145,10 @@ final class BuildFields {
             missing == null ? null : missing.constant(),
             member.leftOut() ? Set.of(Note.LEFT_OUT) : Set.of());
     places.get(place).add(line);
+    Form form = Objects.requireNonNull(outlines.get(place)).formOf(member);
+    if (form != null) {
+      places.get(place).add(Forms.lineOf(name, form));
+    }
     if (missing != null) {
       Line remark = Defaults.remarkOn(name, missing.initialJson(), missing.code());
       places.get(place).add(remark);

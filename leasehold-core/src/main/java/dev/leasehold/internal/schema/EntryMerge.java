@@ -41,6 +41,8 @@ final class EntryMerge {
   /** Where one build has an enum, and this one takes any text. */
   private final Set<Pair> mixesTexts = new HashSet<>();
 
+  private final Forms forms = new Forms();
+
   private boolean changed;
 
   private EntryMerge(SchemaEntry entry, BuildFields build) {
@@ -57,6 +59,7 @@ final class EntryMerge {
   static SchemaEntry of(SchemaEntry entry, BuildFields build) {
     EntryMerge merge = new EntryMerge(entry, build);
     merge.place(new Pair(SchemaEntry.TOP, SchemaEntry.TOP), "", false);
+    merge.forms.requireAccepted(entry);
     return merge.changed ? new SchemaEntry(merge.places, entry.rollout()) : entry;
   }
 
@@ -83,7 +86,9 @@ final class EntryMerge {
       }
     }
     for (Line known : entry.at(pair.known)) {
-      if (known.step() != Step.DEFAULT && !(known.step() == Step.RENAMED && names.parts(known))) {
+      if (known.step() != Step.DEFAULT
+          && known.step() != Step.FORM
+          && !(known.step() == Step.RENAMED && names.parts(known))) {
         keep(names, known, path, isRetired(pair, known, converts), lines);
       }
     }
@@ -92,7 +97,7 @@ final class EntryMerge {
       if (isNew && own.step() == Step.CONSTANT && !converts) {
         names.requireFormerText(own, own.pathBelow(path));
       }
-      if (isNew && own.step() != Step.DEFAULT) {
+      if (isNew && own.step() != Step.DEFAULT && own.step() != Step.FORM) {
         changed = true;
         add(pair, own, path, isRetired(pair, own, converts), lines);
       }
@@ -100,12 +105,44 @@ final class EntryMerge {
         names.renaming(own).ifPresent(lines::add);
       }
     }
+    addForms(pair, path, converts, lines);
     Line any = Line.bare(Step.ANY, "");
     if (mixesTexts.contains(pair) && !lines.contains(any)) {
       changed = true;
       lines.add(any);
     }
     return place;
+  }
+
+  /** A line with a new name is held to the forms that it has had under its others. */
+  private void addForms(Pair pair, String above, boolean converts, List<Line> lines) {
+    List<Line> known = entry.at(pair.known);
+    known.stream()
+        .filter(line -> line.step() == Step.FORM)
+        .filter(line -> build.entry.find(pair.own, Step.FORM, line.name()) == null)
+        .forEach(lines::add);
+    for (Line own : build.entry.at(pair.own)) {
+      Line form = own.isStored() ? build.entry.find(pair.own, Step.FORM, own.name()) : null;
+      if (form == null) {
+        continue;
+      }
+      Line same = entry.find(pair.known, Step.FORM, own.name());
+      List<Line> earlier =
+          same != null
+              ? List.of(same)
+              : known.stream()
+                  .filter(own::isAliasOf)
+                  .flatMap(
+                      each -> Stream.ofNullable(entry.find(pair.known, Step.FORM, each.name())))
+                  .toList();
+      boolean isMeant = isRetired(pair, own, converts);
+      if (same != null && !isMeant) {
+        forms.compareSources(known, same, form, own.pathBelow(above));
+      }
+      Line merged = forms.merge(earlier, form, own.pathBelow(above), isMeant);
+      changed |= !merged.equals(same);
+      lines.add(merged);
+    }
   }
 
   private static boolean hasConstants(List<Line> lines) {

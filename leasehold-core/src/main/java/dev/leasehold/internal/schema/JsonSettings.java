@@ -3,6 +3,7 @@ package dev.leasehold.internal.schema;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,14 +11,76 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Finds what a JSON value has set under some names, at any depth and in any class. */
+/** Finds what a JSON value has set, at any depth and in any class. */
 public final class JsonSettings {
-  private JsonSettings() {}
+  private record Part(Line line, String path, Span span) {}
 
-  /** Bytes that are not JSON have none. */
+  private final SchemaEntry entry;
+
+  public JsonSettings(JsonCodec<?> codec) {
+    entry = new BuildFields(codec).entry;
+  }
+
+  /** See {@link dev.leasehold.internal.codec.Schema#settingsBeyond}. */
+  public List<Setting> beyond(byte[] bytes, Predicate<String> isKnown) {
+    List<Part> parts = new ArrayList<>();
+    StoredFields stored =
+        new StoredFields(entry, bytes, (line, path, span) -> parts.add(new Part(line, path, span)));
+    Set<Integer> unset = unsetIn(stored);
+    Set<Integer> unordered = new HashSet<>();
+    List<Part> unknown = new ArrayList<>();
+    int unsetUntil = 0;
+    for (Part part : parts) {
+      if (isUnordered(part.line)) {
+        unordered.add(part.span.start());
+      }
+      // A build of 0.8.0 stores the default of a field that it lacks, with all that is inside.
+      if (unset.contains(part.span.start())) {
+        unsetUntil = Math.max(unsetUntil, part.span.end());
+      } else if (part.span.start() >= unsetUntil
+          && (isOpaque(part) || !isKnown.test(pathOf(part)))) {
+        unknown.add(part);
+      }
+    }
+    return unknown.stream()
+        .map(part -> new Setting(part.line.name(), contentOf(part.span, unordered)))
+        .toList();
+  }
+
+  /** Whether only a class could tell what is inside it, so that builds may differ there unseen. */
+  private boolean isOpaque(Part part) {
+    return part.line.holds() == SchemaEntry.NOTHING
+        ? !part.span.parts().isEmpty()
+        : holds(part, Line.Step.PART);
+  }
+
+  private String pathOf(Part part) {
+    String path = part.line.step() == Line.Step.FURTHER ? part.path + part.span.name() : part.path;
+    return holds(part, Line.Step.CONSTANT) ? path + "=" + part.span.text() : path;
+  }
+
+  private boolean holds(Part part, Line.Step step) {
+    return part.line.holds() != SchemaEntry.NOTHING
+        && entry.at(part.line.holds()).stream().anyMatch(line -> line.step() == step);
+  }
+
+  private static boolean isUnordered(Line line) {
+    return line.kinds().contains("set") || line.kinds().contains("unordered-map");
+  }
+
+  /** Returns where each field starts that is unset. */
+  private static Set<Integer> unsetIn(StoredFields stored) {
+    return stored.fields.stream()
+        .filter(field -> !stored.isSet(field))
+        .map(field -> field.span().start())
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns what is set under some names. Bytes that are not JSON have none. */
   public static List<Setting> in(JsonCodec<?> codec, byte[] bytes, Collection<String> names) {
     Span value;
     try {
@@ -28,16 +91,12 @@ public final class JsonSettings {
     Set<Integer> unordered = new HashSet<>();
     StoredFields.Visitor noting =
         (line, path, part) -> {
-          if (line.kinds().contains("set") || line.kinds().contains("unordered-map")) {
+          if (isUnordered(line)) {
             unordered.add(part.start());
           }
         };
     StoredFields stored = new StoredFields(new BuildFields(codec).entry, bytes, noting);
-    Set<Integer> unset =
-        stored.fields.stream()
-            .filter(field -> !stored.isSet(field))
-            .map(field -> field.span().start())
-            .collect(Collectors.toSet());
+    Set<Integer> unset = unsetIn(stored);
     Map<Integer, String> named = new HashMap<>();
     for (StoredFields.Field field : stored.fields) {
       // The caller may have met it under a former name.

@@ -61,7 +61,14 @@ public record Line(
     /** The field of its holder that names a subtype. */
     OUTER_ID,
     /** Has the names in the code of the subtype with this id, as its kinds. */
-    CLASS;
+    CLASS,
+    /**
+     * The form of the field, the subtype or the value of this name. Its kinds are the facts of all
+     * admitted builds, and its aliases the field's names in the code.
+     */
+    FORM,
+    /** Its name is the code of some changes of forms that an operator has accepted. */
+    ACCEPTED;
 
     boolean isNewerThan08() {
       return compareTo(ANY) > 0;
@@ -127,8 +134,8 @@ public record Line(
   /** Returns its path, such as {@code $.bag[].wear}, given that of its place. */
   String pathBelow(String above) {
     return switch (step) {
-      case VALUE -> "$";
-      case FIELD, TYPE_ID, IGNORED, DROPPED, DEFAULT, RENAMED, OUTER_ID -> above + "." + name;
+      case VALUE, ACCEPTED -> "$";
+      case FIELD, TYPE_ID, IGNORED, DROPPED, DEFAULT, RENAMED, OUTER_ID, FORM -> above + "." + name;
       case CONSTANT -> above + "=" + name;
       case COLUMN, ELEMENT -> above + "[" + name + "]";
       case MAP_VALUE -> above + "{}";

@@ -47,7 +47,9 @@ public record SchemaEntry(List<List<Line>> places, Rollout rollout) {
 
   /** Whether only builds of 0.8.0 have opened the table. They have recorded less. */
   boolean isOfRelease08() {
-    return places.stream().flatMap(List::stream).noneMatch(line -> line.step().isNewerThan08());
+    return places.stream()
+        .flatMap(List::stream)
+        .noneMatch(line -> line.step().isNewerThan08() && line.step() != Step.ACCEPTED);
   }
 
   List<Line> at(int place) {

@@ -42,7 +42,6 @@ public final class TableSchema {
   private Set<Line> lacked = Set.of();
   private int entriesLearnt;
   private volatile Set<String> lackedNames = Set.of();
-  private volatile List<String> added = List.of();
   private volatile IdentityHashMap<Outline, Map<String, Guest>> guests = new IdentityHashMap<>();
 
   /** It may run the constructors of the codec's classes. */
@@ -100,12 +99,6 @@ public final class TableSchema {
       OutdatedTypes.unset(key.name(), unsetGuests());
     }
     lackedNames = lacked.stream().map(Line::name).collect(Collectors.toSet());
-    added =
-        known.places().stream()
-            .flatMap(List::stream)
-            .filter(line -> line.notes().contains(Line.Note.ADDED))
-            .map(Line::name)
-            .toList();
     learnRetired(entry.rollout().retired());
   }
 
@@ -131,11 +124,6 @@ public final class TableSchema {
    */
   public boolean mayBeBehind() {
     return !lackedNames.containsAll(OutdatedTypes.unseenIn(codec));
-  }
-
-  /** Returns the names of the fields that the table's first build lacked. */
-  public List<String> added() {
-    return added;
   }
 
   /** This build may write as soon as it has added them, and before its watch has shown them. */

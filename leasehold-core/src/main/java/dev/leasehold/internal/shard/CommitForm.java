@@ -1,5 +1,6 @@
 package dev.leasehold.internal.shard;
 
+import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
@@ -7,6 +8,7 @@ import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.Feeds;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
@@ -28,8 +30,10 @@ public enum CommitForm {
    */
   ATTACHED;
 
-  /** The kind of {@link Attachment.Records}. */
+  // The kinds of attachment.
   private static final int RECORDS = 0;
+  private static final int PUBLISHED = 1;
+  private static final int TIMERS = 2;
 
   private static final int ERASES = 1;
   private static final int CLAIMS = 2;
@@ -61,28 +65,30 @@ public enum CommitForm {
 
   /** Whether a process or a group of this level knows the commit's form. */
   public static boolean isReadable(Commit commit, Level level) {
-    return level.has(Level.V0_9) || !commit.hasAttachments();
+    return level.has(Level.V0_9) || !(commit.hasAttachments() || Proofs.anyIn(commit));
   }
 
   /**
-   * Returns a commit without its attachments. A store that cannot read records has no table that
-   * keeps history, and so would drop them.
+   * Whether a store that cannot read a commit's attachments may be given it without them. That
+   * store has no table whose history or changes are on, and so would drop those. Any other commit
+   * must wait.
    */
-  public static Commit detached(Commit commit) {
-    List<Commit.Write> writes =
-        commit.writes().stream()
-            .map(
-                w ->
-                    new Commit.Write(
-                        w.key(),
-                        w.epoch(),
-                        w.row(),
-                        w.archive(),
-                        w.margins(),
-                        w.erases(),
-                        w.claims()))
-            .toList();
-    return new Commit(commit.member(), commit.sequence(), commit.showOldMillis(), writes);
+  public static boolean canDetach(Commit commit) {
+    return commit.writes().stream()
+        .flatMap(write -> write.attachments().stream())
+        .allMatch(
+            attachment ->
+                attachment instanceof Attachment.Records
+                    || (attachment instanceof Attachment.Published published
+                        && Feeds.tableOf(published.feed()) != null));
+  }
+
+  /** Returns a commit without its attachments, and without its receipts' proofs. */
+  public static Commit detached(Commit given) {
+    Commit commit = Proofs.removeFrom(given);
+    Invariant.check(canDetach(commit), "no event or timer is left out of a commit");
+    return commit.withOnly(
+        commit.writes().stream().map(write -> write.withOnly(List.of())).toList());
   }
 
   /** Writes a commit in its own form. */
@@ -129,15 +135,34 @@ public enum CommitForm {
   }
 
   private static void putAttachment(Buffer out, Attachment attachment) {
-    HistoryForm.putRecords(out.writeByte(RECORDS), ((Attachment.Records) attachment).records());
+    if (attachment instanceof Attachment.Records attached) {
+      HistoryForm.putRecords(out.writeByte(RECORDS), attached.records());
+    } else if (attachment instanceof Attachment.Timers timers) {
+      TimerForm.putChanges(out.writeByte(TIMERS), timers);
+    } else {
+      Attachment.Published published = (Attachment.Published) attachment;
+      Wire.putString(out.writeByte(PUBLISHED), published.feed());
+      Wire.putNumber(out, published.timeMillis());
+      Wire.putBytes(out, published.body());
+    }
   }
 
   private static Attachment getAttachment(Buffer in, long version) {
     int kind = in.readUnsignedByte();
-    if (kind != RECORDS) {
-      throw new MalformedException("an attachment of the kind " + kind);
+    return switch (kind) {
+      case RECORDS -> new Attachment.Records(HistoryForm.getRecords(in, version));
+      case PUBLISHED -> getPublished(in);
+      case TIMERS -> TimerForm.getChanges(in);
+      default -> throw new MalformedException("an attachment of the kind " + kind);
+    };
+  }
+
+  private static Attachment getPublished(Buffer in) {
+    String feed = Wire.getString(in);
+    if (!Feeds.isFeed(feed)) {
+      throw new MalformedException("an entry of a feed that has a table's name");
     }
-    return new Attachment.Records(HistoryForm.getRecords(in, version));
+    return new Attachment.Published(feed, Wire.getNumber(in), Wire.getBytes(in));
   }
 
   private Commit.Write getWrite(Buffer in) {

@@ -59,12 +59,23 @@ final class GatewayStore extends RemoteStore {
   }
 
   @Override
+  public boolean keepsFeeds() {
+    return true;
+  }
+
+  @Override
+  public boolean keepsTimers() {
+    return true;
+  }
+
+  @Override
   Call call(Key key, Message request, Consumer<Message> reply) {
     return call(request, reply);
   }
 
   @Override
-  Call callAll(Function<RangeMap, Message> request, Consumer<List<Message>> reply) {
+  Call callAll(
+      long from, long to, Function<RangeMap, Message> request, Consumer<List<Message>> reply) {
     return call(request.apply(layout.shardMap()), answer -> reply.accept(List.of(answer)));
   }
 

@@ -91,9 +91,10 @@ public final class HistoryForm {
   private static void putPartner(Buffer out, HistoryRecord.Partner partner) {
     Encodings.putKey(out, partner.key());
     Wire.putNumber(out, partner.version());
+    Wire.putNumber(out, partner.life());
   }
 
   private static HistoryRecord.Partner getPartner(Buffer in) {
-    return new HistoryRecord.Partner(Encodings.getKey(in), Wire.getNumber(in));
+    return new HistoryRecord.Partner(Encodings.getKey(in), Wire.getNumber(in), Wire.getNumber(in));
   }
 }

@@ -79,14 +79,14 @@ public final class HistoryMessages {
 
   /** Asks for {@link Store#eraseArguments}. It is answered by a verdict. */
   @Tag(197)
-  public record EraseArguments(Key erased, long upToVersion, RangeMap map) implements Message {
+  public record EraseArguments(Key erased, long upToLife, RangeMap map) implements Message {
     @Override
     public Message at(Level level) {
       return level.has(Level.V0_9) ? this : emptyScan(map);
     }
   }
 
-  private static Message emptyScan(RangeMap map) {
+  static Message emptyScan(RangeMap map) {
     return new ScanKeys(new Scan(RemoteStore.PROBE_KEY.table(), "", null, 1, false), map);
   }
 

@@ -15,13 +15,16 @@ import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.shard.TimerMessages.ExpectTimers;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
+import dev.leasehold.store.TimerQuery;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -44,7 +47,13 @@ public abstract class RemoteStore implements Store {
   abstract Call call(Key key, Message request, Consumer<Message> reply);
 
   /** Sends a request to enough servers that their answers cover each key once. */
-  abstract Call callAll(Function<RangeMap, Message> request, Consumer<List<Message>> reply);
+  Call callAll(Function<RangeMap, Message> request, Consumer<List<Message>> reply) {
+    return callAll(0, RangeMap.SPACE, request, reply);
+  }
+
+  /** Does the same for the keys with a position from {@code from} and below {@code to}. */
+  abstract Call callAll(
+      long from, long to, Function<RangeMap, Message> request, Consumer<List<Message>> reply);
 
   @Override
   public Call claim(Key key, long epoch, Consumer<Claim> reply) {
@@ -109,8 +118,23 @@ public abstract class RemoteStore implements Store {
   }
 
   @Override
-  public Call eraseArguments(Key erased, long upToVersion, Runnable reply) {
-    return callAll(map -> new EraseArguments(erased, upToVersion, map), answers -> reply.run());
+  public Call eraseArguments(Key erased, long upToLife, Runnable reply) {
+    return callAll(map -> new EraseArguments(erased, upToLife, map), answers -> reply.run());
+  }
+
+  @Override
+  public Call readFeed(FeedQuery query, Consumer<FeedQuery.Page> reply) {
+    return FeedCall.start(this, query, reply);
+  }
+
+  @Override
+  public Call expectTimers(Runnable reply) {
+    return callAll(ExpectTimers::new, answers -> reply.run());
+  }
+
+  @Override
+  public Call readTimers(TimerQuery query, Consumer<TimerQuery.Page> reply) {
+    return TimerCalls.read(this, query, reply);
   }
 
   /** Does nothing: the transport writes each turn's messages together. */

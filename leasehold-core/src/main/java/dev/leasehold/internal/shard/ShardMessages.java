@@ -12,6 +12,7 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
+import org.jspecify.annotations.Nullable;
 
 /** What members and the bundled store's shards say to each other. */
 public final class ShardMessages {
@@ -29,7 +30,11 @@ public final class ShardMessages {
   private static final int COMMIT_ATTACHED = 103;
 
   private static final Message.Reader DECLARED =
-      ScanMessages.READER.or(WitnessMessages.READER).or(HistoryMessages.READER);
+      ScanMessages.READER
+          .or(WitnessMessages.READER)
+          .or(HistoryMessages.READER)
+          .or(FeedMessages.READER)
+          .or(TimerMessages.READER);
 
   /** Reads these messages. A shard needs its role's reader, which reads more. */
   public static final Message.Reader READER =
@@ -112,10 +117,11 @@ public final class ShardMessages {
     }
 
     @Override
-    public Message at(Level level) {
-      return CommitForm.isReadable(commit, level)
-          ? this
-          : new CommitWrites(CommitForm.detached(commit));
+    public @Nullable Message at(Level level) {
+      if (CommitForm.isReadable(commit, level)) {
+        return this;
+      }
+      return CommitForm.canDetach(commit) ? new CommitWrites(CommitForm.detached(commit)) : null;
     }
 
     @Override
@@ -186,6 +192,11 @@ public final class ShardMessages {
     @Override
     public int tag() {
       return RECEIPT_FOUND;
+    }
+
+    @Override
+    public Message at(Level level) {
+      return level.has(Level.V0_9) ? this : new ReceiptFound(Proofs.removeFrom(lookup));
     }
 
     @Override

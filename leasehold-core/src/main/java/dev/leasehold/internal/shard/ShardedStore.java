@@ -9,6 +9,7 @@ import dev.leasehold.internal.shard.HistoryMessages.HistoryRead;
 import dev.leasehold.internal.shard.HistoryMessages.ReadHistory;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
+import dev.leasehold.store.Commit;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
@@ -40,6 +41,11 @@ public final class ShardedStore extends RemoteStore {
   }
 
   @Override
+  public Call commit(Commit commit, Consumer<Boolean> reply) {
+    return super.commit(Deliveries.addTo(commit), reply);
+  }
+
+  @Override
   public Call scan(Scan scan, Consumer<Scan.Page> reply) {
     return MergedScan.start(shards, scan, reply);
   }
@@ -60,7 +66,7 @@ public final class ShardedStore extends RemoteStore {
 
   /** In a cluster that has never kept history, this needs no shard but the key's own. */
   @Override
-  public Call eraseArguments(Key erased, long upToVersion, Runnable reply) {
+  public Call eraseArguments(Key erased, long upToLife, Runnable reply) {
     HistoryCalls.Rounds rounds = new HistoryCalls.Rounds();
     rounds.next(
         call(
@@ -68,7 +74,7 @@ public final class ShardedStore extends RemoteStore {
             new ReadHistory(new HistoryQuery(erased, null, 0)),
             answer -> {
               if (answer instanceof HistoryRead read && read.inUse()) {
-                rounds.next(super.eraseArguments(erased, upToVersion, reply));
+                rounds.next(super.eraseArguments(erased, upToLife, reply));
               } else {
                 reply.run();
               }
@@ -77,8 +83,19 @@ public final class ShardedStore extends RemoteStore {
   }
 
   @Override
-  Call callAll(Function<RangeMap, Message> request, Consumer<List<Message>> reply) {
-    return shards.callAll(request, reply);
+  public boolean keepsFeeds() {
+    return true;
+  }
+
+  @Override
+  public boolean keepsTimers() {
+    return true;
+  }
+
+  @Override
+  Call callAll(
+      long from, long to, Function<RangeMap, Message> request, Consumer<List<Message>> reply) {
+    return shards.callAll(from, to, request, reply);
   }
 
   @Override

@@ -18,7 +18,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers the keys of a transaction that runs here.
+ * Gathers the keys of a transaction that runs here, as far as they are not its {@link
+ * dev.leasehold.internal.key.Partners partners}.
  *
  * <p>A transaction waits for a key only while all that it has sorts before that key, its own key
  * included, so no cycle forms. It may take any key that needs no waiting. So it first asks for all
@@ -48,8 +49,8 @@ public final class Borrower {
     void lent(@Nullable Address lender, @Nullable Loan loan);
   }
 
-  /** A key that the transactions on one lead are waiting for, with one request for all. */
-  private record Wanted(Key lead, boolean leadIsBorrowed, Key key) {}
+  /** A key that transactions are waiting for, with one request for all that may share its loan. */
+  private record Wanted(@Nullable Key soleLead, boolean leadIsBorrowed, Key key) {}
 
   private static final int UNHELD_WAITS = 3;
 
@@ -67,10 +68,13 @@ public final class Borrower {
    * queue. Otherwise it has asked for some, and is resumed when they are answered.
    */
   public boolean gather(Job job) {
-    if (job.isTransaction() && !isTransfer(job) && !jobs.isInOrder(job)) {
+    if (!job.isTransaction()) {
+      return true;
+    } else if (!isTransfer(job) && !jobs.isInOrder(job)) {
       jobs.giveBackKeys(job);
       return false;
     }
+    jobs.partners.find(job);
     List<Key> missing = job.missingLoans();
     if (!missing.isEmpty() && shareWhatIsHere(job, missing)) {
       missing = job.missingLoans();
@@ -132,7 +136,7 @@ public final class Borrower {
     jobs.giveBackAfter(job, key);
     jobs.waitOutside(job);
     job.metConflict = false;
-    Wanted wanted = new Wanted(job.key(), job.borrowsAll(), key);
+    Wanted wanted = new Wanted(job.soleLead(), job.borrowsAll(), key);
     List<Job> others = waiting.get(wanted);
     if (others != null) {
       others.add(job);
@@ -175,7 +179,11 @@ public final class Borrower {
     }
     Borrowed borrowed = jobs.loans.receive(lender, loan, sharers.get(0));
     for (Job sharer : sharers) {
-      jobs.addLoan(sharer, borrowed);
+      // The key may have come to this member meanwhile, and a lead may have lost its grant.
+      jobs.partners.find(sharer);
+      if (borrowed.isFor(sharer)) {
+        jobs.addLoan(sharer, borrowed);
+      }
     }
     jobs.loans.release(borrowed);
     return true;

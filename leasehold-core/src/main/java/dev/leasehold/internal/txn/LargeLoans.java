@@ -34,7 +34,7 @@ final class LargeLoans {
     }
     forgetEnded();
     return out.stream().mapToLong(Out::bytes).sum() < limitBytes
-        || out.get(0).lent.borrower().equals(borrower);
+        || out.get(0).lent.borrower().address().equals(borrower);
   }
 
   void add(KeyState state, KeyState.Lent lent) {

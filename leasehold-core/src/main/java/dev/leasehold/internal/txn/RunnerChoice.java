@@ -2,10 +2,11 @@ package dev.leasehold.internal.txn;
 
 import dev.leasehold.internal.cluster.Hints;
 import dev.leasehold.internal.key.Entry;
+import dev.leasehold.internal.key.Heat;
 import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.key.Traffic;
 import dev.leasehold.internal.member.Context;
-import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Key;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,7 +21,6 @@ public final class RunnerChoice {
   private static final int UNKNOWN = 2;
   private static final int ELSEWHERE = 3;
   private static final int RANKS = 16;
-  private static final int CONTENDED_HERE = Integer.MAX_VALUE;
 
   /** A key elsewhere is taken to be used as much by this many members as by this one. */
   private static final int LIKELY_USERS = 16;
@@ -29,18 +29,14 @@ public final class RunnerChoice {
   private static final int HOT = 16;
 
   private static final int REFUSAL_HEAT = 1024;
-  private static final int SLOT_BITS = 14;
-  private static final long HALVING_NANOS = 2 * Timing.SECOND_NANOS;
 
   private final Context context;
   private final OwnedKeys owned;
   private final Hints hints;
   private final Consumer<Key> take;
 
-  /** This process's recent transactions, by the hashes of their keys. */
-  private final short[] heat = new short[1 << SLOT_BITS];
-
-  private long halvedNanos;
+  /** This process's recent transactions. */
+  private final Heat heat;
 
   /** {@code take} starts to take a key if it is free. */
   public RunnerChoice(Context context, OwnedKeys owned, Hints hints, Consumer<Key> take) {
@@ -48,12 +44,12 @@ public final class RunnerChoice {
     this.owned = owned;
     this.hints = hints;
     this.take = take;
-    halvedNanos = context.now();
+    heat = new Heat(context.now());
   }
 
   /** May also start to take the other keys, if they are free. */
   public Key choose(List<Key> keys) {
-    cool();
+    heat.cool(context.now());
     Key chosen = keys.get(0);
     boolean chosenIsHere = false;
     int best = -1;
@@ -70,10 +66,10 @@ public final class RunnerChoice {
     }
     // A wide transaction finds all of its owners at once this way. And a key that is lent while it
     // is vacant comes with no promise, so a busy lead's readers would wait.
-    if (keys.size() > 2 || best == CONTENDED_HERE || heat[slot(chosen)] >= HOT) {
+    if (keys.size() > 2 || (chosenIsHere && best >= HOT * RANKS) || heat.of(chosen) >= HOT) {
       keys.forEach(this::takeIfFree);
     }
-    keys.forEach(key -> warm(key, 1));
+    keys.forEach(key -> heat.add(key, 1));
     return chosen;
   }
 
@@ -86,47 +82,31 @@ public final class RunnerChoice {
 
   /** Keys that are always used together go by their order, so that every member picks the same. */
   private boolean areEquallyHot(Key first, Key second) {
-    int least = Math.min(heat[slot(first)], heat[slot(second)]);
-    return least >= HOT && Math.max(heat[slot(first)], heat[slot(second)]) - least <= least / 8;
+    int least = Math.min(heat.of(first), heat.of(second));
+    return least >= HOT && Math.max(heat.of(first), heat.of(second)) - least <= least / 8;
   }
 
   /** Hears that a key had too many borrowers, so that its transactions now go to it. */
   public void refusedLoan(Key key) {
-    warm(key, REFUSAL_HEAT);
+    heat.add(key, REFUSAL_HEAT);
   }
 
   private int rankHere(Key key, Entry entry) {
-    if (entry.traffic != null && entry.traffic.isContended(context.now())) {
-      return CONTENDED_HERE;
+    Traffic traffic = entry.traffic;
+    if (traffic != null && (traffic.isContended(context.now()) || traffic.isTied(context.now()))) {
+      // To lend it would hold up its other callers, and those of the keys that it meets here.
+      long calls =
+          (long) Math.max(traffic.recentCalls(), traffic.company(context.now())) + heat.of(key);
+      return (int) Math.min(Integer.MAX_VALUE, (calls + 1) * LIKELY_USERS * RANKS);
     }
     KeyState state = entry.state();
-    int recent = heat[slot(key)];
+    int recent = heat.of(key);
     return (recent < HOT ? 0 : recent * RANKS)
         + (state != null && !state.isIdle() ? BUSY_HERE : QUIET_HERE);
   }
 
   private int rankElsewhere(Key key) {
     int uses = hints.uses(key);
-    return heat[slot(key)] * LIKELY_USERS * RANKS + (uses < 0 ? UNKNOWN : ELSEWHERE + uses);
-  }
-
-  private void warm(Key key, int amount) {
-    int slot = slot(key);
-    heat[slot] = (short) Math.min(Short.MAX_VALUE, heat[slot] + amount);
-  }
-
-  private void cool() {
-    long halvings = (context.now() - halvedNanos) / HALVING_NANOS;
-    if (halvings > 0) {
-      halvedNanos += halvings * HALVING_NANOS;
-      int shift = (int) Math.min(halvings, Short.SIZE);
-      for (int i = 0; i < heat.length; i++) {
-        heat[i] = (short) (heat[i] >> shift);
-      }
-    }
-  }
-
-  private static int slot(Key key) {
-    return (key.hashCode() * 0x9E3779B9) >>> (Integer.SIZE - SLOT_BITS);
+    return heat.of(key) * LIKELY_USERS * RANKS + (uses < 0 ? UNKNOWN : ELSEWHERE + uses);
   }
 }

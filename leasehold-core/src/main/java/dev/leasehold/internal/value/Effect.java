@@ -4,6 +4,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.Limits;
 import dev.leasehold.RefusedException;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -16,23 +17,42 @@ import org.jspecify.annotations.Nullable;
  * @param values the keys' values afterwards, unchanged unless it was applied or they were due
  * @param result the encoded result if it was applied, and otherwise the reason
  * @param cause what it threw, if it failed in this process
+ * @param intents what else it commits
  */
 public record Effect(
-    Receipt.Outcome outcome, List<Value> values, Value result, @Nullable Throwable cause) {
+    Receipt.Outcome outcome,
+    List<Value> values,
+    Value result,
+    @Nullable Throwable cause,
+    List<Intent> intents) {
   /** Why a transaction that passes its limit fails. */
   public static final String TOO_LARGE =
       "A transaction's values and results may hold at most "
           + Limits.MAX_TRANSACTION_BYTES
           + " bytes";
 
-  private static final int MAX_REASON_CHARS = 2000;
+  /** One that changes nothing but values. */
+  public Effect(
+      Receipt.Outcome outcome, List<Value> values, Value result, @Nullable Throwable cause) {
+    this(outcome, values, result, cause, List.of());
+  }
+
+  /** Runs code that needs only the values, and neither asks for their keys nor makes intents. */
+  public static Effect of(
+      Logic logic, List<? extends Codec<?>> codecs, List<Value> stored, Clock clock) {
+    return of(logic, List.of(), codecs, stored, clock);
+  }
 
   /**
    * Runs user code on copies of the values. Whatever it throws fails this write alone. A value that
    * is due is absent to the code, and so is absent afterwards too, however the code ends.
    */
   public static Effect of(
-      Logic logic, List<? extends Codec<?>> codecs, List<Value> stored, Clock clock) {
+      Logic logic,
+      List<Key> keys,
+      List<? extends Codec<?>> codecs,
+      List<Value> stored,
+      Clock clock) {
     List<Value> values = stored;
     for (int i = 0; i < stored.size(); i++) {
       if (stored.get(i).isDue(clock)) {
@@ -42,16 +62,15 @@ public record Effect(
     }
     boolean nested = UserCode.enter();
     try {
-      ScratchCells cells = new ScratchCells(codecs, values, clock);
+      ScratchCells cells = new ScratchCells(keys, codecs, values, clock);
       Value result = logic.run(cells);
       List<Value> after = new ArrayList<>(values.size());
       for (int i = 0; i < values.size(); i++) {
         after.add(cells.value(i));
       }
-      return new Effect(Receipt.Outcome.APPLIED, after, result, null);
+      return new Effect(Receipt.Outcome.APPLIED, after, result, null, cells.run.intents());
     } catch (RefusedException e) {
-      return new Effect(
-          Receipt.Outcome.REFUSED, values, reason(String.valueOf(e.getMessage())), null);
+      return new Effect(Receipt.Outcome.REFUSED, values, RefusalText.of(e), null);
     } catch (Throwable e) {
       return new Effect(
           Receipt.Outcome.FAILED,
@@ -65,7 +84,8 @@ public record Effect(
 
   /** Returns the effect of code that was not run, on these values. */
   public static Effect failed(String why, List<Value> values) {
-    return new Effect(Receipt.Outcome.FAILED, values, reason(why), null);
+    return new Effect(
+        Receipt.Outcome.FAILED, values, Value.of(why.getBytes(StandardCharsets.UTF_8)), null);
   }
 
   /** Reads the result of a write that was not applied. */
@@ -74,9 +94,12 @@ public record Effect(
     return bytes == null ? "" : new String(bytes, StandardCharsets.UTF_8);
   }
 
-  private static Value reason(String text) {
-    return Value.of(
-        text.substring(0, Math.min(text.length(), MAX_REASON_CHARS))
-            .getBytes(StandardCharsets.UTF_8));
+  /** Returns about how many bytes its intents add to the commit. */
+  public long intentBytes() {
+    long bytes = 0;
+    for (int i = 0; i < intents.size(); i++) {
+      bytes += intents.get(i).bytes();
+    }
+    return bytes;
   }
 }

@@ -51,6 +51,16 @@ public interface Logic {
         });
   }
 
+  /** Returns this logic as the command of a timer that was set for that time. */
+  default Logic asTimer(long setForMillis) {
+    return new Named(
+        function(),
+        cells -> {
+          cells.runAsTimer(setForMillis);
+          return run(cells);
+        });
+  }
+
   /** Returns this logic with a time to live for each key, unless the list is empty. */
   default Logic living(List<Long> livesMillis) {
     return livesMillis.isEmpty()

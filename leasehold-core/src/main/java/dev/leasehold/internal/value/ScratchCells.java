@@ -4,26 +4,33 @@ import dev.leasehold.Cell;
 import dev.leasehold.Cells;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
+import dev.leasehold.Command;
 import dev.leasehold.Procedure;
+import dev.leasehold.Topic;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.FieldRefusal;
 import dev.leasehold.internal.codec.FieldRefusal.Remedy;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.store.Key;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The scratch copy of some keys that user code works on, so that a throw changes nothing. */
 public final class ScratchCells implements Cells {
+  final RunContext run;
+
   private final Scratch<?>[] cells;
   private final Clock clock;
   private boolean isLastTry;
 
-  ScratchCells(List<? extends Codec<?>> codecs, List<Value> values, Clock clock) {
+  ScratchCells(List<Key> keys, List<? extends Codec<?>> codecs, List<Value> values, Clock clock) {
     this.clock = clock;
+    run = new RunContext(keys, clock);
     cells = new Scratch<?>[values.size()];
     for (int i = 0; i < cells.length; i++) {
       cells[i] = new Scratch<>(i, codecs.get(i), values.get(i));
@@ -76,6 +83,12 @@ public final class ScratchCells implements Cells {
       cells[i].lifeMillis = livesMillis.get(i);
       cells[i].mayExpire = livesMillis.get(i) != 0;
     }
+  }
+
+  /** A timer has no caller to ask for expiry, which every member that runs timers honours. */
+  void runAsTimer(long setForMillis) {
+    run.notBefore(setForMillis);
+    cells[0].mayExpire = true;
   }
 
   /** Makes a failure for an unknown field this write's outcome. */
@@ -217,6 +230,41 @@ public final class ScratchCells implements Cells {
             "To give a key a time to live, make the call through table.expiringAfter(...)");
       }
       whole = null;
+    }
+
+    @Override
+    public String key() {
+      return run.key(index).name();
+    }
+
+    @Override
+    public String table() {
+      return run.key(index).table();
+    }
+
+    @Override
+    public Instant now() {
+      return run.now();
+    }
+
+    @Override
+    public <A> void schedule(String name, Instant time, Command<V, A, ?> command, A argument) {
+      run.schedule(index, name, time, command, argument);
+    }
+
+    @Override
+    public <E> void emit(Topic<E> topic, E event) {
+      run.emit(index, topic, event);
+    }
+
+    @Override
+    public void cancel(String name) {
+      run.cancel(index, name);
+    }
+
+    @Override
+    public <A> void send(String table, String key, Command<?, A, ?> command, A argument) {
+      run.send(index, table, key, command, argument);
     }
 
     Value whole(Clock clock) {

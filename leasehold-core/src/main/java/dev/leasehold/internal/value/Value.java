@@ -11,7 +11,6 @@ import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.JsonForms;
-import dev.leasehold.internal.codec.json.LastingForm;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import java.nio.ByteBuffer;
@@ -308,22 +307,26 @@ public final class Value {
   }
 
   /**
-   * Returns bytes that stand for this value in a build that has added fields to it, too, and
-   * although its codec writes it differently each time. Returns null if its canonical ones do.
+   * Returns bytes that stand for this value although its codec writes it differently each time, as
+   * a cipher does. Returns null for any other value.
    */
-  public <V> @Nullable Value lasting(Codec<V> codec, LastingForm form) {
+  public <V> @Nullable Value contentsIfEncodingVaries(Codec<V> codec) {
     V value = decode(codec);
     if (value == null) {
       return null;
     }
     byte[] again = codec.encode(value);
-    if (!Arrays.equals(again, bytes) && !Arrays.equals(again, codec.encode(value))) {
-      OptionalLong digest =
-          Digest.ofFieldsInUse(
-              of(bytes).decode(codec), Sameness.keptBy(codec), codec instanceof JsonCodec);
-      return digest.isEmpty() ? null : ofDigest(digest.getAsLong());
+    if (Arrays.equals(again, bytes) || Arrays.equals(again, codec.encode(value))) {
+      return null;
     }
-    return codec instanceof JsonCodec<V> json ? of(JsonForms.lasting(json, value, form)) : null;
+    OptionalLong digest = digestOfState(codec);
+    return digest.isEmpty() ? null : ofDigest(digest.getAsLong());
+  }
+
+  /** Returns a digest of the objects that it decodes to, unless one of them cannot be read. */
+  public OptionalLong digestOfState(Codec<?> codec) {
+    return Digest.ofFieldsInUse(
+        of(bytes).decode(codec), Sameness.keptBy(codec), codec instanceof JsonCodec);
   }
 
   private static Value ofDigest(long digest) {

@@ -34,7 +34,7 @@ sealed interface Form {
     Class<?> type = (Class<?>) declared.getType();
     if (type == long.class || type == Long.class) {
       return fixed ? Plain.LONG : Plain.SHORTENED_LONG;
-    } else if (type == int.class) {
+    } else if (type == int.class || type == Integer.class) {
       return fixed ? Plain.INT : Plain.SHORTENED_INT;
     } else if (type == boolean.class) {
       return Plain.BOOLEAN;

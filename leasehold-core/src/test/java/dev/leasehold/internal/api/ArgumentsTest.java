@@ -19,6 +19,7 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
+import dev.leasehold.internal.call.EarlierReceipt.Verdict;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -73,6 +74,8 @@ class ArgumentsTest {
         int count) {}
   }
 
+  record NotedOrder(String note, OldBuild.Item item, Set<String> coupons) {}
+
   record Stock(Map<String, Integer> counts) {}
 
   /** Its JSON leaves out a level of 1, which is therefore not the same as one of 0. */
@@ -116,9 +119,10 @@ class ArgumentsTest {
   void fieldsThatABuildHasAddedAndLeftUnsetMakeNoOtherRequest() {
     for (String before : List.of("", "a", "abc", "cba", "bca")) {
       for (String after : List.of("", "a", "abc", "cba", "bca")) {
-        assertThat(Fingerprints.match(oldOrder(before), newOrder(after)))
-            .as("%s and %s", before, after)
-            .isEqualTo(before.length() == after.length());
+        boolean same = before.length() == after.length();
+        Arguments noted = of(noted(after));
+        assertThat(isRetry(oldOrder(before), noted)).as("%s and %s", before, after).isEqualTo(same);
+        assertThat(!same || isRetry(oldOrder(before), newOrder(after))).isTrue();
       }
     }
   }
@@ -128,19 +132,19 @@ class ArgumentsTest {
     Hero novice = new Hero();
     novice.level = 0;
     requireAllDiffer(
-        oldOrder(""),
+        newOrder(""),
         of(new NewBuild.Order("", SWORD, Set.of(), 0, null)),
         of(new NewBuild.Order(null, SWORD, null, 0, null)),
         of(new NewBuild.Order(null, SWORD, Set.of(), 1, null)),
         of(new NewBuild.Order(null, SWORD, Set.of(), 0, 0)),
         of(new NewBuild.Order(null, new NewBuild.Item("sword", 0, true), Set.of(), 0, null)),
         of(new NewBuild.Order(null, new NewBuild.Item("sword", 0.5, false), Set.of(), 0, null)),
-        of(new NewBuild.Order(null, new NewBuild.Item("bow", 0, false), Set.of(), 0, null)),
+        of(new NewBuild.Order(null, new NewBuild.Item("bow", 0, false), Set.of(), 0, null)));
+    requireAllDiffer(
         of(new Stock(Map.of())),
         of(new Stock(Map.of("sword", 0))),
-        of(new Stock(Collections.singletonMap("sword", null))),
-        of(new Hero()),
-        of(novice));
+        of(new Stock(Collections.singletonMap("sword", null))));
+    requireAllDiffer(of(new Hero()), of(novice));
   }
 
   static final class Deposit {
@@ -188,16 +192,15 @@ class ArgumentsTest {
 
   @Test
   void argumentsThatAreEncodedDifferentlyEachTimeAreComparedByTheirContents() {
-    assertThat(Fingerprints.match(of(SEALED, "paid"), of(SEALED, "paid"))).isTrue();
-    long payment = of(new OldBuild.Payment(5, "paid"));
-    assertThat(Fingerprints.match(payment, of(new OldBuild.Payment(5, "paid")))).isTrue();
-    assertThat(Fingerprints.match(payment, of(new NewBuild.Payment(5, "paid", null, 0)))).isTrue();
+    assertThat(isRetry(of(SEALED, "paid"), of(SEALED, "paid"))).isTrue();
+    Arguments payment = of(new OldBuild.Payment(5, "paid"));
+    assertThat(isRetry(payment, of(new OldBuild.Payment(5, "paid")))).isTrue();
+    assertThat(isRetry(payment, of(new NewBuild.Payment(5, "paid", null, 0)))).isTrue();
+    requireAllDiffer(of(SEALED, "paid"), of(SEALED, "owed"));
     requireAllDiffer(
-        of(SEALED, "paid"),
-        of(SEALED, "owed"),
-        payment,
-        of(new OldBuild.Payment(6, "paid")),
-        of(new OldBuild.Payment(5, "owed")),
+        payment, of(new OldBuild.Payment(6, "paid")), of(new OldBuild.Payment(5, "owed")));
+    requireAllDiffer(
+        of(new NewBuild.Payment(5, "paid", null, 0)),
         of(new NewBuild.Payment(5, "paid", "", 0)),
         of(new NewBuild.Payment(5, "paid", null, 1)));
   }
@@ -213,9 +216,10 @@ class ArgumentsTest {
             () -> new Priced(Currency.getInstance("USD"), new BitSet()),
             () -> new Priced(Currency.getInstance("USD"), BitSet.valueOf(new long[] {1})));
     for (Supplier<Object> argument : arguments) {
-      assertThat(Fingerprints.match(of(codec, argument.get()), of(codec, argument.get()))).isTrue();
+      assertThat(isRetry(of(codec, argument.get()), of(codec, argument.get()))).isTrue();
     }
-    requireAllDiffer(arguments.stream().mapToLong(each -> of(codec, each.get())).toArray());
+    requireAllDiffer(
+        arguments.stream().map(each -> of(codec, each.get())).toArray(Arguments[]::new));
   }
 
   @Test
@@ -228,7 +232,7 @@ class ArgumentsTest {
         of(codec, second),
         of(codec, Map.of("from", first, "to", first)),
         of(codec, Map.of("from", first, "to", second)));
-    assertThat(Fingerprints.match(of(codec, first), of(codec, first.clone()))).isTrue();
+    assertThat(isRetry(of(codec, first), of(codec, first.clone()))).isTrue();
   }
 
   /** Its state is in a transient field, as a multimap's is. */
@@ -250,8 +254,8 @@ class ArgumentsTest {
     Cloakroom codec = new Cloakroom();
     requireAllDiffer(
         Stream.of(new Cart("Paris"), new Cart("Rome"), new Tally(1), new Tally(2))
-            .mapToLong(part -> of(codec, List.of(part, Set.of("a", "b"))))
-            .toArray());
+            .map(part -> of(codec, List.of(part, Set.of("a", "b"))))
+            .toArray(Arguments[]::new));
   }
 
   /**
@@ -260,7 +264,7 @@ class ArgumentsTest {
   @Test
   void anEnumsConstantIsKnownWhereverItsBodyStands(@TempDir Path folder) throws Exception {
     Cloakroom codec = new Cloakroom();
-    List<Long> fingerprints = new ArrayList<>();
+    List<Arguments> fingerprints = new ArrayList<>();
     for (String constants : List.of("BUY {}, SELL {}", "SELL {}, BUY {}", "BUY, SELL")) {
       Path build = Files.createDirectory(folder.resolve("build" + fingerprints.size()));
       Path source =
@@ -274,7 +278,7 @@ class ArgumentsTest {
         requireAllDiffer(fingerprints.get(0), of(codec, op.getField("SELL").get(null)));
       }
     }
-    assertThat(fingerprints).allMatch(each -> Fingerprints.match(each, fingerprints.get(0)));
+    assertThat(fingerprints).allMatch(each -> isRetry(each, fingerprints.get(0)));
   }
 
   static class Purchase {
@@ -291,7 +295,7 @@ class ArgumentsTest {
     Purchase after = new NotedPurchase();
     before.receipt = false;
     after.receipt = false;
-    assertThat(Fingerprints.match(of(before), of(after))).isTrue();
+    assertThat(isRetry(of(before), of(after))).isTrue();
     requireAllDiffer(of(before), of(new NotedPurchase()));
   }
 
@@ -301,10 +305,11 @@ class ArgumentsTest {
 
   @Test
   void aFieldThatIsRenamedWithAnAliasMakesNoOtherRequest() {
-    long before = of(new Coins(5, Set.of(new Gold(1, null), new Gold(2, null), new Gold(3, null))));
+    Arguments before =
+        of(new Coins(5, Set.of(new Gold(1, null), new Gold(2, null), new Gold(3, null))));
     Set<Coins> parts = Set.of(new Coins(1, null), new Coins(2, null), new Coins(3, null));
-    assertThat(Fingerprints.match(before, of(new Gold(5, parts)))).isTrue();
-    requireAllDiffer(before, of(new Gold(6, parts)));
+    assertThat(isRetry(before, of(new Gold(5, parts)))).isTrue();
+    requireAllDiffer(of(new Gold(5, parts)), of(new Gold(6, parts)));
   }
 
   record CountFirst(int count, String item, List<ItemFirst> extras) {}
@@ -318,11 +323,11 @@ class ArgumentsTest {
 
   @Test
   void neitherTheOrderOfFieldsNorAStoredGetterMakesAnotherRequest() {
-    long before = of(new CountFirst(2, "axe", List.of(new ItemFirst(null, "bow", 1))));
+    Arguments before = of(new CountFirst(2, "axe", List.of(new ItemFirst(null, "bow", 1))));
     List<CountFirst> extras = List.of(new CountFirst(1, "bow", null));
-    assertThat(Fingerprints.match(before, of(new ItemFirst(extras, "axe", 2)))).isTrue();
+    assertThat(isRetry(before, of(new ItemFirst(extras, "axe", 2)))).isTrue();
     requireAllDiffer(
-        before,
+        of(new ItemFirst(extras, "axe", 2)),
         of(new ItemFirst(extras, "axe", 1)),
         of(new ItemFirst(List.of(new CountFirst(2, "axe", null)), "bow", 1)));
   }
@@ -339,7 +344,7 @@ class ArgumentsTest {
     }
   }
 
-  private static long pass(String... days) {
+  private static Arguments pass(String... days) {
     Pass pass = new Pass();
     pass.setDays(List.of(days));
     return of(pass);
@@ -347,7 +352,7 @@ class ArgumentsTest {
 
   @Test
   void aSetHasNoOrderThoughItsGetterShowsAList() {
-    assertThat(Fingerprints.match(pass("a", "b", "c"), pass("c", "a", "b"))).isTrue();
+    assertThat(isRetry(pass("a", "b", "c"), pass("c", "a", "b"))).isTrue();
     requireAllDiffer(pass("a", "b", "c"), pass("a", "b"), pass("a", "b", "d"));
   }
 
@@ -375,7 +380,7 @@ class ArgumentsTest {
     }
   }
 
-  private static long belt(String runes, String... slots) {
+  private static Arguments belt(String runes, String... slots) {
     Belt belt = new Belt();
     belt.setRunes(runes);
     belt.setSlots(List.of(slots));
@@ -385,8 +390,7 @@ class ArgumentsTest {
   /** "Aa" and "BB" have one hash code, so a hash set shows them as they came. */
   @Test
   void anOrderCountsOnlyIfTheStateHoldsIt() {
-    assertThat(Fingerprints.match(belt("Aa,BB", "axe", "bow"), belt("BB,Aa", "axe", "bow")))
-        .isTrue();
+    assertThat(isRetry(belt("Aa,BB", "axe", "bow"), belt("BB,Aa", "axe", "bow"))).isTrue();
     requireAllDiffer(
         belt("Aa,BB", "axe", "bow"), belt("Aa,BB", "bow", "axe"), belt("Aa,C", "axe", "bow"));
   }
@@ -417,9 +421,7 @@ class ArgumentsTest {
   void aFieldThatTellsSubtypesApartCountsThoughItIsUnset() {
     Codec<Deal> deals = Codecs.json(Deal.class);
     requireAllDiffer(of(deals, new Buy()), of(deals, new Sell()));
-    assertThat(argumentsOf(deals, new Sell()).earlierFingerprints())
-        .noneMatch(earlier -> Fingerprints.match(earlier, of(deals, new Buy())));
-    assertThat(Fingerprints.match(of(deals, new Buy()), of(new Typed("buy")))).isTrue();
+    assertThat(isRetry(of(deals, new Buy()), of(new Typed("buy")))).isTrue();
   }
 
   static class Gem {
@@ -449,7 +451,8 @@ class ArgumentsTest {
 
   static final class NewPouch extends Pouch<CutGem> {}
 
-  private static <G extends Gem> long filled(Pouch<G> pouch, Supplier<G> maker, String... ids) {
+  private static <G extends Gem> Arguments filled(
+      Pouch<G> pouch, Supplier<G> maker, String... ids) {
     List<G> gems = Stream.generate(maker).limit(ids.length).toList();
     IntStream.range(0, ids.length).forEach(i -> gems.get(i).id = ids[i]);
     pouch.setGems(gems);
@@ -458,10 +461,11 @@ class ArgumentsTest {
 
   @Test
   void theElementsOfAMapThatIsShownAsAListMayGainAField() {
-    long before = filled(new OldPouch(), Gem::new, "Aa", "BB");
-    assertThat(Fingerprints.match(before, filled(new NewPouch(), CutGem::new, "BB", "Aa")))
-        .isTrue();
-    requireAllDiffer(before, filled(new NewPouch(), CutGem::new, "BB", "C"));
+    Arguments before = filled(new OldPouch(), Gem::new, "Aa", "BB");
+    assertThat(isRetry(before, filled(new NewPouch(), CutGem::new, "BB", "Aa"))).isTrue();
+    requireAllDiffer(
+        filled(new NewPouch(), CutGem::new, "BB", "Aa"),
+        filled(new NewPouch(), CutGem::new, "BB", "C"));
   }
 
   static final class Bid {
@@ -494,7 +498,7 @@ class ArgumentsTest {
 
   @Test
   void anAddedFieldMayBeRequired() {
-    assertThat(Fingerprints.match(of(new Typed("buy")), of(new Counted("buy", 0)))).isTrue();
+    assertThat(isRetry(of(new Typed("buy")), of(new Counted("buy", 0)))).isTrue();
   }
 
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -505,8 +509,8 @@ class ArgumentsTest {
 
   @Test
   void aClassThatIsStoredAsAnArrayMayGainALastField() {
-    assertThat(Fingerprints.match(of(new Flat(1, 0)), of(new Solid(1, 0, 0)))).isTrue();
-    requireAllDiffer(of(new Flat(1, 0)), of(new Solid(0, 1, 0)), of(new Solid(1, 0, 1)));
+    assertThat(isRetry(of(new Flat(1, 0)), of(new Solid(1, 0, 0)))).isTrue();
+    requireAllDiffer(of(new Solid(1, 0, 0)), of(new Solid(0, 1, 0)), of(new Solid(1, 0, 1)));
   }
 
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -520,7 +524,7 @@ class ArgumentsTest {
   void thatLastFieldMayDefaultToAnObject() {
     Marked marked = new Marked();
     marked.x = 1;
-    assertThat(Fingerprints.match(of(new Flat(1, 0)), of(marked))).isTrue();
+    assertThat(isRetry(of(new Flat(1, 0)), of(marked))).isTrue();
   }
 
   static final class TaggedGem extends Gem {
@@ -529,7 +533,7 @@ class ArgumentsTest {
 
   @Test
   void anAddedFieldMayDefaultToAHashSet() {
-    assertThat(Fingerprints.match(of(new Gem()), of(new TaggedGem()))).isTrue();
+    assertThat(isRetry(of(new Gem()), of(new TaggedGem()))).isTrue();
   }
 
   record Odds(double value) {}
@@ -547,8 +551,7 @@ class ArgumentsTest {
   /** JDK 17 prints this number as 1.9999999999999998E23, and later ones as 2.0E23. */
   @Test
   void aFractionIsTheSameOnEveryJdk() {
-    assertThat(
-            Fingerprints.match(of(new Odds(Double.parseDouble("2e23"))), of(new Digits("2.0E23"))))
+    assertThat(isRetry(of(new Odds(Double.parseDouble("2e23"))), of(new Digits("2.0E23"))))
         .isTrue();
     requireAllDiffer(
         of(new Odds(Double.parseDouble("2e23"))),
@@ -560,34 +563,167 @@ class ArgumentsTest {
   void storedFingerprintsMatchTheirRetries() {
     Map<Long, List<Object>> retries =
         Map.of(
-            3366156178L, List.of(older(""), newer("")),
-            7169816490640971879L, List.of(older("abc"), older("bac"), newer("bac")),
+            3366156178L, List.of(older(""), noted("")),
+            7169816490640971879L, List.of(older("abc"), older("bac"), noted("bac")),
             318882305L, List.of(newer("")),
             7013275002435718010L, List.of(newer("abc"), newer("bac"), newer("cba")));
     retries.forEach(
         (stored, same) -> {
-          assertThat(same)
-              .allSatisfy(
-                  retry ->
-                      assertThat(argumentsOf(retry).earlierFingerprints())
-                          .anyMatch(earlier -> Fingerprints.match(earlier, stored)));
-          requireAllDiffer(stored, newOrder("ab"));
-          assertThat(argumentsOf(newer("ab")).earlierFingerprints())
-              .noneMatch(earlier -> Fingerprints.match(earlier, stored));
+          assertThat(same).allMatch(retry -> verdict(stored, of(retry)) == Verdict.RETRY);
+          assertThat(verdict(stored, newOrder("ab"))).isEqualTo(Verdict.UNCOMPARED);
         });
   }
 
-  private static void requireAllDiffer(long... fingerprints) {
-    for (int i = 0; i < fingerprints.length; i++) {
-      for (int j = 0; j < i; j++) {
-        assertThat(Fingerprints.match(fingerprints[i], fingerprints[j]))
-            .as("%d and %d", i, j)
-            .isFalse();
+  enum OldMoney {
+    @JsonAlias("GOLD")
+    COIN,
+    GEM
+  }
+
+  enum NewMoney {
+    @JsonAlias("COIN")
+    GOLD,
+    GEM
+  }
+
+  record OldPrice(OldMoney money, long amount) {}
+
+  record NewPrice(NewMoney money, long amount) {}
+
+  record Cost(NewMoney money, @JsonAlias("amount") long units, String note) {}
+
+  record Charge(NewMoney money, @JsonAlias("a") long amount, String note) {}
+
+  record CheckedPrice(NewMoney money, long amount, String shop) {
+    CheckedPrice {
+      shop = shop == null ? "main" : shop;
+    }
+  }
+
+  @Test
+  void noChangeToItsClassMakesARetryAnotherRequest() {
+    List<Arguments> builds =
+        List.of(
+            of(new OldPrice(OldMoney.COIN, 5)),
+            of(new NewPrice(NewMoney.GOLD, 5)),
+            of(new Cost(NewMoney.GOLD, 5, null)),
+            of(new Charge(NewMoney.GOLD, 5, "only this build has a note")),
+            of(new CheckedPrice(NewMoney.GOLD, 5, null)));
+    for (Arguments first : builds) {
+      assertThat(builds).allMatch(retry -> isRetry(first, retry));
+    }
+  }
+
+  @Test
+  void theFieldsThatTwoBuildsShareAreCompared() {
+    Arguments first = of(new NewPrice(NewMoney.GOLD, 5));
+    requireAllDiffer(first, of(new Charge(NewMoney.GOLD, 6, null)));
+    requireAllDiffer(first, of(new Charge(NewMoney.GEM, 5, "note")));
+    requireAllDiffer(first, of(new CheckedPrice(NewMoney.GOLD, 6, null)));
+  }
+
+  @Test
+  void anotherCallOrKeyIsAnotherRequestInAnyForm() {
+    Arguments buy = of(new OldPrice(OldMoney.COIN, 5));
+    Arguments renamed = of(new NewPrice(NewMoney.GOLD, 5));
+    requireAllDiffer(
+        new Arguments("=update", buy.keys(), buy.codec(), List.of()),
+        buy,
+        new Arguments("refund", buy.keys(), renamed.codec(), renamed.values()),
+        new Arguments("buy", List.of(new Key("gold", "bob")), renamed.codec(), renamed.values()));
+  }
+
+  @Test
+  void aCodecsOwnCodeIsPartOfTheForm(@TempDir Path folder) throws Exception {
+    List<Arguments> tries = new ArrayList<>();
+    for (int version : List.of(1, 1, 2)) {
+      Path build = Files.createTempDirectory(folder, "build");
+      Path source =
+          Files.writeString(
+              build.resolve("Own.java"),
+              """
+              public class Own implements dev.leasehold.Codec<String> {
+                public byte[] encode(String text) { return Header.before(text).getBytes(); }
+                public String decode(byte[] bytes) { return new String(bytes).substring(1); }
+              }
+              class Header { static String before(String text) { return %d + text; } }
+              """
+                  .formatted(version));
+      String library =
+          Path.of(Codec.class.getProtectionDomain().getCodeSource().getLocation().toURI())
+              .toString();
+      ToolProvider.findFirst("javac")
+          .orElseThrow()
+          .run(System.out, System.err, "-proc:none", "-cp", library, source.toString());
+      try (URLClassLoader loader = new URLClassLoader(new URL[] {build.toUri().toURL()})) {
+        @SuppressWarnings("unchecked") // Its source says so.
+        Codec<String> own = (Codec<String>) loader.loadClass("Own").getConstructor().newInstance();
+        tries.add(of(own, "paid"));
+        assertThat(isRetry(tries.get(0), of(own, "paid"))).isTrue();
+        if (version == 1) {
+          requireAllDiffer(tries.get(0), of(own, "owed"));
+        }
       }
     }
   }
 
-  private static long oldOrder(String coupons) {
+  /** Its key is a setting of the running program. */
+  private static final class Masking implements Codec<String> {
+    String key = "a";
+
+    @Override
+    public byte[] encode(String text) {
+      return (key + text).getBytes(UTF_8);
+    }
+
+    @Override
+    public String decode(byte[] bytes) {
+      return new String(bytes, UTF_8).substring(1);
+    }
+  }
+
+  @Test
+  void aSettingThatChangesTheBytesMakesNoOtherRequest() {
+    Masking before = new Masking();
+    Masking after = new Masking();
+    after.key = "b";
+    assertThat(isRetry(of(before, "paid"), of(after, "paid"))).isTrue();
+    requireAllDiffer(of(before, "paid"), of(after, "owed"));
+  }
+
+  @Test
+  void aReceiptThatHasLostItsProofLetsNothingPassForARetry() {
+    long stored = of(new OldPrice(OldMoney.COIN, 5)).fingerprint();
+    assertThat(verdict(stored, of(new OldPrice(OldMoney.COIN, 6)))).isEqualTo(Verdict.OTHER);
+    assertThat(verdict(stored, of(new NewPrice(NewMoney.GOLD, 6)))).isEqualTo(Verdict.UNCOMPARED);
+  }
+
+  private static Verdict verdict(long stored, Arguments later) {
+    return verdict(stored, 0, later);
+  }
+
+  /** Does as an owner does, and then as the caller that it has answered. */
+  private static Verdict verdict(long stored, long proof, Arguments later) {
+    return Fingerprints.match(stored, later.fingerprint())
+        ? Verdict.RETRY
+        : later.judge(stored, proof);
+  }
+
+  private static boolean isRetry(Arguments first, Arguments later) {
+    return verdict(first.fingerprint(), first.proof(), later) == Verdict.RETRY;
+  }
+
+  private static void requireAllDiffer(Arguments... requests) {
+    for (int i = 0; i < requests.length; i++) {
+      for (int j = 0; j < i; j++) {
+        assertThat(verdict(requests[j].fingerprint(), requests[j].proof(), requests[i]))
+            .as("%d after %d", i, j)
+            .isEqualTo(Verdict.OTHER);
+      }
+    }
+  }
+
+  private static Arguments oldOrder(String coupons) {
     return of(older(coupons));
   }
 
@@ -595,7 +731,7 @@ class ArgumentsTest {
     return new OldBuild.Order(new OldBuild.Item("sword"), letters(coupons));
   }
 
-  private static long newOrder(String coupons) {
+  private static Arguments newOrder(String coupons) {
     return of(newer(coupons));
   }
 
@@ -603,24 +739,20 @@ class ArgumentsTest {
     return new NewBuild.Order(null, SWORD, letters(coupons), 0, null);
   }
 
+  private static NotedOrder noted(String coupons) {
+    return new NotedOrder(null, new OldBuild.Item("sword"), letters(coupons));
+  }
+
   private static Set<String> letters(String text) {
     return new LinkedHashSet<>(text.chars().mapToObj(Character::toString).toList());
   }
 
-  private static long of(Object value) {
-    return argumentsOf(value).fingerprint();
-  }
-
-  private static <V> long of(Codec<V> codec, V value) {
-    return argumentsOf(codec, value).fingerprint();
-  }
-
   @SuppressWarnings("unchecked") // It is the value's own class.
-  private static <V> Arguments argumentsOf(V value) {
-    return argumentsOf(Codecs.json((Class<V>) value.getClass()), value);
+  private static <V> Arguments of(V value) {
+    return of(Codecs.json((Class<V>) value.getClass()), value);
   }
 
-  private static <V> Arguments argumentsOf(Codec<V> codec, V value) {
+  private static <V> Arguments of(Codec<V> codec, V value) {
     List<Key> keys = List.of(new Key("gold", "ada"));
     return new Arguments("buy", keys, codec, List.of(Value.encode(codec, value)));
   }

@@ -23,7 +23,7 @@ class JobsTest {
   private final Context context = new TestEnv().newContext();
   private final OwnedKeys keys = new OwnedKeys(context.counters, Observer.NONE);
   private final Jobs jobs =
-      new Jobs(context, new Agenda(context, keys), new Peers(context, peer -> {}));
+      new Jobs(context, keys, new Agenda(context, keys), new Peers(context, peer -> {}));
 
   /** No budget counts those values any more, and hundreds of such writes may be waiting. */
   @Test

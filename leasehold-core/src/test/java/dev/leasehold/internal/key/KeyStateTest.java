@@ -82,14 +82,15 @@ class KeyStateTest {
     steps.put("load", this::load);
     steps.put("reserve", state -> state.reserve(2, 1, 2));
     steps.put("unreserve", state -> state.endReservation(1));
-    steps.put("lend", state -> state.lend(new KeyState.Lent(1, SELF.address(), 1, 0)));
+    steps.put(
+        "lend", state -> state.lend(new KeyState.Lent(1, new Member(1, SELF.address()), 1, 0)));
     steps.put("return", state -> state.endLoan(false, 1));
     steps.put("compute", KeyState::compute);
     // The side thread's code may end after its key has gone.
     steps.put("computed", KeyState::endComputing);
     steps.put("share", KeyState::share);
     steps.put("unshare", KeyState::endSharing);
-    steps.put("open", KeyState::openBatch);
+    steps.put("open", state -> state.openBatch(new Batch()));
     steps.put("send", KeyState::sendBatch);
     steps.put("land", KeyState::batchLanded);
     steps.put("bequeath", state -> state.bequeath(SELF, Reason.TRAFFIC));

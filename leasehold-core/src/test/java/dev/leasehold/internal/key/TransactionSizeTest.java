@@ -36,7 +36,7 @@ class TransactionSizeTest {
   private final Context context = new TestEnv().newContext();
   private final OwnedKeys keys = new OwnedKeys(context.counters, Observer.NONE);
   private final Jobs jobs =
-      new Jobs(context, new Agenda(context, keys), new Peers(context, peer -> {}));
+      new Jobs(context, keys, new Agenda(context, keys), new Peers(context, peer -> {}));
   private final List<Consumer<Value>> requests = new ArrayList<>();
   private final Borrower borrower =
       new Borrower(
@@ -81,7 +81,7 @@ class TransactionSizeTest {
       Job job = admit(call, "k".repeat(Limits.MAX_KEY_BYTES - 8) + call + "-");
       gather(job, SMALL);
       keyBytes += job.loans.stream().mapToLong(each -> each.loan.key().name().length()).sum();
-      batch.grow(job, 0, 1, budgets);
+      batch.grow(job, 0, null, budgets);
       jobs.answerAfter(batch, job, Result.Plain.OK);
     }
 

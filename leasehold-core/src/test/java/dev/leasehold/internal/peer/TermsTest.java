@@ -7,13 +7,9 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.leasehold.Codec;
-import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.RequestId;
-import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.peer.PeerMessage.Forward;
-import dev.leasehold.internal.value.Effect;
-import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
@@ -56,26 +52,6 @@ class TermsTest {
         .isFalse();
     assertThat(Terms.of(Codecs.json(Mail.class), players).argument()).isNotZero();
     assertThat(Terms.of(Codecs.json(Order.class), players)).isEqualTo(Terms.NONE);
-  }
-
-  @Test
-  void aCallerOfAnEarlierReleaseHasNoValueAndNoAddedFieldRemoved() {
-    assertThat(failureOfStoring(new Runed(2, 8))).isNull();
-    assertThat(failureOfStoring(new Runed(1, 0))).isInstanceOf(CodecException.class);
-    assertThat(failureOfStoring(null)).isInstanceOf(CodecException.class);
-  }
-
-  private static Throwable failureOfStoring(Runed next) {
-    Codec<Runed> codec = Codecs.json(Runed.class);
-    List<Codec<?>> tables = List.of(codec);
-    Logic logic =
-        cells -> {
-          cells.at(0).set(next);
-          Terms.requireNoneRemoved(cells, tables, i -> List.of("rune"));
-          return Value.ABSENT;
-        };
-    return Effect.of(logic, tables, List.of(Value.encode(codec, new Runed(1, 9))), Clock.SYSTEM)
-        .cause();
   }
 
   @Test

@@ -8,22 +8,26 @@ class FingerprintsTest {
   private static final long CRC = 0xFFFF_FFFFL;
   private static final long AS_IN_0_3 = CRC + 1;
 
+  private static final FormMark MARK = new FormMark(0x24005, false);
+
   @Test
-  void argumentsWithOneEncodingKeepTheFingerprintOfTheLastRelease() {
-    assertThat(Fingerprints.of(CRC, CRC)).isEqualTo(AS_IN_0_3);
+  void anOldReceiptMatchesByTheCanonicalSum() {
+    assertThat(FormMark.isIn(AS_IN_0_3)).isFalse();
+    assertThat(Fingerprints.match(AS_IN_0_3, MARK.fingerprint(CRC))).isTrue();
+    assertThat(Fingerprints.match(AS_IN_0_3, MARK.fingerprint(8))).isFalse();
   }
 
   @Test
-  void anOldReceiptMatchesEitherFormOfARetry() {
-    assertThat(Fingerprints.match(AS_IN_0_3, Fingerprints.of(CRC, 7))).isTrue();
-    assertThat(Fingerprints.match(AS_IN_0_3, Fingerprints.of(7, CRC))).isTrue();
-    assertThat(Fingerprints.match(AS_IN_0_3, Fingerprints.of(7, 8))).isFalse();
+  void twoRequestsMatchOnlyIfTheirCanonicalSumsDo() {
+    long digested = Fingerprints.markDigest(MARK.fingerprint(7));
+    assertThat(Fingerprints.match(digested, new FormMark(10, true).fingerprint(7))).isTrue();
+    assertThat(Fingerprints.match(digested, MARK.fingerprint(8))).isFalse();
   }
 
   @Test
-  void twoEncodingsMatchOnlyIfTheirCanonicalFormsDo() {
-    long marked = Fingerprints.markDigest(Fingerprints.of(1, 7));
-    assertThat(Fingerprints.match(marked, Fingerprints.of(2, 7))).isTrue();
-    assertThat(Fingerprints.match(marked, Fingerprints.of(2, 8))).isFalse();
+  void storedMarksReadBack() {
+    assertThat(FormMark.in(0x4000_0005_9E35_39B4L)).isEqualTo(MARK);
+    assertThat(MARK.fingerprint(1)).isEqualTo(0x4000_0005_9E35_39B4L);
+    assertThat(FormMark.in(0xC000_0005_9E07_70B4L)).isEqualTo(new FormMark(0x300905, true));
   }
 }

@@ -26,6 +26,9 @@ class LedgerTest {
   private static final Key KEY = new Key("players", "ada");
   private static final Value VALUE = Value.of(new byte[1000]);
 
+  /** Two times, no receipt, no margins and no large update, and then the life. */
+  private static final String ERASED = "0181a0f1c2b13480a0f1c2b1340000000081a0f1c2b134";
+
   private final Ledger ledger = Ledger.decode(Ledger.blank(0), Value.ABSENT);
 
   private static Receipt generated(long sequence, long issuedAtMillis) {
@@ -262,17 +265,31 @@ class LedgerTest {
   void anEraseTakesEveryEarlierResultOutOfTheRowAndTheCommit() {
     addUpdate(1);
     ledger.add(supplied("order", NOW, 5), true, VALUE);
-    ledger.erase();
+    ledger.erase(NOW);
     Receipt later = supplied("later", NOW, 5);
     ledger.add(later, true, VALUE);
     Commit.Write write = commit(NOW);
     assertThat(write.erases()).isTrue();
-    assertThat(write.row().ledger()).hasSizeLessThan(20);
+    assertThat(HexFormat.of().formatHex(write.row().ledger())).isEqualTo(ERASED);
     assertThat(write.archive())
         .hasSize(3)
         .filteredOn(r -> r.result() != null)
         .containsExactly(later);
     assertThat(commit(NOW).erases()).isFalse();
+  }
+
+  @Test
+  void eachErasureRaisesTheLifeWhateverTheClockSays() {
+    Ledger erased = Ledger.decode(HexFormat.of().parseHex(ERASED), Value.ABSENT);
+    long first = erased.life();
+    assertThat(first).isEqualTo(NOW + 1);
+    erased.erase(NOW - DAY);
+    Row row = erased.row(2, Value.ABSENT);
+    assertThat(Ledger.lifeOf(row)).isGreaterThan(first);
+
+    Ledger afterPurge = Ledger.decode(Ledger.blank(row.newestRequestMillis()), Value.ABSENT);
+    afterPurge.erase(NOW - DAY);
+    assertThat(afterPurge.life()).isGreaterThan(Ledger.lifeOf(row));
   }
 
   @Test

@@ -10,9 +10,12 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
 import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -373,5 +376,25 @@ class DefaultsTest {
   private static boolean readsWithoutEntry(Class<?> build, String stored) {
     return new TableSchema("t", (JsonCodec<?>) Codecs.json(build))
         .readsWithoutEntry(Builds.json(stored));
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  static class ShortBan {
+    public Duration length = Duration.ofHours(1);
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  static class LongBan {
+    public Duration length = Duration.ofHours(9);
+  }
+
+  @Test
+  void aDefaultThatCannotBeWrittenIsLeftOutAndGuarded() {
+    Builds builds = Builds.of();
+    Codec<ShortBan> codec = builds.open(Codecs.json(new ObjectMapper(), ShortBan.class));
+    assertThatThrownBy(() -> builds.open(Codecs.json(new ObjectMapper(), LongBan.class)))
+        .hasMessageContaining("leaves out $.length");
+    assertThat(Builds.text(codec.encode(new ShortBan()))).isEqualTo("{}");
+    assertThat(builds.read(ShortBan.class, "{}").length).hasHours(1);
   }
 }

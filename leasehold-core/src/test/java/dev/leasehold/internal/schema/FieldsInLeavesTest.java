@@ -250,7 +250,7 @@ class FieldsInLeavesTest {
     Builds builds = Builds.of();
     builds.open(codecOf(Closed.class, Graded.class));
     assertThatThrownBy(() -> builds.open(codecOf(Closed.class, Regraded.class)))
-        .hasMessageContaining("=1 is RARE");
+        .hasMessageContaining("(stored 1) has [RARE]");
   }
 
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)

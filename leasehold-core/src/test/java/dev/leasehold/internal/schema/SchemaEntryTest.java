@@ -298,12 +298,15 @@ class SchemaEntryTest {
   void theLinesOfRelease09OpenAndAreStillWritten() {
     String remark = "'kinds':['constant'],'unset':'null'},";
     String sample =
-        "{'format':1,'places':[[{'step':'VALUE','name':'','holds':1,'kinds':['object']}],"
+        "{'format':1,'places':[[{'step':'VALUE','name':'','holds':1,'kinds':['object']},"
+            + "{'step':'IGNORED','name':'FORM:','kinds':[' is plain']}],"
             + "[{'step':'FIELD','name':'spell','holds':2,'kinds':['text'],'unset':'null'},"
             + ("{'step':'IGNORED','name':'DEFAULT:spell'," + remark)
             + "{'step':'FIELD','name':'charm','holds':2,'kinds':['text'],'aliases':['spell'],'unset':'null'},"
             + ("{'step':'IGNORED','name':'DEFAULT:charm'," + remark)
-            + "{'step':'IGNORED','name':'RENAMED:charm','kinds':['FIELD'],'aliases':['spell']}]"
+            + "{'step':'IGNORED','name':'RENAMED:charm','kinds':['FIELD'],'aliases':['spell']},"
+            + "{'step':'IGNORED','name':'FORM:spell','kinds':[' is plain'],'aliases':['spell']},"
+            + "{'step':'IGNORED','name':'FORM:charm','kinds':[' is plain'],'aliases':['charm','spell']}]"
             + ",[{'step':'IGNORED','name':'CONSTANT:FIRE','kinds':['FIRE']},"
             + "{'step':'IGNORED','name':'CONSTANT:ICE','kinds':['ICE']}]"
             + "]}";

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.leasehold.CodecException;
+import dev.leasehold.Retired;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
@@ -63,6 +64,7 @@ class ValueCheckTest {
     assertThat(builds.read(Item.class, value).grade()).isEqualTo(Grade.RARE);
   }
 
+  @Retired("found")
   record Dated(@JsonFormat(pattern = "yyyy-MM-dd HH:mm", timezone = "UTC") Instant found) {}
 
   @Test

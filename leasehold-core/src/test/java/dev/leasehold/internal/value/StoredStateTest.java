@@ -27,7 +27,6 @@ import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.JsonCodec;
-import dev.leasehold.internal.codec.json.LastingForm;
 import dev.leasehold.internal.codec.json.Outline;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,7 +36,6 @@ import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.Period;
 import java.time.ZonedDateTime;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Date;
@@ -376,30 +374,6 @@ class StoredStateTest {
         .contains("'PT1H'", "'P7D'", "'at':'2027-01-05T12:00:00Z'", "'09:00:00'");
   }
 
-  static class OldOrder {
-    public String kind = "sword";
-  }
-
-  static final class NewOrder extends OldOrder {
-    public int count = Integer.getInteger("orders.count", 1);
-    public List<String> notes = new ArrayList<>();
-  }
-
-  private static <V> byte[] lasting(Class<V> type, V order) {
-    return Value.encode(Codecs.json(type), order)
-        .lasting(Codecs.json(type), LastingForm.BY_NAME)
-        .bytes();
-  }
-
-  @Test
-  void aNewFieldThatHoldsItsDefaultLeavesARequestTheSame() {
-    NewOrder order = new NewOrder();
-    assertThat(lasting(NewOrder.class, order)).isEqualTo(lasting(OldOrder.class, new OldOrder()));
-    order.count = 0;
-    assertThat(lasting(NewOrder.class, order))
-        .isNotEqualTo(lasting(OldOrder.class, new OldOrder()));
-  }
-
   static final class Clamping {
     public int max = 10;
     private int hp;
@@ -482,21 +456,6 @@ class StoredStateTest {
     Codec<Invoice> codec = Codecs.json(Invoice.class);
     assertThat(Writes.text(Value.encode(codec, new Invoice()).canonical(codec)))
         .isEqualTo("{'count':1,'paid':false}");
-  }
-
-  record CheckedOrder(int count, String currency) {
-    CheckedOrder {
-      if (count < 5) {
-        throw new IllegalArgumentException();
-      }
-      currency = currency == null ? "gold" : currency;
-    }
-  }
-
-  @Test
-  void aDefaultIsFoundForARequestThoughItsConstructorTakesNoSample() {
-    assertThat(lasting(CheckedOrder.class, new CheckedOrder(5, null)))
-        .isEqualTo(json("{'count':5}").bytes());
   }
 
   record Copying(Set<String> set, Map<String, Long> map, List<String> list) {

@@ -11,11 +11,9 @@ import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.LeaseTable.Holder;
-import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
@@ -27,16 +25,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps members that cannot record their writes out of a cluster that keeps history. The store
- * rejects their commits in any case, but nobody could write the keys that they own.
+ * Keeps members older than 0.9.0 out of a cluster that keeps history or timers. Nobody could record
+ * the writes of the keys that they own, or run those keys' timers.
  */
 final class HistoryPermit implements LeasePart {
-  private static final byte MARK = 'H';
 
-  /** It has only its header, and is in the snapshots of a group that has given the permit. */
-  private static final String FILE = "history-permit";
-
-  private static final String FORMAT = "Leasehold history permit";
   private static final long WARNING_GAP_NANOS = 10 * Timing.SECOND_NANOS;
   private static final Logger LOG = LoggerFactory.getLogger(HistoryPermit.class);
 
@@ -47,7 +40,8 @@ final class HistoryPermit implements LeasePart {
   /** Whether each member that this leader has heard from is too old, by the nonce of its join. */
   private final Map<Long, Boolean> tooOld = new HashMap<>();
 
-  private boolean given;
+  private final LoggedFlag given =
+      new LoggedFlag('H', "history-permit", "Leasehold history permit");
   private long nextWarningNanos;
 
   HistoryPermit(Env env, ReplicatedLog<Runnable> log, Supplier<Collection<Holder>> holders) {
@@ -60,7 +54,7 @@ final class HistoryPermit implements LeasePart {
   public boolean serve(Caller caller, Message body) {
     if (body instanceof Renew renew) {
       heard(renew.identity().nonce(), caller);
-    } else if (body instanceof Join join && heard(join.nonce(), caller) && given) {
+    } else if (body instanceof Join join && heard(join.nonce(), caller) && given.isSet()) {
       turnAway(caller, join);
       return true;
     } else if (body instanceof UseHistory) {
@@ -86,7 +80,7 @@ final class HistoryPermit implements LeasePart {
     if (env.clock().nanos() >= nextWarningNanos) {
       nextWarningNanos = env.clock().nanos() + WARNING_GAP_NANOS;
       LOG.warn(
-          "Not admitting the member at {}: this cluster has kept history, which needs 0.9.0 or later",
+          "Not admitting the member at {}: this cluster has kept history or timers, which need 0.9.0 or later",
           join.address());
     }
     caller.busy(env);
@@ -98,12 +92,12 @@ final class HistoryPermit implements LeasePart {
             .filter(holder -> tooOld.getOrDefault(holder.nonce, false))
             .map(holder -> holder.member.address())
             .toList();
-    if (given || !old.isEmpty()) {
+    if (given.isSet() || !old.isEmpty()) {
       caller.reply(env, new TooOldForHistory(old));
     } else if (log.level().has(Level.V0_9)
         && holders.get().stream().allMatch(holder -> tooOld.containsKey(holder.nonce))) {
       // An old member may be admitted ahead of this entry, so all are looked at again after it.
-      log.append(new byte[] {MARK, Blocks.VERSION}, () -> answer(caller));
+      log.append(given.entry(), () -> answer(caller));
     } else {
       caller.busy(env);
     }
@@ -111,12 +105,7 @@ final class HistoryPermit implements LeasePart {
 
   @Override
   public boolean apply(byte[] entry) {
-    if (entry[0] != MARK) {
-      return false;
-    }
-    Blocks.checkVersion("the permit for history", entry[1]);
-    given = true;
-    return true;
+    return given.apply(entry);
   }
 
   @Override
@@ -126,21 +115,11 @@ final class HistoryPermit implements LeasePart {
 
   @Override
   public Role.Snapshot snapshot() {
-    if (!given) {
-      return directory -> {};
-    }
-    return directory -> {
-      try (Blocks file = Blocks.append(directory.resolve(FILE), FORMAT)) {
-        file.sync();
-      }
-    };
+    return given.snapshot();
   }
 
   @Override
   public void restore(Path directory) throws IOException {
-    given = Files.exists(directory.resolve(FILE));
-    if (given) {
-      Blocks.read(directory.resolve(FILE), FORMAT).close();
-    }
+    given.restore(directory);
   }
 }

@@ -120,6 +120,7 @@ public final class LeaseRole implements Role<Runnable> {
     parts.add(mandate);
     parts.add(new AnchorPart(new PartContext()));
     parts.add(new HistoryPermit(env, log, () -> table.holders()));
+    parts.add(new TimerRunners(new PartContext()));
   }
 
   private void heardShardMap(RangeMap map) {

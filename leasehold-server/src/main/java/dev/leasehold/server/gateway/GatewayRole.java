@@ -38,6 +38,7 @@ import dev.leasehold.store.Store;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes members' requests to the store, and tells the coordinator while that store answers. */
@@ -202,12 +203,17 @@ public final class GatewayRole implements Actor {
     } else if (body instanceof ScanKeys scan) {
       return open.scan(scan.scan(), page -> reply(caller, new KeysScanned(page)));
     }
-    Message none = open.keepsHistory() ? null : HistoryRelay.withoutHistory(body);
-    Call call = open.keepsHistory() ? HistoryRelay.pass(open, body, m -> reply(caller, m)) : null;
-    if (none != null) {
-      env.send(caller.address, new Reply(caller.call, none));
-    } else if (call == null) {
-      env.send(caller.address, new NotLeader(caller.call, null));
+    Consumer<Message> reply = answer -> reply(caller, answer);
+    Call call = FeedAndTimerRelay.pass(open, body, reply);
+    if (call == null && open.keepsHistory()) {
+      call = HistoryRelay.pass(open, body, reply);
+    }
+    if (call == null) {
+      Message none = FeedAndTimerRelay.withoutThem(body);
+      none = none != null ? none : HistoryRelay.withoutHistory(body);
+      env.send(
+          caller.address,
+          none != null ? new Reply(caller.call, none) : new NotLeader(caller.call, null));
     }
     return call;
   }

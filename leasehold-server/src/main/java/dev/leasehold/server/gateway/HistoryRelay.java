@@ -40,7 +40,7 @@ final class HistoryRelay {
       return store.historySettings(all -> reply.accept(new HistorySettings(all)));
     } else if (request instanceof EraseArguments erase) {
       return store.eraseArguments(
-          erase.erased(), erase.upToVersion(), () -> reply.accept(new Verdict(true)));
+          erase.erased(), erase.upToLife(), () -> reply.accept(new Verdict(true)));
     }
     return null;
   }

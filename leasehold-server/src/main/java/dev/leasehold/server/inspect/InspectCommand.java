@@ -33,7 +33,7 @@ abstract class InspectCommand implements Callable<Integer> {
       report = ask(new Inquiry(cluster, calls));
     }
     PrintWriter out = spec.commandLine().getOut();
-    if (json) {
+    if (json && !report.equals(Report.PRINTED)) {
       out.println(
           JsonMapper.builder()
               .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

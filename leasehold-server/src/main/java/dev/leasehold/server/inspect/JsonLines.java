@@ -73,34 +73,41 @@ final class JsonLines {
   static void write(OutputStream out, String key, byte[] value, @Nullable Instant expires)
       throws IOException {
     writeString(out, "{\"key\":", key);
+    out.write(',');
+    writeValue(out, value, expires);
+    out.write('}');
+    out.write('\n');
+  }
+
+  /** Writes the one or two fields that give a value. */
+  static void writeValue(OutputStream out, byte[] value, @Nullable Instant expires)
+      throws IOException {
     String text = Payload.asText(value);
     if (text != null && text.indexOf('\n') < 0 && text.indexOf('\r') < 0 && isDocument(value)) {
-      out.write(ascii(",\"value\":"));
+      out.write(ascii("\"value\":"));
       out.write(value);
     } else if (text != null) {
-      writeString(out, ",\"text\":", text);
+      writeString(out, "\"text\":", text);
     } else if (value.length == Long.BYTES) {
-      out.write(ascii(",\"int64\":" + ByteBuffer.wrap(value).getLong()));
+      out.write(ascii("\"int64\":" + ByteBuffer.wrap(value).getLong()));
     } else {
-      out.write(ascii(",\"base64\":\""));
+      out.write(ascii("\"base64\":\""));
       out.write(Base64.getEncoder().encode(value));
       out.write('"');
     }
     if (expires != null) {
       writeString(out, ",\"expires\":", expires.toString());
     }
-    out.write('}');
-    out.write('\n');
   }
 
-  private static void writeString(OutputStream out, String before, String text) throws IOException {
+  static void writeString(OutputStream out, String before, String text) throws IOException {
     out.write(ascii(before));
     out.write('"');
     out.write(JsonStringEncoder.getInstance().quoteAsUTF8(text));
     out.write('"');
   }
 
-  private static byte[] ascii(String text) {
+  static byte[] ascii(String text) {
     return text.getBytes(StandardCharsets.US_ASCII);
   }
 

@@ -100,12 +100,12 @@ public final class LostData {
       calls.historySettings().await(Message.class);
     } catch (IOException e) {
       return Optional.of(
-          "Not every shard answers. If any table keeps its history, run keep-history once they do, before you start the members.");
+          "Not every shard answers. If any table keeps its history or changes, run keep-history once they do, before you start the members.");
     }
     return cluster.layout().shardMap().owners().size() > 1
         ? Optional.empty()
         : Optional.of(
-            "No other shard knows which tables keep their history. If any did, run keep-history for each before you start the members.");
+            "No other shard knows which tables keep their history or changes. If any did, run keep-history or keep-changes for each before you start the members.");
   }
 
   private static boolean isCatchingUp(ReplicaStatus status) {

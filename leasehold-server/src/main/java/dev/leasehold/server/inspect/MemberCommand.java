@@ -52,15 +52,24 @@ abstract class MemberCommand extends InspectCommand {
   @Mixin DatabaseOptions database = new DatabaseOptions();
 
   /** What a command does once its arguments are known to be good. */
-  interface Work {
-    Report run(Table<byte[]> table) throws IOException, InterruptedException;
+  interface Work<T> {
+    Report run(T subject) throws IOException, InterruptedException;
   }
 
-  final Report withTable(Inquiry inquiry, String table, Work work)
+  final Report withTable(Inquiry inquiry, String table, Work<Table<byte[]>> work)
+      throws IOException, InterruptedException {
+    return withMember(
+        inquiry,
+        member -> {
+          check(member, table);
+          return work.run(member.table(table, Codecs.bytes()));
+        });
+  }
+
+  final Report withMember(Inquiry inquiry, Work<Leasehold> work)
       throws IOException, InterruptedException {
     try (Leasehold member = join(inquiry.cluster, 1)) {
-      check(member, table);
-      return work.run(member.table(table, Codecs.bytes()));
+      return work.run(member);
     } catch (LeaseholdException | UnsupportedOperationException e) {
       throw new IOException(e.getMessage(), e);
     }

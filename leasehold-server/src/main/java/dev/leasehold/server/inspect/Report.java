@@ -7,6 +7,9 @@ interface Report {
   /** The exit status when there is an answer, but a server or a member is missing. */
   int INCOMPLETE = 3;
 
+  /** The answer of a command that has printed as it went. */
+  Report PRINTED = terminal -> {};
+
   void print(Terminal terminal);
 
   /** Returns a sentence for each process that did not answer. */

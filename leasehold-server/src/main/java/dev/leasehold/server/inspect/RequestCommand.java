@@ -2,14 +2,19 @@ package dev.leasehold.server.inspect;
 
 import static dev.leasehold.server.inspect.Terminal.row;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.receipt.Receipts;
+import dev.leasehold.internal.value.RefusalText;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,12 +44,18 @@ public final class RequestCommand extends InspectCommand {
    * What the store knows of a request.
    *
    * @param result what it returned if it was applied, and otherwise the reason that it gave
+   * @param code its refusal's, if that had one
    */
   record Verdict(
-      String key, String request, String outcome, String meaning, @Nullable Payload result)
+      String key,
+      String request,
+      String outcome,
+      String meaning,
+      @Nullable Payload result,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String code)
       implements Report {
     Verdict(Key key, RequestId id, String outcome, String meaning, byte @Nullable [] result) {
-      this(Names.of(key), Names.of(id), outcome, meaning, Payload.of(result));
+      this(Names.of(key), Names.of(id), outcome, meaning, Payload.of(result), "");
     }
 
     static Verdict of(Key key, Receipt receipt) {
@@ -55,7 +66,13 @@ public final class RequestCommand extends InspectCommand {
             case FAILED -> "It ran and threw, and changed nothing.";
           };
       String outcome = Terminal.word(receipt.effect());
-      if (!Fingerprints.lacksResult(receipt)) {
+      if (!Fingerprints.lacksResult(receipt) && receipt.outcome() == Receipt.Outcome.REFUSED) {
+        RefusedException refusal = RefusalText.read(Value.of(receipt.result()));
+        Payload reason =
+            Payload.of(String.valueOf(refusal.getMessage()).getBytes(StandardCharsets.UTF_8));
+        return new Verdict(
+            Names.of(key), Names.of(receipt.id()), outcome, meaning, reason, refusal.code());
+      } else if (!Fingerprints.lacksResult(receipt)) {
         byte[] result = receipt.effect() == receipt.outcome() ? receipt.result() : null;
         return new Verdict(key, receipt.id(), outcome, meaning, result);
       }
@@ -73,6 +90,9 @@ public final class RequestCommand extends InspectCommand {
               List.of(row("key", key), row("request", request), row("outcome", outcome)));
       if (result != null) {
         rows.add(row(outcome.equals("applied") ? "result" : "reason", result.shown()));
+      }
+      if (!code.isEmpty()) {
+        rows.add(row("code", code));
       }
       terminal.table(rows);
       terminal.line("");

@@ -6,6 +6,7 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdException;
 import dev.leasehold.Table;
+import dev.leasehold.internal.schema.Forms;
 import dev.leasehold.internal.schema.Line;
 import dev.leasehold.internal.schema.Rollout;
 import dev.leasehold.internal.schema.SchemaEntry;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -48,6 +50,14 @@ public final class SchemaCommand extends MemberCommand {
   @Nullable String allowed;
 
   @Option(
+      names = "--accept",
+      paramLabel = "CODE",
+      description =
+          "Admits a build that was refused for a changed format, setting or serializer. Its message"
+              + " gives the code. You vouch that every stored value keeps its meaning.")
+  @Nullable String accepted;
+
+  @Option(
       names = "--save",
       paramLabel = "FILE",
       description = "A new file that gets each value before it is changed, as export writes them.")
@@ -79,6 +89,13 @@ public final class SchemaCommand extends MemberCommand {
     }
   }
 
+  record Accepted(String code) implements Report {
+    @Override
+    public void print(Terminal terminal) {
+      terminal.line("A build that was refused with " + code + " is admitted when it next starts.");
+    }
+  }
+
   record Retired(String path, long keys, boolean dryRun) implements Report {
     @Override
     public void print(Terminal terminal) {
@@ -94,8 +111,11 @@ public final class SchemaCommand extends MemberCommand {
   @Override
   Report ask(Inquiry inquiry) throws IOException {
     String table = tableName(tableName);
-    if (retired != null && allowed != null) {
-      throw new IllegalArgumentException("Give either --retire or --allow");
+    if (Stream.of(retired, allowed, accepted).filter(Objects::nonNull).count() > 1) {
+      throw new IllegalArgumentException("Give only one of --retire, --allow and --accept");
+    } else if (accepted != null && !accepted.matches("[0-9a-f]{16}")) {
+      throw new IllegalArgumentException(
+          "--accept takes the 16 characters that the refused build's message gives");
     } else if (retired == null && (dryRun || file != null)) {
       throw new IllegalArgumentException("--save and --dry-run go with --retire");
     } else if (retired == null && isInLists) {
@@ -120,6 +140,13 @@ public final class SchemaCommand extends MemberCommand {
     }
     if (retired != null) {
       return retire(member, table, entry, retired);
+    }
+    String code = accepted;
+    if (code != null) {
+      member
+          .table(SchemaEntry.TABLE, Codecs.bytes())
+          .update(table, stored -> Forms.accepting(stored, code));
+      return new Accepted(code);
     }
     return fields(table, allowed == null ? entry : allow(member, table, entry, allowed));
   }

@@ -26,6 +26,11 @@ public interface Ticket {
       public boolean use() {
         return valid.getAndSet(false);
       }
+
+      @Override
+      public String toString() {
+        return "this process's own ticket";
+      }
     };
   }
 }

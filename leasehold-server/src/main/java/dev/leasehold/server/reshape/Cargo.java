@@ -20,7 +20,10 @@ public interface Cargo {
   /** Takes up another group's {@link #floors}, as part of the step that adopts its keys. */
   void adopt(byte[] floors);
 
-  /** Whether its records or floors may hold history, which a target before 0.9.0 cannot read. */
+  /**
+   * Whether its records or floors may hold history, feeds or timers, which a target before 0.9.0
+   * cannot read.
+   */
   default boolean hasHistory() {
     return false;
   }

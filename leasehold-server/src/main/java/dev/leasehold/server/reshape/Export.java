@@ -145,7 +145,7 @@ final class Export {
   private void copy(boolean scanned) {
     if (mustAnnounceHistory()) {
       LOG.info(
-          "Group {} has history, so its move goes on once all servers of group {} run 0.9.0 or later",
+          "Group {} has history, feeds or timers, so its move goes on once all servers of group {} run 0.9.0 or later",
           move.from(),
           move.to());
       announcedHistory = true;

@@ -102,7 +102,7 @@ final class Archive {
     boolean erased = mark != null && version < Wire.getNumber(new Buffer(mark));
     // The mark of an expired receipt may have been purged.
     boolean expired = receipt.id().issuedAtMillis() <= horizonMillis;
-    return erased || expired ? receipt.erased() : receipt;
+    return erased || expired ? receipt.erased() : Encodings.withLastProof(receipt, in);
   }
 
   private static byte[] markKey(Key key) {
@@ -112,8 +112,9 @@ final class Archive {
   private static byte[] toBytes(Receipt receipt, long version) {
     return Wire.toBytes(
         out -> {
-          Encodings.putReceipt(out, receipt);
+          Encodings.putReceipt(out, receipt.withProof(0));
           Wire.putNumber(out, version);
+          Encodings.putLastProof(out, receipt);
         });
   }
 }

@@ -75,8 +75,9 @@ public final class Backups {
         floors.versionFloor = Math.max(floors.versionFloor, cut.summary(shard).versionFloor);
         floors.horizonMillis = Math.max(floors.horizonMillis, cut.summary(shard).horizonMillis);
         floors.history.merge(cut.summary(shard).history);
+        floors.hasTimers |= cut.summary(shard).hasTimers;
         rows += copy(cut, shard, Records.KEYS, file);
-        if (cut.summary(shard).history.inUse()) {
+        if (cut.summary(shard).hasAttached()) {
           copy(cut, shard, Records.HISTORY, file);
         }
       }

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -145,13 +146,19 @@ final class Database implements AutoCloseable {
   }
 
   List<Entry> scan(Range range, @Nullable Snapshot pinned) {
+    return scan(range, pinned, Entry::page);
+  }
+
+  /** Gives the reader a source of the range's records, which ends with null. */
+  <T> T scan(
+      Range range, @Nullable Snapshot pinned, Function<Supplier<@Nullable Entry>, T> reader) {
     try (Slice end = new Slice(range.to);
         ReadOptions options =
             new ReadOptions().setFillCache(false).setIterateUpperBound(end).setSnapshot(pinned);
         RocksIterator records = rocks.newIterator(options)) {
       Storage.Cursor cursor = new RocksCursor(records);
       cursor.seek(range.from);
-      return Entry.page(() -> take(cursor));
+      return reader.apply(() -> take(cursor));
     }
   }
 

@@ -16,13 +16,13 @@ import java.util.function.Consumer;
  *
  * <pre>
  * 4 table era period 0 name ~version                   a {@link Filed}; a key's newest comes first
- * 4 table era period 1 partner name version            a mention: the partner's version
+ * 4 table era period 1 partner name version            a mention: the partner's life
  * 5 key                                                the version that erased the key
  * </pre>
  *
  * A mention says that a filed record has the argument of a transaction with that partner. It
  * belongs to the record's key, and moves with it. The mark of an erasure hides the key's older
- * records until they have been deleted.
+ * records, and its older entries in feeds, until they have been deleted.
  */
 final class HistoryLayout {
   static final byte[] ERASURES = {5};
@@ -32,13 +32,13 @@ final class HistoryLayout {
 
   private HistoryLayout() {}
 
-  /** Returns the least key of any of a table's records. */
-  static byte[] startOf(String table) {
-    return Wire.toBytes(out -> Wire.putString(out.writeBytes(Records.HISTORY), table));
+  /** Returns the least key of any of a table's records of one kind, or of a feed's. */
+  static byte[] startOf(byte[] kind, String table) {
+    return Wire.toBytes(out -> Wire.putString(out.writeBytes(kind), table));
   }
 
-  static byte[] startOf(HistorySetting setting, long period) {
-    return Records.written(in(setting, period));
+  static byte[] startOf(byte[] kind, HistorySetting setting, long period) {
+    return Records.written(in(kind, setting, period));
   }
 
   /** Returns what the keys of a name's records in a period start with. */
@@ -80,7 +80,7 @@ final class HistoryLayout {
 
   /** Passes the keys that have this prefix, apart from its period. */
   static Storage.KeyFilter inAnyPeriod(HistorySetting setting, byte[] prefix) {
-    int after = startOf(setting, 0).length;
+    int after = startOf(Records.HISTORY, setting, 0).length;
     int before = after - Long.BYTES;
     return (bytes, start, length) ->
         length >= prefix.length
@@ -89,31 +89,32 @@ final class HistoryLayout {
             && Arrays.equals(bytes, start, start + before, prefix, 0, before);
   }
 
-  /** Returns the value of a mention, or of an erasure's mark. */
-  static byte[] versionValue(long version) {
+  /** Returns the value of a mention, of an erasure's mark or of a feed's locator. */
+  static byte[] numberValue(long number) {
     Buffer out = Records.scratch();
-    Wire.putNumber(out, version);
+    Wire.putNumber(out, number);
     return Records.written(out);
   }
 
-  static long versionIn(byte[] value) {
+  static long numberIn(byte[] value) {
     return Wire.getNumber(new Buffer(value));
   }
 
-  private static Buffer in(HistorySetting setting, long period) {
-    Buffer out = Records.scratch().writeBytes(Records.HISTORY);
+  /** Starts the key of a record in a period. */
+  static Buffer in(byte[] kind, HistorySetting setting, long period) {
+    Buffer out = Records.scratch().writeBytes(kind);
     Wire.putString(out, setting.table());
     return out.writeLong(setting.era()).writeLong(period);
   }
 
   private static Buffer named(HistorySetting setting, long period, String name) {
-    Buffer out = in(setting, period).writeByte(FILED);
+    Buffer out = in(Records.HISTORY, setting, period).writeByte(FILED);
     Wire.putString(out, name);
     return out;
   }
 
   private static Buffer mentioning(HistorySetting setting, long period, Key partner) {
-    Buffer out = in(setting, period).writeByte(MENTION);
+    Buffer out = in(Records.HISTORY, setting, period).writeByte(MENTION);
     Encodings.putKey(out, partner);
     return out;
   }
@@ -135,15 +136,10 @@ final class HistoryLayout {
     }
   }
 
-  /**
-   * The records of the writes that share one version of a key.
-   *
-   * @param position see {@link HistoryTables}
-   */
-  record Filed(long position, List<HistoryRecord> records) {
+  /** The records of the writes that share one version of a key. */
+  record Filed(List<HistoryRecord> records) {
     byte[] toBytes() {
       Buffer out = Records.scratch();
-      Wire.putNumber(out, position);
       HistoryForm.putRecords(out, records);
       return Records.written(out);
     }
@@ -158,8 +154,7 @@ final class HistoryLayout {
     }
 
     static Filed of(byte[] bytes, long version) {
-      Buffer in = new Buffer(bytes);
-      return new Filed(Wire.getNumber(in), HistoryForm.getRecords(in, version));
+      return new Filed(HistoryForm.getRecords(new Buffer(bytes), version));
     }
   }
 }

@@ -32,7 +32,7 @@ final class HistoryRequests {
   private final ShardState state;
   private final HistoryTables tables;
   private final Proposals proposals;
-  private final RangeReads reads;
+  private final RangeReads<RangeReads.Work> reads;
   private final Clock clock;
   private final BooleanSupplier leading;
 
@@ -45,7 +45,7 @@ final class HistoryRequests {
     this.state = state;
     this.tables = state.summary.history;
     this.proposals = proposals;
-    this.reads = new RangeReads(state, lockWaits, env);
+    this.reads = RangeReads.withCursor(state, lockWaits, env);
     this.clock = env.clock();
     this.leading = leading;
   }
@@ -79,7 +79,11 @@ final class HistoryRequests {
 
   /** Answers a query that wants no record. */
   Message settingOf(Key key) {
-    return page(tables.of(key.table()), null, new HistorySearch.Found(List.of(), false));
+    return page(
+        tables.of(key.table()).setting(),
+        horizonOf(key),
+        null,
+        new HistorySearch.Found(List.of(), false));
   }
 
   void read(Caller caller, HistoryQuery query, Supplier<Store.Reading> row) {
@@ -92,23 +96,29 @@ final class HistoryRequests {
             caller.reply(new MapIs(Tier.SHARDS, state.holdings.map()));
             return null;
           }
-          TableHistory table = tables.of(key.table());
+          TableHistory.Extent table = tables.of(key.table()).extent();
+          long horizonMillis = horizonOf(key);
           Store.Reading reading = query.wantsRow() ? row.get() : null;
           return new RangeReads.Work(
               HistoryLayout.ofKey(table.setting(), key),
               cursor -> {
                 HistorySearch.Found found = new HistorySearch(cursor).page(table, query);
-                return () -> caller.reply(page(table, reading, found));
+                return () -> caller.reply(page(table.setting(), horizonMillis, reading, found));
               });
         });
   }
 
+  private long horizonOf(Key key) {
+    return tables.of(key.table()).horizonAt(Math.max(clock.wallMillis(), state.summary.timeMillis));
+  }
+
   private Message page(
-      TableHistory table, Store.@Nullable Reading reading, HistorySearch.Found found) {
-    long horizonMillis = table.horizonAt(Math.max(clock.wallMillis(), state.summary.timeMillis));
+      HistorySetting setting,
+      long horizonMillis,
+      Store.@Nullable Reading reading,
+      HistorySearch.Found found) {
     return new HistoryRead(
-        new HistoryQuery.Page(
-            table.setting(), horizonMillis, reading, found.records(), found.more()),
+        new HistoryQuery.Page(setting, horizonMillis, reading, found.records(), found.more()),
         tables.inUse());
   }
 
@@ -126,23 +136,23 @@ final class HistoryRequests {
           if (caller.correctMap(request.map(), state.holdings)) {
             return null;
           }
-          List<TableHistory> all = tables.all();
+          List<TableHistory.Extent> all = tables.extents();
           Predicate<Key> own = key -> request.map().groupOf(key) == state.holdings.group();
           return new RangeReads.Work(
               mentionsOf(request.erased(), all),
               cursor -> {
                 Blank step =
                     new HistorySearch(cursor)
-                        .nextBlank(all, request.erased(), request.upToVersion(), own, mention);
+                        .nextBlank(all, request.erased(), request.upToLife(), own, mention);
                 return () -> blank(caller, request, step, mention.length == 0);
               });
         });
   }
 
-  private static Storage.KeyFilter mentionsOf(Key partner, List<TableHistory> tables) {
+  private static Storage.KeyFilter mentionsOf(Key partner, List<TableHistory.Extent> tables) {
     return Storage.KeyFilter.anyOf(
         tables.stream()
-            .map(TableHistory::setting)
+            .map(TableHistory.Extent::setting)
             .map(s -> HistoryLayout.inAnyPeriod(s, HistoryLayout.mentionsOf(s, 0, partner)))
             .toList());
   }
@@ -162,6 +172,6 @@ final class HistoryRequests {
     Attachment.Records attached = write.records();
     return attached != null
         && attached.records().stream()
-            .anyMatch(record -> record.hasArgumentOf(request.erased(), request.upToVersion()));
+            .anyMatch(record -> record.hasArgumentOf(request.erased(), request.upToLife()));
   }
 }

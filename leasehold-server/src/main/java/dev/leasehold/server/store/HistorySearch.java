@@ -35,14 +35,14 @@ final class HistorySearch {
   record Found(List<HistoryRecord> records, boolean more) {}
 
   /** Reads a page. A key's versions rise from each period to the next. */
-  Found page(TableHistory table, HistoryQuery query) {
+  Found page(TableHistory.Extent table, HistoryQuery query) {
     History.Id before = query.before();
     String name = query.key().name();
     long newest = before == null ? Long.MAX_VALUE : before.version();
     long erasedAt = erasedAt(query.key());
     List<HistoryRecord> page = new ArrayList<>();
     long bytes = 0;
-    for (long period : table.whole()) {
+    for (long period : table.periods()) {
       byte[] prefix = HistoryLayout.filedOf(table.setting(), period, name);
       cursor.seek(HistoryLayout.filedKey(table.setting(), period, name, newest));
       for (byte[] key = keyIn(prefix); key != null; key = nextIn(prefix)) {
@@ -70,20 +70,23 @@ final class HistorySearch {
   private long erasedAt(Key key) {
     byte[] mark = HistoryLayout.erasureKey(key);
     cursor.seek(mark);
-    return keyIn(mark) == null ? 0 : HistoryLayout.versionIn(cursor.value());
+    return keyIn(mark) == null ? 0 : HistoryLayout.numberIn(cursor.value());
   }
 
   /** Returns the next step in erasing a key's arguments. It has no mention if none is left. */
   Blank nextBlank(
-      List<TableHistory> tables, Key erased, long upToVersion, Predicate<Key> own, byte[] from) {
-    Blank step = new Blank(erased, upToVersion, new ArrayList<>());
-    for (TableHistory table : tables) {
-      for (long period : table.whole()) {
+      List<TableHistory.Extent> tables,
+      Key erased,
+      long upToLife,
+      Predicate<Key> own,
+      byte[] from) {
+    Blank step = new Blank(erased, upToLife, new ArrayList<>());
+    for (TableHistory.Extent table : tables) {
+      for (long period : table.periods()) {
         byte[] prefix = HistoryLayout.mentionsOf(table.setting(), period, erased);
         cursor.seek(Arrays.mismatch(from, prefix) == prefix.length ? from : prefix);
         for (byte[] key = keyIn(prefix); key != null; key = nextIn(prefix)) {
-          if (HistoryLayout.versionIn(cursor.value()) <= upToVersion
-              && own.test(Place.of(key).key())) {
+          if (HistoryLayout.numberIn(cursor.value()) <= upToLife && own.test(Place.of(key).key())) {
             step.mentions().add(key);
           }
           if (step.mentions().size() == MOST_MENTIONS) {
@@ -96,13 +99,16 @@ final class HistorySearch {
   }
 
   /** Returns the next step in deleting what erasures hide. It is empty if nothing is left. */
-  Scrub nextScrub(List<TableHistory> tables, RangeMap map, int shard) {
+  Scrub nextScrub(List<TableHistory.Extent> tables, RangeMap map, int shard) {
     Scrub step = new Scrub(map.version(), new ArrayList<>(), new ArrayList<>());
     for (Entry mark : marks(key -> map.groupOf(key) == shard)) {
       Key key = Records.keyOf(mark.key());
-      for (TableHistory table : tables) {
+      long erasedAt = HistoryLayout.numberIn(mark.value());
+      for (TableHistory.Extent table : tables) {
         if (table.setting().table().equals(key.table())) {
-          addOlder(table, key.name(), HistoryLayout.versionIn(mark.value()), step.records());
+          addOlder(table, key.name(), erasedAt, step.records());
+        } else if (table.mayHold(key.table())) {
+          addOlderEntries(table, key, erasedAt, step.records());
         }
       }
       if (step.records().size() >= MOST_SCRUBBED) {
@@ -128,9 +134,9 @@ final class HistorySearch {
   }
 
   /** Adds the keys of a name's records from before a version, and those of their mentions. */
-  private void addOlder(TableHistory table, String name, long erasedAt, List<byte[]> keys) {
+  private void addOlder(TableHistory.Extent table, String name, long erasedAt, List<byte[]> keys) {
     HistorySetting setting = table.setting();
-    for (long period : table.whole()) {
+    for (long period : table.periods()) {
       byte[] prefix = HistoryLayout.filedOf(setting, period, name);
       cursor.seek(HistoryLayout.filedKey(setting, period, name, erasedAt - 1));
       for (byte[] key = keyIn(prefix); key != null; key = nextIn(prefix)) {
@@ -144,6 +150,27 @@ final class HistorySearch {
                 partner ->
                     keys.add(
                         HistoryLayout.mentionKey(setting, period, partner.key(), name, version)));
+      }
+    }
+  }
+
+  /** Adds the keys of a key's entries in a feed from before a version, and of their locators. */
+  private void addOlderEntries(
+      TableHistory.Extent feed, Key key, long erasedAt, List<byte[]> keys) {
+    for (long period : feed.periods()) {
+      byte[] first = FeedLayout.locatorKey(feed.setting(), period, key, 0);
+      byte[] prefix = Arrays.copyOf(first, first.length - Long.BYTES);
+      cursor.seek(first);
+      for (byte[] locator = keyIn(prefix);
+          locator != null
+              && FeedLayout.versionOf(locator) < erasedAt
+              && keys.size() < MOST_SCRUBBED;
+          locator = nextIn(prefix)) {
+        long serial = HistoryLayout.numberIn(cursor.value());
+        keys.add(locator);
+        keys.add(
+            FeedLayout.entryKey(
+                feed.setting(), period, serial, key, FeedLayout.versionOf(locator)));
       }
     }
   }

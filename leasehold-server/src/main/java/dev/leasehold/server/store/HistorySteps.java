@@ -14,9 +14,15 @@ final class HistorySteps {
 
   private HistorySteps() {}
 
-  /** Makes every table {@link TableHistory#aged}, by the leader's clock and the shard's time. */
+  /**
+   * Makes every table's periods older.
+   *
+   * @param elapsedMillis how much time has surely passed since this leader's last such step, or
+   *     since it began to lead
+   * @param mayDrop false while the shard is sending keys to another
+   */
   @Tag(199)
-  record Age(@Fixed long wallMillis) implements Message {}
+  record Age(long elapsedMillis, @Fixed long wallMillis, boolean mayDrop) implements Message {}
 
   /**
    * Deletes records that erasures hide, and then the marks that hide no more. It does nothing if
@@ -29,5 +35,5 @@ final class HistorySteps {
 
   /** Takes an erased key's arguments out of the records that these mentions name. */
   @Tag(201)
-  record Blank(Key erased, long upToVersion, List<byte[]> mentions) implements Message {}
+  record Blank(Key erased, long upToLife, List<byte[]> mentions) implements Message {}
 }

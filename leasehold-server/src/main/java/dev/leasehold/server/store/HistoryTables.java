@@ -2,34 +2,68 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
-import dev.leasehold.store.HistorySetting;
+import dev.leasehold.server.store.HistorySteps.Age;
+import dev.leasehold.store.Feeds;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** History's part of a shard's {@link Summary}. Moves and backups carry it, and merge it. */
+/**
+ * The part of history and feeds in a shard's {@link Summary}. Moves and backups carry it, and merge
+ * it.
+ */
 final class HistoryTables {
+  private static final int SERIAL_BITS_IN_MILLISECOND = 16;
+  private static final long LATEST_MILLIS = Long.MAX_VALUE >> (SERIAL_BITS_IN_MILLISECOND + 1);
+
+  private static final int HAS_MERGED = 1;
+  private static final int HAS_ARRIVALS = 2;
+
+  /** By the name of the table, or of the feed. */
   private final Map<String, TableHistory> tables = new LinkedHashMap<>();
 
-  /**
-   * Counts what has been filed. It does not fall when keys move, so it orders the commits of any
-   * range of keys across all the shards that have had it.
-   */
-  private long position;
+  /** Those of them that are feeds of changes, by their tables' names. */
+  private final Map<String, TableHistory> changes = new HashMap<>();
 
-  /** Whether a member has ever begun to turn history on. If not, no shard has a record. */
+  /**
+   * The serial of the last entry of any feed. It does not fall when keys move, so it orders the
+   * commits of any range of keys across all the shards that have had it.
+   */
+  private long lastSerial;
+
+  private Arrivals arrivals = new Arrivals();
+
+  /** Whether periods have come that may have been open in the time which a leader is counting. */
+  private boolean hasMerged;
+
+  /**
+   * Whether a member has ever begun to turn history or a feed on, or an event has come here. If
+   * not, no shard has a record of history.
+   */
   boolean inUse() {
     return !tables.isEmpty();
   }
 
   boolean keepsAny() {
-    return tables.values().stream().anyMatch(table -> table.setting().isOn());
+    return allKept().stream().anyMatch(table -> !Feeds.isFeed(table.setting().table()));
+  }
+
+  /** Whether history or any feed may hold something of a table's keys. */
+  boolean mayHold(String table) {
+    return allKept().stream().anyMatch(kept -> kept.extent().mayHold(table));
+  }
+
+  /** Returns the name of a table's feed of changes, if that is on. */
+  @Nullable String changesOf(String table) {
+    TableHistory feed = changes.isEmpty() ? null : changes.get(table);
+    return feed != null && feed.setting().isOn() ? feed.setting().table() : null;
   }
 
   TableHistory of(String table) {
     TableHistory known = tables.get(table);
-    return known == null ? TableHistory.starting(HistorySetting.none(table)) : known;
+    return known == null ? new TableHistory(Feeds.firstSetting(table)) : known;
   }
 
   /** Returns a table's state if it keeps its history. */
@@ -42,32 +76,87 @@ final class HistoryTables {
     return List.copyOf(tables.values());
   }
 
-  void replace(TableHistory table) {
-    tables.put(table.setting().table(), table);
+  /** Returns a table's state, in order to change it. */
+  TableHistory open(String table) {
+    TableHistory known = tables.get(table);
+    return known == null ? add(of(table)) : known;
   }
 
-  long nextPosition() {
-    return ++position;
+  private TableHistory add(TableHistory table) {
+    tables.put(table.setting().table(), table);
+    String source = Feeds.tableOf(table.setting().table());
+    if (source != null) {
+      changes.put(source, table);
+    }
+    return table;
+  }
+
+  /** Returns the states of the histories and feeds that are on. */
+  List<TableHistory> allKept() {
+    return tables.values().stream().filter(table -> table.setting().isOn()).toList();
+  }
+
+  List<TableHistory.Extent> extents() {
+    return allKept().stream().map(TableHistory::extent).toList();
+  }
+
+  void age(Age step, long shardMillis) {
+    long elapsedMillis = hasMerged ? 0 : step.elapsedMillis();
+    hasMerged = false;
+    allKept().forEach(table -> table.age(elapsedMillis, step.wallMillis(), shardMillis));
+  }
+
+  long lastSerial() {
+    return lastSerial;
+  }
+
+  Arrivals arrivals() {
+    return arrivals;
+  }
+
+  /**
+   * Serials keep up with the entries' times, so that a shard on an older disk repeats none. That
+   * protects a reader whose {@link Arrivals} are no longer kept.
+   */
+  long nextSerial(long member, long timeMillis) {
+    long least = Math.max(0, Math.min(timeMillis, LATEST_MILLIS)) << SERIAL_BITS_IN_MILLISECOND;
+    lastSerial = Math.max(lastSerial + 1, least);
+    arrivals.filed(member, lastSerial);
+    return lastSerial;
   }
 
   void merge(HistoryTables other) {
-    other.tables.forEach((name, table) -> tables.merge(name, table, TableHistory::merge));
-    position = Math.max(position, other.position);
+    other.tables.forEach((name, table) -> open(name).merge(table));
+    hasMerged |= other.inUse();
+    lastSerial = Math.max(lastSerial, other.lastSerial);
+    // Cursors come with the keys, and another shard's serials say nothing of these arrivals.
+    arrivals = new Arrivals();
   }
 
   static void put(Buffer out, HistoryTables history) {
-    Wire.putList(out.writeLong(history.position), history.tables.values(), TableHistory::put);
+    boolean hasArrivals = history.arrivals.newestMember() != 0;
+    out.writeLong(history.lastSerial);
+    out.writeByte((history.hasMerged ? HAS_MERGED : 0) | (hasArrivals ? HAS_ARRIVALS : 0));
+    if (hasArrivals) {
+      Arrivals.put(out, history.arrivals);
+    }
+    Wire.putList(out, history.tables.values(), TableHistory::put);
   }
 
   static HistoryTables get(Buffer in) {
     HistoryTables history = new HistoryTables();
-    history.position = in.readLong();
-    Wire.getList(in, TableHistory::get).forEach(history::replace);
+    history.lastSerial = in.readLong();
+    int flags = in.readUnsignedByte();
+    history.hasMerged = (flags & HAS_MERGED) != 0;
+    if ((flags & HAS_ARRIVALS) != 0) {
+      history.arrivals = Arrivals.get(in);
+    }
+    Wire.getList(in, TableHistory::get).forEach(history::add);
     return history;
   }
 
   @Override
   public String toString() {
-    return tables.values() + " at " + position;
+    return tables.values() + " at " + lastSerial;
   }
 }

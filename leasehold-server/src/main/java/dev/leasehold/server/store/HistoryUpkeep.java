@@ -2,17 +2,25 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.server.store.HistorySteps.Age;
 import dev.leasehold.server.store.HistorySteps.Scrub;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** A leader's background work on history: it drops old periods, and deletes what erasures hide. */
+/**
+ * A leader's background work on history and feeds: it drops old periods, and deletes what erasures
+ * hide.
+ */
 final class HistoryUpkeep {
+  private static final long LONGEST_AGE_GAP_MILLIS = 10_000;
+  private static final int AGES_IN_PERIOD = 16;
+
   private final ShardState state;
   private final Proposals proposals;
   private final Env env;
   private final BooleanSupplier leading;
+  private long agedNanos;
   private boolean aging;
   private boolean scrubbing;
 
@@ -21,30 +29,53 @@ final class HistoryUpkeep {
     this.proposals = proposals;
     this.env = env;
     this.leading = leading;
+    this.agedNanos = env.clock().nanos();
     // This replica may have led before, and lost the step that was to delete what it had found.
     state.history.mayHaveMarks = true;
+  }
+
+  /** Whether an erasure may still hide records that have not been deleted. */
+  boolean mayHaveMarks() {
+    return scrubbing || state.history.mayHaveMarks;
   }
 
   void run() {
     if (!state.summary.history.inUse() || state.summary.loading) {
       return;
     }
-    // A slow clock must not date the end of a period before the records in it.
-    Age age = new Age(Math.max(env.clock().wallMillis(), state.history.lastRecordMillis));
-    if (!aging && state.history.isDue(age)) {
-      aging = true;
-      proposals.propose(age, outcome -> aging = false);
+    if (!aging && millisSinceAge() >= ageGapMillis()) {
+      age();
     }
     if (!scrubbing && state.history.mayHaveMarks) {
       scrub();
     }
   }
 
+  private long millisSinceAge() {
+    return (env.clock().nanos() - agedNanos) / Timing.MILLISECOND_NANOS;
+  }
+
+  private long ageGapMillis() {
+    return state.summary.history.allKept().stream()
+        .mapToLong(table -> Math.min(LONGEST_AGE_GAP_MILLIS, table.periodMillis() / AGES_IN_PERIOD))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private void age() {
+    long elapsedMillis = Timing.surelyWithin(millisSinceAge());
+    agedNanos = env.clock().nanos();
+    aging = true;
+    proposals.propose(
+        new Age(elapsedMillis, env.clock().wallMillis(), !state.history.isBeingCopied),
+        outcome -> aging = false);
+  }
+
   private void scrub() {
     scrubbing = !proposals.isFull() && !state.storage.congested() && !state.holdings.isSealed();
     state.history.mayHaveMarks = !scrubbing;
     if (scrubbing) {
-      List<TableHistory> tables = state.summary.history.all();
+      List<TableHistory.Extent> tables = state.summary.history.extents();
       RangeMap map = state.holdings.map();
       int shard = state.holdings.group();
       Tasks.then(

@@ -4,6 +4,8 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.CommitForm;
+import dev.leasehold.internal.shard.FeedMessages.ReadFeed;
 import dev.leasehold.internal.shard.HistoryMessages.EraseArguments;
 import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
 import dev.leasehold.internal.shard.HistoryMessages.ListHistory;
@@ -17,6 +19,9 @@ import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.shard.TimerMessages.ExpectTimers;
+import dev.leasehold.internal.shard.TimerMessages.ReadDueTimers;
+import dev.leasehold.internal.shard.TimerMessages.ReadKeyTimers;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.fence.FenceMessages.AskFence;
@@ -75,6 +80,8 @@ final class Leader implements Leadership {
   private final Scans scans;
   private final HistoryRequests history;
   private final HistoryUpkeep historyUpkeep;
+  private final FeedRequests feeds;
+  private final TimerRequests timers;
 
   private final Claims waitingClaims = new Claims();
 
@@ -120,6 +127,8 @@ final class Leader implements Leadership {
     this.scans = new Scans(state, lockWaits, env);
     this.history = new HistoryRequests(state, proposals, lockWaits, env, () -> leading);
     this.historyUpkeep = new HistoryUpkeep(state, proposals, env, () -> leading);
+    this.feeds = new FeedRequests(state, historyUpkeep, lockWaits, env);
+    this.timers = new TimerRequests(state, lockWaits, env);
     this.upkeep = new Upkeep(state, proposals, env, retention, () -> leading);
     this.backups = new BackupSource(state, proposals, attempts, env);
     long now = env.clock().nanos();
@@ -134,7 +143,8 @@ final class Leader implements Leadership {
         new Figure(
             "store_busy_total",
             "Requests turned away because the log or the database was backed up",
-            turnedAway));
+            turnedAway),
+        feeds.figure());
   }
 
   void handle(Caller caller, Message request) {
@@ -142,7 +152,7 @@ final class Leader implements Leadership {
       fence(caller, request);
     } else if (awaitsFence() && !(request instanceof Survey)) {
       caller.busy();
-    } else if (bringsHistory(request) && !log.level().has(Level.V0_9)) {
+    } else if (!log.level().has(Level.V0_9) && bringsAttachments(request)) {
       caller.busy();
     } else if (request instanceof Reshaping reshaping) {
       reshape(caller, reshaping);
@@ -171,6 +181,14 @@ final class Leader implements Leadership {
       queries.add(caller, () -> scans.add(caller, scan));
     } else if (request instanceof ReadHistory read) {
       readHistory(caller, read.query());
+    } else if (request instanceof ReadFeed read) {
+      queries.add(caller, () -> feeds.read(caller, read.query()));
+    } else if (request instanceof ReadDueTimers read) {
+      queries.add(caller, () -> timers.readDue(caller, read));
+    } else if (request instanceof ReadKeyTimers read) {
+      queries.add(caller, () -> timers.readOfKey(caller, read.query()));
+    } else if (request instanceof ExpectTimers expect) {
+      timers.expect(caller, expect);
     } else if (request instanceof ListHistory list) {
       queries.add(caller, () -> history.list(caller, list));
     } else if (proposals.isFull() || state.storage.congested()) {
@@ -233,12 +251,16 @@ final class Leader implements Leadership {
   }
 
   /**
-   * Every other step about history follows one of these, so only they wait for the group's level.
+   * Every other step about history, feeds or timers follows one of these, so only they wait for the
+   * group's level.
    */
-  private static boolean bringsHistory(Message request) {
+  private static boolean bringsAttachments(Message request) {
     return request instanceof KeepHistory
         || request instanceof LoadHistory
-        || request instanceof ExpectHistory;
+        || request instanceof ExpectHistory
+        || request instanceof ExpectTimers
+        || (request instanceof CommitWrites writes && !CommitForm.canDetach(writes.commit()))
+        || (request instanceof Prepare prepare && !CommitForm.canDetach(prepare.part()));
   }
 
   private void readHistory(Caller caller, HistoryQuery query) {
@@ -431,6 +453,8 @@ final class Leader implements Leadership {
     rowReads.endTurn();
     scans.endTurn();
     history.endTurn();
+    feeds.endTurn();
+    timers.endTurn();
     proposals.endTurn();
 
     return Math.min(moreQueries ? now : choresNanos, Math.min(movesNanos, rpc.endTurn()));

@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.replication.Role;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +80,29 @@ public final class MemoryStorage implements Storage {
               @Override
               public void next() {
                 at = records.higherKey(at);
+              }
+            }));
+  }
+
+  @Override
+  public <T> CompletableFuture<T> readSorted(Index index, Function<Sorted, T> reader) {
+    return CompletableFuture.completedFuture(
+        reader.apply(
+            new Sorted() {
+              @Override
+              public byte @Nullable [] get(byte[] key) {
+                Invariant.check(Records.indexOf(key) == index, "a reader keeps to its index");
+                return records.get(key);
+              }
+
+              @Override
+              public void forEach(byte[] from, byte[] to, Predicate<Entry> goOn) {
+                Invariant.check(Records.indexOf(from) == index, "a reader keeps to its index");
+                for (Map.Entry<byte[], byte[]> record : records.subMap(from, to).entrySet()) {
+                  if (!goOn.test(new Entry(record.getKey(), record.getValue()))) {
+                    return;
+                  }
+                }
               }
             }));
   }

@@ -9,73 +9,111 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's queue of reads of ranges: of scans, or of history. One batch at a time is read in the
- * background, so they cannot crowd it.
+ * A leader's queue of reads of ranges: of scans, history, feeds or timers. One batch at a time is
+ * read in the background, so they cannot crowd it.
+ *
+ * @param <W> one request's part in the background
  */
-final class RangeReads {
+final class RangeReads<W> {
   private static final int MOST_WAITING = 1024;
   private static final int MOST_IN_BATCH = 16;
 
   /**
-   * One request's part in the background.
+   * The part of a request that reads with a cursor.
    *
    * @param few the only records that it looks at, or null if it may look at many
    * @param reader its result runs on the role's thread again
    */
   record Work(Storage.@Nullable KeyFilter few, Function<Storage.Cursor, Runnable> reader) {}
 
+  /** The part of a request that reads an index. Its result runs on the role's thread again. */
+  @FunctionalInterface
+  interface SortedWork {
+    Runnable read(Storage.Sorted records);
+  }
+
   /** One request. */
   @FunctionalInterface
-  interface Read {
+  interface Read<W> {
     /**
      * Runs on the role's thread, at the moment that the cursor will show. No move is sealed then.
      * It returns null if it has answered the caller.
      */
-    @Nullable Work begin();
+    @Nullable W begin();
   }
 
-  private record Waiting(Caller caller, Read read) {}
+  private record Waiting<W>(Caller caller, Read<W> read) {}
 
   private final ShardState state;
   private final LockWaits lockWaits;
   private final Env env;
-  private final Queue<Waiting> waiting = new ArrayDeque<>();
+  private final Function<List<W>, CompletableFuture<List<Runnable>>> background;
+  private final Queue<Waiting<W>> waiting = new ArrayDeque<>();
   private final Set<Caller> callers = new HashSet<>();
   private boolean reading;
 
-  RangeReads(ShardState state, LockWaits lockWaits, Env env) {
+  private RangeReads(
+      ShardState state,
+      LockWaits lockWaits,
+      Env env,
+      Function<List<W>, CompletableFuture<List<Runnable>>> background) {
+    this.background = background;
     this.state = state;
     this.lockWaits = lockWaits;
     this.env = env;
   }
 
+  static RangeReads<Work> withCursor(ShardState state, LockWaits lockWaits, Env env) {
+    return new RangeReads<>(state, lockWaits, env, batch -> read(state.storage, batch));
+  }
+
+  private static CompletableFuture<List<Runnable>> read(Storage storage, List<Work> batch) {
+    Function<Storage.Cursor, List<Runnable>> reader =
+        cursor -> batch.stream().map(work -> work.reader.apply(cursor)).toList();
+    List<Storage.KeyFilter> filters =
+        batch.stream().map(Work::few).filter(Objects::nonNull).toList();
+    return filters.size() == batch.size()
+        ? storage.readFew(Storage.KeyFilter.anyOf(filters), reader)
+        : storage.read(reader);
+  }
+
+  static RangeReads<SortedWork> in(
+      Storage.Index index, ShardState state, LockWaits lockWaits, Env env) {
+    return new RangeReads<>(
+        state,
+        lockWaits,
+        env,
+        batch ->
+            state.storage.readSorted(
+                index, records -> batch.stream().map(work -> work.read(records)).toList()));
+  }
+
   /**
    * Takes a request that came before this replica last made sure that it leads.
    *
-   * @param matters the writes that it must see
+   * @param matters the prepared writes that it must see, or null for none. To wait for one for long
+   *     is to abort it.
    */
-  void add(Caller caller, Predicate<Commit.Write> matters, Read read) {
+  void add(Caller caller, @Nullable Predicate<Commit.Write> matters, Read<W> read) {
     if (callers.size() >= MOST_WAITING || state.summary.loading) {
       caller.busy();
     } else if (callers.add(caller)) {
       // A prepared write may have been acknowledged already. One prepared from now on was not.
       Queue<Attempt> blockers = new ArrayDeque<>();
-      state.summary.prepared.forEach(
-          (attempt, part) -> {
-            if (part.writes().stream().anyMatch(matters)) {
-              blockers.add(attempt);
-            }
-          });
-      queueAfter(blockers, new Waiting(caller, read));
+      if (matters != null) {
+        blockers.addAll(state.attemptsWith(matters));
+      }
+      queueAfter(blockers, new Waiting<>(caller, read));
     }
   }
 
-  private void queueAfter(Queue<Attempt> blockers, Waiting next) {
+  private void queueAfter(Queue<Attempt> blockers, Waiting<W> next) {
     while (!blockers.isEmpty() && !state.summary.prepared.containsKey(blockers.peek())) {
       blockers.remove();
     }
@@ -92,10 +130,10 @@ final class RangeReads {
       return;
     }
     List<Caller> askers = new ArrayList<>();
-    List<Work> batch = new ArrayList<>();
+    List<W> batch = new ArrayList<>();
     while (batch.size() < MOST_IN_BATCH && !waiting.isEmpty()) {
-      Waiting next = waiting.remove();
-      Work work = next.read.begin();
+      Waiting<W> next = waiting.remove();
+      W work = next.read.begin();
       if (work == null) {
         callers.remove(next.caller);
       } else {
@@ -107,14 +145,8 @@ final class RangeReads {
       return;
     }
     reading = true;
-    Function<Storage.Cursor, List<Runnable>> reader =
-        cursor -> batch.stream().map(work -> work.reader.apply(cursor)).toList();
-    List<Storage.KeyFilter> filters =
-        batch.stream().map(Work::few).filter(Objects::nonNull).toList();
     Tasks.then(
-        filters.size() == batch.size()
-            ? state.storage.readFew(Storage.KeyFilter.anyOf(filters), reader)
-            : state.storage.read(reader),
+        background.apply(batch),
         env,
         answers -> {
           reading = false;

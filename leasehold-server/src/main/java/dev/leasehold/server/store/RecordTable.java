@@ -4,10 +4,10 @@ import dev.leasehold.server.store.Storage.Entry;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,8 @@ final class RecordTable {
   private static final int KEY = 12;
 
   private final long seed;
-  private final List<byte[]> slabs = new ArrayList<>(List.of(new byte[FIRST_SLAB_BYTES]));
+  private final byte[][] slabs = new byte[MOST_SLABS][];
+  private int slabCount = 1;
 
   /** Each slot is zero, or holds a hash that is not zero, a slab's number and an offset in it. */
   private long[] slots;
@@ -54,6 +55,7 @@ final class RecordTable {
   /** The seed varies the hash, so that nobody can choose keys that collide. */
   RecordTable(long seed, int expectedRecords) {
     this.seed = seed;
+    this.slabs[0] = new byte[FIRST_SLAB_BYTES];
     this.slots = new long[Integer.highestOneBit(Math.max(expectedRecords, 8)) * 4];
   }
 
@@ -77,13 +79,25 @@ final class RecordTable {
   }
 
   void put(byte[] key, byte[] value) {
+    put(key, value, false);
+  }
+
+  /**
+   * Puts a record where none has been, and returns that place. If its key is put in no other way,
+   * the record never changes, and a thread that is handed the place may read it.
+   */
+  int putAnew(byte[] key, byte[] value) {
+    return put(key, value, true);
+  }
+
+  private int put(byte[] key, byte[] value, boolean anew) {
     int hash = hash(key);
     int index = find(key, hash);
     long slot = slots[index];
     if (slot == 0) {
       size++;
     }
-    if (slot == 0 || field(slot, VALUE_ROOM) < value.length) {
+    if (slot == 0 || anew || field(slot, VALUE_ROOM) < value.length) {
       // A row's ledger makes it a little longer or shorter with each commit.
       slot = (long) hash << Integer.SIZE | allocate(key, value.length + value.length / 16);
       slots[index] = slot;
@@ -93,6 +107,29 @@ final class RecordTable {
     if (size > slots.length / 4 * 3) {
       grow();
     }
+    return (int) slot;
+  }
+
+  byte[] keyAt(int place) {
+    return key(place);
+  }
+
+  byte[] valueAt(int place) {
+    return value(place);
+  }
+
+  /** Compares the key at a place with another. */
+  int compareAt(int place, byte[] key) {
+    int start = offset(place) + KEY;
+    int end = start + field(place, KEY_LENGTH);
+    return Arrays.compareUnsigned(slab(place), start, end, key, 0, key.length);
+  }
+
+  /** Returns places in the order of their keys, and those of one key with the oldest first. */
+  int[] inOrder(IntStream places) {
+    long[] order = places.mapToLong(Integer::toUnsignedLong).toArray();
+    sort(order, 0, order.length, 0);
+    return Arrays.stream(order).mapToInt(place -> (int) place).toArray();
   }
 
   /**
@@ -213,13 +250,13 @@ final class RecordTable {
 
   private long allocate(byte[] key, int valueRoom) {
     int length = KEY + key.length + valueRoom;
-    byte[] slab = slabs.get(slabs.size() - 1);
+    byte[] slab = slabs[slabCount - 1];
     if (length > slab.length - usedInLastSlab) {
-      if (slabs.size() == MOST_SLABS) {
+      if (slabCount == MOST_SLABS) {
         throw new IllegalStateException("A record table has grown to " + bytes() + " bytes");
       }
       slab = new byte[Math.max(length, Math.min(2 * slab.length, LARGEST_SLAB_BYTES))];
-      slabs.add(slab);
+      slabs[slabCount++] = slab;
       slabBytes += slab.length;
       usedInLastSlab = 0;
     }
@@ -228,7 +265,7 @@ final class RecordTable {
     INT.set(slab, offset + KEY_LENGTH, key.length);
     INT.set(slab, offset + VALUE_ROOM, valueRoom);
     System.arraycopy(key, 0, slab, offset + KEY, key.length);
-    return (slabs.size() - 1L) << OFFSET_BITS | offset;
+    return (slabCount - 1L) << OFFSET_BITS | offset;
   }
 
   private void grow() {
@@ -286,7 +323,7 @@ final class RecordTable {
   }
 
   private byte[] slab(long slot) {
-    return slabs.get((int) slot >>> OFFSET_BITS);
+    return slabs[(int) slot >>> OFFSET_BITS];
   }
 
   private static int offset(long slot) {

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * 2 issue-time key request-id   an archived receipt; the expired ones form one range
  * 3 period key name             the issue time of a caller's id; see {@link NameIndex}
  * 4, 5                          history; see {@link HistoryLayout}
+ * 6, 9                          feeds; see {@link FeedLayout}
+ * 7, 8                          timers; see {@link TimerLayout}
  * </pre>
  */
 final class Records {
@@ -33,11 +35,20 @@ final class Records {
   static final byte[] RECEIPTS = {2};
   static final byte[] NAMES = {3};
 
-  /** The end of the keys and receipts. Moves and backups carry those, and then the history. */
+  /**
+   * The end of the keys and receipts. Moves and backups carry those, and then what was attached.
+   */
   static final byte[] END = NAMES;
 
   static final byte[] HISTORY = {4};
   static final byte[] HISTORY_END = {6};
+  static final byte[] FEED_ENTRIES = {6};
+  static final byte[] TIMER_NAMES = {7};
+  static final byte[] TIMER_QUEUES = {8};
+  static final byte[] FEED_LOCATORS = {9};
+
+  /** The end of what commits attach: history, feeds and timers. */
+  static final byte[] ATTACHED_END = {10};
 
   private static final byte CLAIM = 0;
   private static final byte ROW = 1;
@@ -133,6 +144,15 @@ final class Records {
     return recordKey[0] == HISTORY[0];
   }
 
+  /** Returns the index in which a record is, if any. A feed's reader needs the erasures too. */
+  static Storage.@Nullable Index indexOf(byte[] recordKey) {
+    byte kind = recordKey[0];
+    if (kind == FEED_ENTRIES[0] || kind == HistoryLayout.ERASURES[0]) {
+      return Storage.Index.FEEDS;
+    }
+    return kind == TIMER_NAMES[0] || kind == TIMER_QUEUES[0] ? Storage.Index.TIMERS : null;
+  }
+
   /** Whether a move or a backup that has come to this key is past the keys and receipts. */
   static boolean hasReachedHistory(byte[] cursor) {
     return Arrays.compareUnsigned(cursor, HISTORY) >= 0;
@@ -140,7 +160,7 @@ final class Records {
 
   /** Returns where a move or a backup stops reading from this key. */
   static byte[] endFrom(byte[] cursor) {
-    return hasReachedHistory(cursor) ? HISTORY_END : END;
+    return hasReachedHistory(cursor) ? ATTACHED_END : END;
   }
 
   private static boolean isOfKind(byte[] recordKey, byte kind) {
@@ -151,6 +171,10 @@ final class Records {
   static Key keyOf(byte[] recordKey) {
     if (isHistory(recordKey)) {
       return HistoryLayout.Place.of(recordKey).key();
+    } else if (FeedLayout.holds(recordKey)) {
+      return FeedLayout.keyOf(recordKey);
+    } else if (TimerLayout.holds(recordKey)) {
+      return TimerLayout.keyOf(recordKey);
     }
     int prefix = recordKey[0] == RECEIPTS[0] ? 1 + Long.BYTES : 1;
     return Encodings.getKey(new Buffer(recordKey).skipBytes(prefix));

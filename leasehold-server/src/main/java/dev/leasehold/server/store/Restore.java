@@ -61,7 +61,7 @@ final class Restore {
     long jump = ageMillis * VERSIONS_PER_MILLISECOND;
     List<Integer> unfinished = unfinished(origin);
     load(unfinished, shard -> new Load(origin.id(), List.of(), Load.Stage.ADD, 0, 0));
-    if (checked.floors().history.inUse()) {
+    if (checked.floors().hasAttached()) {
       loadHistory(unfinished, new LoadHistory(origin.id(), checked.floors().history));
     }
     // A backup that 0.3.0 wrote holds patches.
@@ -99,7 +99,9 @@ final class Restore {
       load(which, shard -> request);
     } catch (IOException e) {
       throw new IOException(
-          "The backup has history, so every server must run 0.9.0 or later. " + e.getMessage(), e);
+          "The backup has history, feeds or timers, so every server must run 0.9.0 or later. "
+              + e.getMessage(),
+          e);
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
 
@@ -64,6 +65,8 @@ public final class RocksStorage implements Storage {
   private CompletableFuture<?> lastDrain = CompletableFuture.completedFuture(null);
 
   private RecordTable buffer = new RecordTable(ThreadLocalRandom.current().nextLong(), 0);
+  private final List<SortedReads> indexes =
+      Stream.of(Index.values()).map(index -> new SortedReads(index, buffer)).toList();
   private final List<Database.Range> expired = new ArrayList<>();
   private Database database;
   private long checkpoints;
@@ -139,7 +142,12 @@ public final class RocksStorage implements Storage {
 
   @Override
   public void put(byte[] key, byte[] value) {
-    buffer.put(key, value);
+    Index index = Records.indexOf(key);
+    if (index == null) {
+      buffer.put(key, value);
+    } else {
+      indexes.get(index.ordinal()).put(key, value);
+    }
     if (buffer.bytes() != countedBytes) {
       count();
       database.limit(backlog.diskBytesPerSecond());
@@ -195,7 +203,7 @@ public final class RocksStorage implements Storage {
     List<Database.Range> ranges = List.copyOf(expired);
     count();
     frozen.add(0, full);
-    buffer = full.successor();
+    Runnable forgetSorted = replaceBuffer();
     countedBytes = 0;
     expired.clear();
     freed.add(
@@ -203,6 +211,7 @@ public final class RocksStorage implements Storage {
             full.bytes(),
             () -> {
               database.write(full.entries().peek(this::keep).iterator(), ranges);
+              forgetSorted.run();
               return frozen.remove(full);
             }));
     if (flush) {
@@ -215,6 +224,13 @@ public final class RocksStorage implements Storage {
                 return true;
               });
     }
+  }
+
+  /** Starts an empty buffer, and returns the task that takes the last one out of the indexes. */
+  private Runnable replaceBuffer() {
+    buffer = buffer.successor();
+    List<Runnable> tasks = indexes.stream().map(index -> index.follow(buffer)).toList();
+    return () -> tasks.forEach(Runnable::run);
   }
 
   /** Gives the worker its next task, which frees so many bytes of buffers. */
@@ -280,6 +296,11 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
+  public <T> CompletableFuture<T> readSorted(Index index, Function<Sorted, T> reader) {
+    return indexes.get(index.ordinal()).read(database, reader);
+  }
+
+  @Override
   public long bytesIn(byte[] from, byte[] to) {
     return database.bytesIn(new Database.Range(from, to));
   }
@@ -335,9 +356,10 @@ public final class RocksStorage implements Storage {
     CheckpointSeal.check(directory);
     prefetcher.leaveDatabase();
     lastSearch.join();
+    indexes.forEach(SortedReads::leaveDatabase);
     lastDrain.join();
     resident.clear();
-    buffer = buffer.successor();
+    replaceBuffer().run();
     count();
     expired.clear();
     // On the worker, since a scan may still be using the old database.
@@ -366,6 +388,7 @@ public final class RocksStorage implements Storage {
       prefetcher.close();
       lastSearch.join();
       searcher.shutdown();
+      indexes.forEach(SortedReads::close);
       lastDrain
           .handleAsync((result, failure) -> database, worker)
           .thenAccept(Database::close)

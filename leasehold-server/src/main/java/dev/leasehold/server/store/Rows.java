@@ -130,7 +130,7 @@ final class Rows {
         storage.delete(Records.patchKey(claimKey));
       }
       archive.write(write);
-      history.write(write);
+      history.write(commit.member(), write);
     }
     audit.committed(index, commit);
   }

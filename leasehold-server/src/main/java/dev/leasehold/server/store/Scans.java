@@ -9,11 +9,11 @@ import dev.leasehold.store.Scan;
 /** A leader's scans. */
 final class Scans {
   private final Holdings holdings;
-  private final RangeReads reads;
+  private final RangeReads<RangeReads.Work> reads;
 
   Scans(ShardState state, LockWaits lockWaits, Env env) {
     this.holdings = state.holdings;
-    this.reads = new RangeReads(state, lockWaits, env);
+    this.reads = RangeReads.withCursor(state, lockWaits, env);
   }
 
   void endTurn() {

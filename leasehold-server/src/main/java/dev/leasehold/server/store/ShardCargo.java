@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What moves with a shard's keys: all of their {@link Records} as they are, so rows, epochs,
- * receipts, erasures and history alike.
+ * receipts, erasures, history, feeds and timers alike.
  */
 final class ShardCargo implements Cargo {
   private final ShardState state;
@@ -41,6 +41,7 @@ final class ShardCargo implements Cargo {
       state.names.adopt(new Entry(item.key(), item.value()));
     }
     state.rows.replaced(item.key());
+    state.timers.replaced(item.key());
   }
 
   @Override
@@ -80,7 +81,7 @@ final class ShardCargo implements Cargo {
 
   @Override
   public boolean hasHistory() {
-    return state.summary.history.inUse();
+    return state.summary.hasAttached();
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.store.HistoryLayout.Filed;
@@ -11,6 +10,7 @@ import dev.leasehold.server.store.HistorySteps.Scrub;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
@@ -19,7 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** How the steps of a shard's log change its history. */
+/** How the steps of a shard's log change its history and its feeds. */
 final class ShardHistory {
   private final Storage storage;
   private final Summary summary;
@@ -34,11 +34,9 @@ final class ShardHistory {
   /** Whether this replica is sending keys to another shard. It is not replicated. */
   boolean isBeingCopied;
 
-  /** The time of the last record that this replica has filed. It is not replicated. */
-  long lastRecordMillis;
-
   private long filedRecords;
   private long filedBytes;
+  private long filedEntries;
 
   ShardHistory(Storage storage, Summary summary, Holdings holdings) {
     this.storage = storage;
@@ -55,46 +53,78 @@ final class ShardHistory {
         new Figure(
             "store_history_disk_bytes",
             "About how much of the database's files is history",
-            storage.bytesIn(Records.HISTORY, Records.HISTORY_END)));
-  }
-
-  /** Whether a write would go around its table's history, or erase a key and not its arguments. */
-  boolean bars(Commit.Write write) {
-    return (write.erases() ? tables.keepsAny() : tables.kept(write.key().table()) != null)
-        && write.records() == null;
+            storage.bytesIn(Records.HISTORY, Records.HISTORY_END)),
+        new Figure("store_feed_entries_total", "Entries filed in feeds", filedEntries),
+        new Figure(
+            "store_feed_disk_bytes",
+            "About how much of the database's files is feeds",
+            storage.bytesIn(Records.FEED_ENTRIES, Records.TIMER_NAMES)
+                + storage.bytesIn(Records.FEED_LOCATORS, Records.ATTACHED_END)));
   }
 
   /**
-   * Does history's part of a write. One that was prepared before the setting may have no records.
+   * Whether a write would go around its table's history or changes, or erase a key and not its
+   * arguments.
    */
-  void write(Commit.Write write) {
-    TableHistory table = tables.kept(write.key().table());
-    if (table == null) {
-      return;
-    }
+  boolean bars(Commit.Write write) {
+    String table = write.key().table();
+    String changes = tables.changesOf(table);
+    boolean needsRecords = write.erases() ? tables.keepsAny() : tables.kept(table) != null;
+    return (needsRecords && write.records() == null)
+        || (changes != null && write.publishedIn(changes) == null);
+  }
+
+  /** Files what a write brings. One that was prepared before a setting may bring nothing. */
+  void write(long member, Commit.Write write) {
+    Key key = write.key();
     long version = write.row().version();
-    if (write.erases()) {
-      storage.put(HistoryLayout.erasureKey(write.key()), HistoryLayout.versionValue(version));
+    if (write.erases() && tables.mayHold(key.table())) {
+      storage.put(HistoryLayout.erasureKey(key), HistoryLayout.numberValue(version));
       mayHaveMarks = true;
     }
-    Attachment.Records attached = write.records();
-    if (attached != null && !attached.records().isEmpty()) {
-      file(table, write.key().name(), version, attached.records());
+    for (int i = 0; i < write.attachments().size(); i++) {
+      Attachment attachment = write.attachments().get(i);
+      if (attachment instanceof Attachment.Published published) {
+        publish(member, key, version, published);
+      } else if (attachment instanceof Attachment.Records attached) {
+        TableHistory table = tables.kept(key.table());
+        if (table != null && !attached.records().isEmpty()) {
+          file(table, key.name(), version, attached.records());
+        }
+      }
     }
+  }
+
+  private void publish(long member, Key key, long version, Attachment.Published published) {
+    if (published.body().length == 0 || !tables.of(published.feed()).setting().isOn()) {
+      return;
+    }
+    TableHistory feed = tables.open(published.feed());
+    long serial = tables.nextSerial(member, published.timeMillis());
+    long period = feed.file(published.timeMillis(), Feeds.partOf(key.position()), serial);
+    storage.put(
+        FeedLayout.entryKey(feed.setting(), period, serial, key, version), published.body());
+    storage.put(
+        FeedLayout.locatorKey(feed.setting(), period, key, version),
+        HistoryLayout.numberValue(serial));
+    filedEntries++;
   }
 
   private void file(TableHistory table, String name, long version, List<HistoryRecord> records) {
     HistorySetting setting = table.setting();
-    long period = table.periods().lastKey();
-    Filed filed = new Filed(tables.nextPosition(), records);
+    long newestMillis = 0;
+    for (HistoryRecord record : records) {
+      newestMillis = Math.max(newestMillis, record.timeMillis());
+    }
+    long period = table.file(newestMillis);
+    Filed filed = new Filed(records);
     add(HistoryLayout.filedKey(setting, period, name, version), filed.toBytes());
     filed.forEachMentioned(
         partner ->
             add(
                 HistoryLayout.mentionKey(setting, period, partner.key(), name, version),
-                HistoryLayout.versionValue(partner.version())));
+                HistoryLayout.numberValue(partner.life())));
     filedRecords += records.size();
-    lastRecordMillis = records.get(records.size() - 1).timeMillis();
   }
 
   private void add(byte[] key, byte[] value) {
@@ -103,33 +133,21 @@ final class ShardHistory {
   }
 
   void keep(HistorySetting setting) {
-    replace(tables.of(setting.table()).given(setting));
-  }
-
-  /** Whether this step would change anything, and would leave no move with a part of a period. */
-  boolean isDue(Age step) {
-    return !isBeingCopied
-        && !holdings.holdsOthers()
-        && tables.all().stream().anyMatch(table -> !aged(table, step).equals(table));
-  }
-
-  void age(Age step) {
-    // A period that is due here may hold young records of keys that are on their way in.
-    if (!holdings.holdsOthers()) {
-      tables.all().forEach(table -> replace(aged(table, step)));
+    TableHistory table = tables.open(setting.table());
+    if (table.take(setting)) {
+      expire(table);
     }
   }
 
-  private TableHistory aged(TableHistory table, Age step) {
-    return table.aged(step.wallMillis(), summary.timeMillis);
-  }
-
-  private void replace(TableHistory next) {
-    TableHistory before = tables.of(next.setting().table());
-    Invariant.check(next.setting().era() >= before.setting().era(), "an era does not return");
-    tables.replace(next);
-    if (next.floor() != before.floor() || next.setting().era() != before.setting().era()) {
-      expire(next);
+  void age(Age step) {
+    tables.age(step, summary.timeMillis);
+    // A period that is due here may hold young records of keys that are on their way in.
+    if (step.mayDrop() && !holdings.holdsOthers()) {
+      for (TableHistory table : tables.allKept()) {
+        if (table.dropOld()) {
+          expire(table);
+        }
+      }
     }
   }
 
@@ -140,9 +158,16 @@ final class ShardHistory {
   }
 
   private void expire(TableHistory table) {
-    storage.deleteRange(
-        HistoryLayout.startOf(table.setting().table()),
-        HistoryLayout.startOf(table.setting(), table.floor()));
+    HistorySetting setting = table.setting();
+    List<byte[]> kinds =
+        Feeds.isFeed(setting.table())
+            ? List.of(Records.FEED_ENTRIES, Records.FEED_LOCATORS)
+            : List.of(Records.HISTORY);
+    for (byte[] kind : kinds) {
+      storage.deleteRange(
+          HistoryLayout.startOf(kind, setting.table()),
+          HistoryLayout.startOf(kind, setting, table.floor()));
+    }
   }
 
   void scrub(Scrub step) {
@@ -180,12 +205,9 @@ final class ShardHistory {
       List<HistoryRecord> left =
           filed.records().stream()
               .map(
-                  r ->
-                      r.hasArgumentOf(step.erased(), step.upToVersion())
-                          ? r.withArgumentErased()
-                          : r)
+                  r -> r.hasArgumentOf(step.erased(), step.upToLife()) ? r.withArgumentErased() : r)
               .toList();
-      storage.put(key, new Filed(filed.position(), left).toBytes());
+      storage.put(key, new Filed(left).toBytes());
     }
   }
 
@@ -198,21 +220,25 @@ final class ShardHistory {
         .toList();
   }
 
-  /**
-   * Returns a page of history with an empty value for each record that one of these marks hides.
-   */
+  /** Returns a page with an empty value for each record that one of these marks hides. */
   static List<Entry> withoutErased(List<Entry> page, List<Entry> marks) {
     Map<Key, Long> erasedAt = new HashMap<>();
     marks.forEach(
-        mark -> erasedAt.put(Records.keyOf(mark.key()), HistoryLayout.versionIn(mark.value())));
+        mark -> erasedAt.put(Records.keyOf(mark.key()), HistoryLayout.numberIn(mark.value())));
     return page.stream()
         .map(
-            entry -> {
-              Place place = Records.isHistory(entry.key()) ? Place.of(entry.key()) : null;
-              return place != null && place.version() < erasedAt.getOrDefault(place.key(), 0L)
-                  ? new Entry(entry.key(), new byte[0])
-                  : entry;
-            })
+            entry ->
+                versionOf(entry.key()) < erasedAt.getOrDefault(Records.keyOf(entry.key()), 0L)
+                    ? new Entry(entry.key(), new byte[0])
+                    : entry)
         .toList();
+  }
+
+  /** Returns the version of which a record tells, or the highest if no mark can hide it. */
+  private static long versionOf(byte[] recordKey) {
+    if (Records.isHistory(recordKey)) {
+      return Place.of(recordKey).version();
+    }
+    return FeedLayout.holds(recordKey) ? FeedLayout.versionOf(recordKey) : Long.MAX_VALUE;
   }
 }

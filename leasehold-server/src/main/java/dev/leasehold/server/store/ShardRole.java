@@ -186,7 +186,9 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   public List<Figure> figures() {
     return leader == null
         ? List.of()
-        : Stream.concat(leader.figures().stream(), state.history.figures().stream()).toList();
+        : Stream.of(leader.figures(), state.history.figures(), state.timers.figures())
+            .flatMap(List::stream)
+            .toList();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.leasehold.server.store;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.shard.Deliveries;
 import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
@@ -46,6 +47,7 @@ final class ShardState {
   final NameIndex names;
   final Holdings holdings;
   final ShardHistory history;
+  final ShardTimers timers;
   final Audit audit;
   final ShardCargo cargo;
   final Lookahead lookahead = new Lookahead(this);
@@ -72,6 +74,7 @@ final class ShardState {
     this.names = new NameIndex(unwatched, summary, env);
     this.holdings = founding.restored(summary.holdings);
     this.history = new ShardHistory(storage, summary, holdings);
+    this.timers = new ShardTimers(storage, summary);
     this.rows = new Rows(storage, summary, heads, names, history, env.clock(), audit);
     this.cargo = new ShardCargo(this, storage, env);
     summary.prepared.forEach(this::lock);
@@ -101,18 +104,21 @@ final class ShardState {
     return attempt.reign() <= summary.polledReigns.getOrDefault(attempt.home(), 0L);
   }
 
-  /** Returns the attempts that have locked any of these keys. */
+  /** Returns the attempts that have locked any of these keys, or bring timers to one. */
   List<Attempt> attemptsOn(Predicate<Key> keys) {
+    return attemptsWith(write -> keys.test(write.key()));
+  }
+
+  List<Attempt> attemptsWith(Predicate<Commit.Write> writes) {
     return summary.prepared.entrySet().stream()
-        .filter(part -> part.getValue().writes().stream().map(Commit.Write::key).anyMatch(keys))
+        .filter(part -> part.getValue().writes().stream().anyMatch(writes))
         .map(Map.Entry::getKey)
         .toList();
   }
 
   Outcome apply(long index, Message step) {
     if (step instanceof CommitWrites commit) {
-      Outcome outcome =
-          ifFits(commit.commit(), fitting -> rows.write(index, commit.commit(), fitting));
+      Outcome outcome = ifFits(commit.commit(), fitting -> write(index, commit.commit(), fitting));
       return !outcome.accepted() && !outcome.elsewhere() && rows.landed(commit.commit())
           ? Outcome.ACCEPTED
           : outcome;
@@ -190,6 +196,8 @@ final class ShardState {
   private Outcome prepare(Attempt attempt, Commit part) {
     if (summary.prepared.containsKey(attempt)) {
       return Outcome.ACCEPTED;
+    } else if (onlyDelivers(part) && summary.delivered.mayContain(attempt)) {
+      return Outcome.REFUSED;
     }
     return ifFits(
         part,
@@ -197,6 +205,15 @@ final class ShardState {
           summary.prepared.put(attempt, part);
           lock(attempt, part);
         });
+  }
+
+  private static boolean onlyDelivers(Commit part) {
+    return !part.writes().isEmpty() && Deliveries.isDelivery(part.writes().get(0));
+  }
+
+  private void write(long index, Commit commit, Head[] fitting) {
+    rows.write(index, Deliveries.removeFrom(commit), fitting);
+    timers.write(commit);
   }
 
   private Outcome decide(long index, Decide decide) {
@@ -213,30 +230,34 @@ final class ShardState {
     if (part == null) {
       return;
     }
-    part.writes().forEach(write -> locks.remove(write.key()));
+    Commit locked = Deliveries.removeFrom(part);
+    locked.writes().forEach(write -> locks.remove(write.key()));
     List<Integer> others = summary.staged.remove(finish.attempt());
     if (finish.committed()) {
-      rows.write(index, part, Objects.requireNonNull(rows.fit(part), "A locked key has changed"));
+      write(index, part, Objects.requireNonNull(rows.fit(locked), "A locked key has changed"));
+      if (onlyDelivers(part)) {
+        summary.delivered.add(finish.attempt());
+      }
       if (others != null) {
         summary.decided.put(finish.attempt(), others);
       }
     }
   }
 
-  private Outcome ifFits(Commit commit, Consumer<Head[]> action) {
+  private Outcome ifFits(Commit whole, Consumer<Head[]> action) {
+    Commit commit = Deliveries.removeFrom(whole);
     boolean barred = false;
-    for (Commit.Write write : commit.writes()) {
+    for (Commit.Write write : whole.writes()) {
       if (!holdings.serves(write.key())) {
         return Outcome.ELSEWHERE;
-      } else if (summary.fence.bars(write.epoch()) || history.bars(write)) {
-        barred = true;
       }
+      barred |= Deliveries.sends(write) || bars(write);
     }
     if (barred) {
       return Outcome.REFUSED;
     }
-    for (Commit.Write write : commit.writes()) {
-      Attempt blocker = lockOn(write.key());
+    for (Commit.Write write : whole.writes()) {
+      Attempt blocker = blockerOf(write);
       if (blocker != null) {
         // To wait is to abort the blocker if it is undecided, which a stale copy must not do.
         return isStale(commit) ? Outcome.REFUSED : new Outcome(false, blocker);
@@ -246,8 +267,37 @@ final class ShardState {
     if (fitting == null) {
       return Outcome.REFUSED;
     }
+    Key lacking = timers.lacking(commit);
+    if (lacking != null) {
+      return new Outcome(false, deliveryTo(lacking));
+    }
     action.accept(fitting);
     return Outcome.ACCEPTED;
+  }
+
+  private boolean bars(Commit.Write write) {
+    return (summary.fence.bars(write.epoch()) || history.bars(write))
+        && !Deliveries.isDelivery(write);
+  }
+
+  /**
+   * A delivery takes no lock, and waits for none. Only it and an erasure of its key must be applied
+   * in the order in which they may have been acknowledged.
+   */
+  private @Nullable Attempt blockerOf(Commit.Write write) {
+    Attempt lock = lockOn(write.key());
+    if (lock == null) {
+      return write.erases() ? deliveryTo(write.key()) : null;
+    }
+    boolean passes =
+        Deliveries.isDelivery(write)
+            && !Objects.requireNonNull(summary.prepared.get(lock)).erases();
+    return passes ? null : lock;
+  }
+
+  /** Returns an attempt that brings timers to a key which has no lock. */
+  private @Nullable Attempt deliveryTo(Key key) {
+    return attemptsOn(key::equals).stream().findFirst().orElse(null);
   }
 
   private boolean isStale(Commit commit) {
@@ -263,7 +313,7 @@ final class ShardState {
   }
 
   private void lock(Attempt attempt, Commit part) {
-    for (Commit.Write write : part.writes()) {
+    for (Commit.Write write : Deliveries.removeFrom(part).writes()) {
       Attempt earlier = locks.put(write.key(), attempt);
       Invariant.check(earlier == null || earlier.equals(attempt), "one attempt locks a key");
     }
@@ -321,6 +371,7 @@ final class ShardState {
     advance(0, load.horizonMillis());
     load.entries().forEach(entry -> storage.put(entry.key(), entry.value()));
     load.entries().forEach(names::adopt);
+    load.entries().forEach(entry -> timers.replaced(entry.key()));
     if (last) {
       history.adopted();
     }

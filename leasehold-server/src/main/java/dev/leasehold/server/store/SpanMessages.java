@@ -7,6 +7,7 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.store.Commit;
+import org.jspecify.annotations.Nullable;
 
 /** What shards ask each other about a commit that spans them. Each is answered by a verdict. */
 final class SpanMessages {
@@ -41,10 +42,11 @@ final class SpanMessages {
     }
 
     @Override
-    public Message at(Level level) {
-      return CommitForm.isReadable(part, level)
-          ? this
-          : new Prepare(attempt, CommitForm.detached(part));
+    public @Nullable Message at(Level level) {
+      if (CommitForm.isReadable(part, level)) {
+        return this;
+      }
+      return CommitForm.canDetach(part) ? new Prepare(attempt, CommitForm.detached(part)) : null;
     }
 
     @Override

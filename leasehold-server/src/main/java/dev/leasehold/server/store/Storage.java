@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,12 @@ public interface Storage extends AutoCloseable {
     return read(reader);
   }
 
+  /**
+   * Runs {@code reader} in the background, on the records of one index as they are now. It is cheap
+   * enough to poll with. Those of a range that has been expired may still be shown.
+   */
+  <T> CompletableFuture<T> readSorted(Index index, Function<Sorted, T> reader);
+
   /** Returns about how much room a range takes, without reading it. It may miss recent changes. */
   long bytesIn(byte[] from, byte[] to);
 
@@ -97,6 +104,20 @@ public interface Storage extends AutoCloseable {
 
   @Override
   void close();
+
+  /** Records that are often read in the order of their keys; see {@code Records.indexOf}. */
+  enum Index {
+    FEEDS,
+    TIMERS
+  }
+
+  /** The records of one {@link Index} as they were at one moment. */
+  interface Sorted {
+    byte @Nullable [] get(byte[] key);
+
+    /** Passes on a range's records until the answer is false. It must not end before it starts. */
+    void forEach(byte[] from, byte[] to, Predicate<Entry> goOn);
+  }
 
   /** The records as they were at one moment. */
   interface View extends AutoCloseable {

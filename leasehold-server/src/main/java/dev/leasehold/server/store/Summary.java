@@ -4,6 +4,7 @@ import dev.leasehold.internal.shard.CommitForm;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.store.Commit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,7 +20,7 @@ import java.util.function.Function;
 final class Summary {
   /**
    * The version of all of a shard's {@link Records}. 1 has no patches, 2 no erasures, and 3 no
-   * history. A shard writes the lowest that will do, from 2.
+   * history, feeds or timers. A shard writes the lowest that will do, from 2.
    */
   private static final int VERSION = 4;
 
@@ -39,7 +40,12 @@ final class Summary {
 
   final ShardFence fence = new ShardFence();
 
-  final HistoryTables history = new HistoryTables();
+  HistoryTables history = new HistoryTables();
+
+  /** Whether a timer has ever been here. */
+  boolean hasTimers;
+
+  final Delivered delivered = new Delivered();
 
   Use use = Use.NONE;
 
@@ -88,8 +94,13 @@ final class Summary {
     return use != Use.NONE;
   }
 
+  /** Whether there may be records of history, feeds or timers, which only 0.9.0 and later read. */
+  boolean hasAttached() {
+    return history.inUse() || hasTimers;
+  }
+
   private int version() {
-    if (history.inUse() || prepared.values().stream().anyMatch(Commit::hasAttachments)) {
+    if (hasAttached() || prepared.values().stream().anyMatch(Commit::hasAttachments)) {
       return 4;
     }
     return hasErased || holdings.length > 0 || prepared.values().stream().anyMatch(Commit::erases)
@@ -104,6 +115,7 @@ final class Summary {
           out.writeByte(version);
           if (version >= 4) {
             HistoryTables.put(out, history);
+            delivered.write(out.writeBoolean(hasTimers));
           }
           out.writeLong(timeMillis).writeLong(horizonMillis);
           out.writeLong(epochFloor).writeLong(versionFloor);
@@ -136,7 +148,9 @@ final class Summary {
     Summary summary = new Summary();
     summary.hasErased = version > 2;
     if (version >= 4) {
-      summary.history.merge(HistoryTables.get(in));
+      summary.history = HistoryTables.get(in);
+      summary.hasTimers = in.readBoolean();
+      summary.delivered.read(in);
     }
     summary.timeMillis = in.readLong();
     summary.horizonMillis = in.readLong();
@@ -168,7 +182,7 @@ final class Summary {
     return summary;
   }
 
-  private static <V> void putMap(Buffer out, Map<Attempt, V> map, BiConsumer<Buffer, V> put) {
+  static <V> void putMap(Buffer out, Map<Attempt, V> map, BiConsumer<Buffer, V> put) {
     Wire.putNumber(out, map.size());
     map.forEach(
         (attempt, value) -> {
@@ -177,7 +191,7 @@ final class Summary {
         });
   }
 
-  private static <V> void getMap(Buffer in, Map<Attempt, V> map, Function<Buffer, V> get) {
+  static <V> void getMap(Buffer in, Map<Attempt, V> map, Function<Buffer, V> get) {
     for (int left = Wire.getCount(in); left > 0; left--) {
       map.put(Attempt.read(in), get.apply(in));
     }

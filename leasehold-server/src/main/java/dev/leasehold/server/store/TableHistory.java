@@ -3,125 +3,211 @@ package dev.leasehold.server.store;
 import dev.leasehold.internal.shard.HistoryForm;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistorySetting;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
 
 /**
- * One table's setting at a shard, and the periods in which its records are filed. Records go to the
- * last period, and periods are dropped whole, the first one first. So a key's history never has a
- * gap, whatever the clocks do.
+ * The setting of a table's history, or of a feed, at a shard, and the periods in which its records
+ * are filed. Records go to the last period, and periods are dropped whole, the first one first. So
+ * a key's history never has a gap.
  *
- * @param floor the periods below this one have been dropped
- * @param horizonMillis no record that has been dropped was filed after this time
- * @param periods each period's id, and a time by which all of its records had been filed. An id is
- *     the time at which the period was to start, so shards that merge theirs have the same ones.
+ * <p>No two clocks are ever compared. A period is dropped by the time that leaders have counted
+ * since it was closed, and the horizon is made of the dropped records' own dates.
  */
-record TableHistory(
-    HistorySetting setting, long floor, long horizonMillis, NavigableMap<Long, Long> periods) {
+final class TableHistory {
   /** A read seeks in every period, and a record outlives its time by up to one. */
   private static final int PERIODS_KEPT = 16;
 
-  /** The end of a period that has not been closed. */
-  private static final long OPEN = Long.MAX_VALUE;
+  private HistorySetting setting;
 
-  /** Returns the state of a shard that has filed nothing in this setting's era. */
-  static TableHistory starting(HistorySetting setting) {
-    return new TableHistory(
-        setting, 0, 0, new TreeMap<>(setting.isOn() ? Map.of(0L, OPEN) : Map.of()));
+  /** An id is the time at which the period was to start, so that shards have the same ones. */
+  private final NavigableMap<Long, Period> periods = new TreeMap<>();
+
+  /** How long the last period has been open. */
+  private long openMillis;
+
+  /** All of this era's periods that have been dropped, as one. */
+  private Period dropped = new Period();
+
+  /** Rises whenever a period is dropped, and does not fall when keys move. */
+  private long drops;
+
+  /** Whether this shard has lost the era's records with its disks, and has yet to note when. */
+  private boolean lost;
+
+  /** Makes the state of a shard that has filed nothing in this setting's era. */
+  TableHistory(HistorySetting setting) {
+    this.setting = setting;
+    beginEra();
   }
 
-  /** Takes up a setting, if it is newer. */
-  TableHistory given(HistorySetting other) {
-    HistorySetting newer = setting.newer(other);
-    if (isInEraOf(newer)) {
-      return new TableHistory(newer, floor, horizonMillis, periods);
-    } else if (newer.isOn() && newer.sinceMillis() != HistorySetting.NOT_YET) {
-      // The whole store had this era, so this shard has lost it with its disks. An empty period
-      // below the floor counts as dropped just now, and so the horizon tells of the gap.
-      return new TableHistory(newer, 0, 0, new TreeMap<>(Map.of(-1L, OPEN, 0L, OPEN)));
+  private void beginEra() {
+    periods.clear();
+    dropped = new Period();
+    lost = false;
+    if (setting.isOn()) {
+      periods.put(0L, new Period());
     }
-    return starting(newer);
+  }
+
+  HistorySetting setting() {
+    return setting;
+  }
+
+  /** Takes up a setting if it is newer, and returns whether that began an era. */
+  boolean take(HistorySetting other) {
+    boolean began = follow(other);
+    // The whole store is known to have had this era, so this shard had it too.
+    lost |= began && setting.isOn() && setting.sinceMillis() != HistorySetting.NOT_YET;
+    return began;
+  }
+
+  private boolean follow(HistorySetting other) {
+    boolean begins = !isInEraOf(setting.newer(other));
+    setting = setting.newer(other);
+    if (begins) {
+      beginEra();
+    }
+    return begins;
   }
 
   /**
-   * Returns the state of a shard that has the records of both. A period that only one has dropped
-   * lives on, since the other may have filed in it much later.
+   * Hears that another shard's records are now here too. A period that only one has dropped lives
+   * on, since the other may have filed in it much later.
    */
-  TableHistory merge(TableHistory other) {
-    HistorySetting newer = setting.newer(other.setting);
-    if (!isInEraOf(other.setting)) {
-      return isInEraOf(newer) ? this : other;
+  void merge(TableHistory other) {
+    if (follow(other.setting)) {
+      periods.clear();
     }
-    NavigableMap<Long, Long> all = new TreeMap<>(periods);
-    other.periods.forEach((id, endMillis) -> all.merge(id, endMillis, Math::max));
-    return new TableHistory(
-        newer, Math.min(floor, other.floor), Math.max(horizonMillis, other.horizonMillis), all);
+    if (isInEraOf(other.setting)) {
+      other.periods.forEach((id, its) -> periods.put(id, its.with(periods.getOrDefault(id, its))));
+      dropped = dropped.with(other.dropped);
+      drops = Math.max(drops, other.drops);
+      lost |= other.lost;
+    }
   }
 
   private boolean isInEraOf(HistorySetting other) {
     return other.era() == setting.era() && other.isOn() == setting.isOn();
   }
 
+  /** Notes a record that bears this time, and returns the period in which to file it. */
+  long file(long timeMillis) {
+    periods.lastEntry().getValue().file(timeMillis);
+    return periods.lastKey();
+  }
+
+  /** Does the same for an entry of a feed. */
+  long file(long timeMillis, int part, long serial) {
+    periods.lastEntry().getValue().raiseSerial(part, serial);
+    return file(timeMillis);
+  }
+
   /**
-   * Starts, closes and drops the periods that are due. The shard's time lags after an outage, and a
-   * leader's clock may be wrong. So the later of the two ends a period, and the earlier drops it.
+   * Returns the periods that have entries of a feed's part from this serial on, the oldest first.
    */
-  TableHistory aged(long wallMillis, long shardMillis) {
-    if (!setting.isOn()) {
-      return this;
-    }
-    long earlier = Math.min(wallMillis, shardMillis);
-    long later = Math.max(wallMillis, shardMillis);
-    long lengthMillis = Math.max(1, setting.keepMillis() / PERIODS_KEPT);
-    long last = Math.max(periods.lastKey(), earlier - earlier % lengthMillis);
-    NavigableMap<Long, Long> left = new TreeMap<>();
-    long nextFloor = floor;
-    long nextHorizon = horizonMillis;
-    for (Map.Entry<Long, Long> period : periods.headMap(last).entrySet()) {
-      // This also mends an end that a wrong clock has put in the future.
-      long endMillis = Math.min(period.getValue(), later);
-      boolean due = earlier - endMillis >= setting.keepMillis();
-      if (period.getKey() < floor || (due && left.isEmpty())) {
-        nextFloor = Math.max(nextFloor, period.getKey() + 1);
-        nextHorizon = Math.max(nextHorizon, endMillis);
-      } else {
-        left.put(period.getKey(), endMillis);
-      }
-    }
-    left.put(last, OPEN);
-    return new TableHistory(setting, nextFloor, nextHorizon, left);
+  List<Long> periodsFrom(int part, long serial) {
+    return periods.entrySet().stream()
+        .filter(period -> period.getValue().lastSerial(part) >= Math.max(1, serial))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
-  /** Returns the periods whose records are all here, the newest first. */
-  NavigableSet<Long> whole() {
-    return periods.tailMap(floor, true).descendingKeySet();
+  boolean hasDroppedFrom(int part, long serial) {
+    return dropped.lastSerial(part) >= Math.max(1, serial);
   }
 
-  /** Returns the horizon, counting a period that is still below the floor. */
+  long drops() {
+    return drops;
+  }
+
+  long periodMillis() {
+    return Math.max(1, setting.keepMillis() / PERIODS_KEPT);
+  }
+
+  /**
+   * Counts time that has passed, and starts a period if one is due. The clocks only name it, so a
+   * wrong one can make periods longer or shorter, but no record's life.
+   */
+  void age(long elapsedMillis, long wallMillis, long shardMillis) {
+    long last = periods.lastKey();
+    periods.headMap(last).values().forEach(period -> period.ageMillis += elapsedMillis);
+    openMillis += elapsedMillis;
+    long now = Math.min(wallMillis, shardMillis);
+    long next = now - now % periodMillis();
+    if (next > last || openMillis >= 2 * periodMillis()) {
+      periods.put(Math.max(next, last + 1), new Period());
+      openMillis = 0;
+    }
+    periods.headMap(periods.lastKey()).values().removeIf(Period::isEmpty);
+    dropped.newestMillis = horizonAt(Math.max(wallMillis, shardMillis));
+    lost = false;
+  }
+
+  /** Drops the periods that have had their time, and returns whether there were any. */
+  boolean dropOld() {
+    int before = periods.size();
+    while (periods.firstEntry().getValue().ageMillis >= setting.keepMillis()) {
+      dropped = dropped.with(periods.pollFirstEntry().getValue());
+      drops++;
+    }
+    return periods.size() < before;
+  }
+
+  /** Returns the id below which all periods have been dropped. */
+  long floor() {
+    return periods.isEmpty() ? 0 : periods.firstKey();
+  }
+
+  /** Returns the latest time that a record can bear which is here no more. */
   long horizonAt(long nowMillis) {
-    return periods.headMap(floor).values().stream()
-        .map(endMillis -> Math.min(endMillis, nowMillis))
-        .reduce(horizonMillis, Math::max);
+    return Math.max(dropped.newestMillis, lost ? nowMillis : 0);
+  }
+
+  /** Returns where its records are now, for a search on another thread. */
+  Extent extent() {
+    return new Extent(setting, List.copyOf(periods.descendingKeySet()));
+  }
+
+  /** A setting, and the ids of its periods with the newest first. */
+  record Extent(HistorySetting setting, List<Long> periods) {
+    /** Whether keys of this table may be in it. Any key may emit events. */
+    boolean mayHold(String table) {
+      String name = setting.table();
+      String source = Feeds.isFeed(name) ? Feeds.tableOf(name) : name;
+      return source == null || source.equals(table);
+    }
   }
 
   static void put(Buffer out, TableHistory table) {
     HistoryForm.putSetting(out, table.setting);
-    out.writeLong(table.floor).writeLong(table.horizonMillis);
+    out.writeBoolean(table.lost).writeLong(table.openMillis).writeLong(table.drops);
+    Period.put(out, table.dropped);
     Wire.putList(
         out,
         table.periods.entrySet(),
-        (to, period) -> to.writeLong(period.getKey()).writeLong(period.getValue()));
+        (to, period) -> Period.put(to.writeLong(period.getKey()), period.getValue()));
   }
 
   static TableHistory get(Buffer in) {
-    TableHistory table =
-        new TableHistory(HistoryForm.getSetting(in), in.readLong(), in.readLong(), new TreeMap<>());
+    TableHistory table = new TableHistory(HistoryForm.getSetting(in));
+    table.lost = in.readBoolean();
+    table.openMillis = in.readLong();
+    table.drops = in.readLong();
+    table.dropped = Period.get(in);
+    table.periods.clear();
     for (int left = Wire.getCount(in); left > 0; left--) {
-      table.periods.put(in.readLong(), in.readLong());
+      table.periods.put(in.readLong(), Period.get(in));
     }
     return table;
+  }
+
+  @Override
+  public String toString() {
+    return setting + " in " + periods + " without those " + dropped;
   }
 }

@@ -89,6 +89,11 @@ final class WatchedStorage implements Storage {
   }
 
   @Override
+  public <T> CompletableFuture<T> readSorted(Index index, Function<Sorted, T> reader) {
+    return storage.readSorted(index, reader);
+  }
+
+  @Override
   public long bytesPerSecond() {
     return storage.bytesPerSecond();
   }

@@ -13,6 +13,8 @@
  * moves the horizon and purges idle keys. {@code Backups}, {@code BackupCut} and {@code Restore}
  * are the command's side of a backup, and {@code BackupSource} the shard's.
  *
- * <p>{@code ShardHistory} files the records that commits bring, as {@code HistoryLayout} describes.
+ * <p>{@code ShardHistory} files the history and the feeds' entries that commits bring, and {@code
+ * ShardTimers} their timers. Each of the three has a {@code Layout} of its records, {@code
+ * Requests} at the leader, and a {@code Search} that runs off the role's thread.
  */
 package dev.leasehold.server.store;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
@@ -15,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
@@ -250,5 +252,24 @@ class SchemaCommandsTest {
     assertThat(players.update("ada", ada -> new Player(ada.gold() + 1))).isEqualTo(new Player(2));
     assertThat(member().table("rolled", Codecs.json(Glorious.class)).update("bo", bo -> bo))
         .isEqualTo(new Glorious(2, 0));
+  }
+
+  record Ban(@JsonFormat(pattern = "dd/MM/yyyy") LocalDate until) {}
+
+  record SameBan(@JsonFormat(pattern = "dd/MM/uuuu") LocalDate until) {}
+
+  @Test
+  void aChangedFormatIsAdmittedOnceItsCodeIsAccepted() {
+    LocalDate day = LocalDate.of(2027, 1, 2);
+    game.table("bans", Codecs.json(Ban.class)).put("ada", new Ban(day));
+    Throwable refusal = catchThrowable(() -> member().table("bans", Codecs.json(SameBan.class)));
+    assertThat(refusal).hasMessageContainingAll("$.until", "dd/MM/uuuu", "--accept");
+    String code = refusal.getMessage().replaceAll(".*--accept (\\w+).*", "$1");
+
+    assertThat(cluster.run("schema", "bans", "--accept", "$.until").err())
+        .contains("16 characters");
+    assertThat(cluster.run("schema", "bans", "--accept", code).status()).isZero();
+    assertThat(member().table("bans", Codecs.json(SameBan.class)).get("ada"))
+        .isEqualTo(new SameBan(day));
   }
 }

@@ -4,9 +4,13 @@ import static dev.leasehold.server.store.HistoryCluster.setting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.store.HistoryQuery;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,7 +30,8 @@ class HistoryAgeTest extends ThreeShards {
   @Test
   void recordsLeaveOldestFirstAfterTheirTimeAndLeaveTheStorageToo() {
     for (int second = 1; second <= 400; second++) {
-      history.write(second, "w", a, b);
+      long nowMillis = cluster.env().clock().wallMillis();
+      cluster.commit(HistoryCluster.tradeAt(nowMillis, second, "w", false, a, b)).join();
       cluster.pass(1000);
     }
     HistoryQuery.Page page = history.page(a);
@@ -97,11 +102,51 @@ class HistoryAgeTest extends ThreeShards {
 
   @Test
   void aPeriodThatOnlyOneOfTwoShardsHasDroppedLivesOnOnceTheyMerge() {
-    TableHistory stalled = TableHistory.starting(setting(1, 1, 16)).aged(100, 100);
-    TableHistory merged = stalled.merge(stalled.aged(110, 110).aged(200, 200));
-    assertThat(merged.horizonAt(201)).isEqualTo(110);
-    assertThat(merged.aged(202, 202).aged(217, 217).whole()).contains(100L);
-    assertThat(merged.aged(202, 202).aged(218, 218).whole()).doesNotContain(100L);
+    TableHistory stalled = new TableHistory(setting(1, 1, 16));
+    TableHistory other = new TableHistory(setting(1, 1, 16));
+    List.of(stalled, other).forEach(table -> table.age(0, 100, 100));
+    stalled.file(190);
+    other.file(110);
+    other.age(10, 110, 110);
+    other.age(90, 200, 200);
+    assertThat(other.dropOld()).isTrue();
+    stalled.merge(other);
+    assertThat(stalled.horizonAt(201)).isEqualTo(110);
+    stalled.age(15, 217, 217);
+    stalled.dropOld();
+    assertThat(stalled.extent().periods()).contains(100L);
+    stalled.age(1, 218, 218);
+    stalled.dropOld();
+    assertThat(stalled.extent().periods()).doesNotContain(100L);
+  }
+
+  @Test
+  void aSlowClockThatIsPutRightAfterARestartShortensNoRecordsTime(@TempDir Path folder)
+      throws IOException {
+    long aheadMillis = 3 * KEEP_MILLIS;
+    long datedMillis = TestShards.START_MILLIS + aheadMillis;
+    cluster.commit(HistoryCluster.tradeAt(datedMillis, 1, "w", false, a)).join();
+    home.changeLeaderBySnapshot(folder);
+    cluster.pass(20_000);
+    cluster.wallSkewMillis = aheadMillis;
+    cluster.pass(KEEP_MILLIS - 25_000);
+    assertThat(history.words(a)).containsExactly("w");
+    cluster.pass(60_000);
+    assertThat(history.words(a)).isEmpty();
+    assertThat(history.page(a).horizonMillis()).isEqualTo(datedMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void aClockThatStaysAYearOutNeitherDropsARecordNorKeepsIt(int years) {
+    history.write(1, "w", a);
+    cluster.pass(20_000);
+    cluster.wallSkewMillis = years * YEAR_MILLIS;
+    history.write(2, "during", a);
+    cluster.pass(KEEP_MILLIS - 20_000);
+    assertThat(history.words(a)).containsExactly("during", "w");
+    cluster.pass(60_000);
+    assertThat(history.words(a)).isEmpty();
   }
 
   @Test

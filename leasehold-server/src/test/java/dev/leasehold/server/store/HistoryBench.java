@@ -69,7 +69,7 @@ final class HistoryBench {
     history.keep(SETTING);
     for (int round = 0; round < WRITES; round++) {
       summary.timeMillis = TestShards.START_MILLIS + round * SETTING.keepMillis() / WRITES;
-      history.age(new Age(summary.timeMillis));
+      history.age(new Age(0, summary.timeMillis, false));
       for (long i = 0; i < versions.length; i++) {
         write((int) (i * 7919 % versions.length));
       }
@@ -108,6 +108,7 @@ final class HistoryBench {
             Arrays.copyOf(changed, 23));
     Row row = new Row(version, now, new byte[0], null);
     history.write(
+        1,
         new Commit.Write(key(number), 1, row, List.of())
             .with(new Attachment.Records(List.of(record))));
   }
@@ -122,7 +123,7 @@ final class HistoryBench {
         write(random.nextInt(versions.length));
       }
       HistoryQuery query = new HistoryQuery(key(random.nextInt(versions.length)), null, WRITES);
-      TableHistory table = summary.history.of(SETTING.table());
+      TableHistory.Extent table = summary.history.of(SETTING.table()).extent();
       long startNanos = System.nanoTime();
       int found =
           storage

@@ -90,9 +90,7 @@ class HistorySettingTest extends ThreeShards {
     assertThat(history.write(3, "after", a)).isTrue();
     assertThat(history.words(a)).containsExactly("after", "during", "before");
     assertThat(history.stored(0)).isZero();
-    assertThat(other.storages.get(0).scan(Records.HISTORY, Records.HISTORY_END).join())
-        .map(entry -> HistoryLayout.Filed.of(entry.value(), 0).position())
-        .containsExactlyInAnyOrder(1L, 2L, 3L);
+    assertThat(history.stored(1)).isEqualTo(3);
   }
 
   @Test

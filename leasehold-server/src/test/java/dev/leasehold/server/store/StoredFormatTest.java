@@ -8,21 +8,25 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.disk.Folders;
+import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
+import dev.leasehold.store.TimerQuery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens files of each format version. They are never written again. */
@@ -33,6 +37,7 @@ class StoredFormatTest {
   private static final Key CY = new Key("inventory", "cy");
   private static final Key ADA = new Key("inventory", "ada");
   private static final Key BO = new Key("inventory", "bo");
+  private static final Key LOT = new Key("lots", "sword");
   private static final RequestId ORDER =
       RequestId.of("order-17", Instant.ofEpochMilli(TestShards.START_MILLIS));
 
@@ -57,6 +62,8 @@ class StoredFormatTest {
             Audit.NONE)) {
       role.restore(snapshot);
       role.apply(9, Files.readAllBytes(samples.resolve("entry")), null);
+      // This stores the summary.
+      role.snapshot();
       check.accept(new ShardState(storage, cluster.env(), Audit.NONE, 4096));
     }
   }
@@ -113,7 +120,7 @@ class StoredFormatTest {
         WITH_HISTORY,
         folder,
         state -> {
-          TableHistory table = state.summary.history.of("inventory");
+          TableHistory.Extent table = state.summary.history.of("inventory").extent();
           assertThat(table.setting().keepMillis()).isEqualTo(86_400_000);
           assertThat(List.of(ADA, BO, CY))
               .map(key -> new HistoryQuery(key, null, 10))
@@ -134,6 +141,73 @@ class StoredFormatTest {
     history.eraseArguments(CY, 2).join();
     assertThat(describe(history.page(ADA).records()))
         .isEqualTo("2.0 undo axe KEPT, 1.0 undo sword ERASED");
+  }
+
+  @Test
+  void entriesAndTimersThatAreFiledPreparedOrInTheLog(@TempDir Path folder) throws IOException {
+    openState(
+        WITH_HISTORY,
+        folder,
+        state -> {
+          long position = LOT.position();
+          FeedQuery query = new FeedQuery(ShardFeedTest.EVENTS, position, position + 1, null, 10);
+          FeedSearch search = new FeedSearch(query, query.to(), state.summary.history, true);
+          state
+              .storage
+              .readSorted(
+                  Storage.Index.FEEDS,
+                  records -> {
+                    search.run(records);
+                    return true;
+                  })
+              .join();
+          assertThat(search.page().entries())
+              .map(entry -> entry.version() + " " + new String(entry.body(), UTF_8))
+              .containsExactly("1 listed", "4 sold");
+          TimerQuery.OfKey ofLot = new TimerQuery.OfKey(LOT, null, 10);
+          assertThat(
+                  state
+                      .storage
+                      .readSorted(
+                          Storage.Index.TIMERS,
+                          records -> new TimerSearch(records, 10).ofKey(ofLot))
+                      .join()
+                      .timers())
+              .usingRecursiveFieldByFieldElementComparator()
+              .containsExactly(
+                  ShardTimersTest.timer(LOT, "pay", 0),
+                  ShardTimersTest.timer(LOT, "tax", 0),
+                  ShardTimersTest.timer(LOT, "tidy", 2000));
+          assertThat(state.summary.delivered.mayContain(new Attempt(1, 1, 1))).isTrue();
+        });
+  }
+
+  @Test
+  void aBackupWithEntriesAndTimers() throws IOException {
+    restore(WITH_HISTORY.resolve("backup"));
+    assertThat(new ShardFeedTest.Reader(LOT).drain(cluster).wordsOf(LOT)).containsExactly("listed");
+    assertThat(ShardTimersTest.due(cluster, 2000)).containsExactly("close", "tidy");
+  }
+
+  /** Consumers store them. */
+  @ParameterizedTest
+  @CsvSource({
+    "0101a3185c500000000000000000000000000000000000000000000008, 1",
+    "0101a3185c500000010000000000000000000000000000000000000008, 0"
+  })
+  void aFeedsCursor(String cursor, int entriesAfter) throws IOException {
+    restore(WITH_HISTORY.resolve("backup"));
+    FeedQuery query =
+        new FeedQuery(
+            ShardFeedTest.EVENTS,
+            LOT.position(),
+            LOT.position() + 1,
+            HexFormat.of().parseHex(cursor),
+            10);
+    FeedQuery.Page page =
+        cluster.<FeedQuery.Page>start(reply -> cluster.store.readFeed(query, reply)).join();
+    assertThat(page.entries()).hasSize(entriesAfter);
+    assertThat(page.missed()).isFalse();
   }
 
   private static String describe(List<HistoryRecord> records) {

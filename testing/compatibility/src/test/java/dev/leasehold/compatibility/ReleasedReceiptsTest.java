@@ -3,6 +3,7 @@ package dev.leasehold.compatibility;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
@@ -84,8 +85,18 @@ class ReleasedReceiptsTest {
       Leasehold member = cluster.member();
       assertThat(Shop.buy(member, NotedOrder.class, 2, id)).isEqualTo(70);
       assertThatThrownBy(() -> Shop.buy(member, NotedOrder.class, 3, id))
-          .isInstanceOf(RequestIdReusedException.class);
+          .isInstanceOf(AlreadyAppliedException.class)
+          .hasMessageContaining("earlier release");
       assertThat(member.table("gold", Codecs.int64()).get("ada")).isEqualTo(70);
+
+      // The other way round, the release must know its retry by this build's receipt.
+      String next = RequestId.of("order-2", Instant.now()).toString();
+      assertThat(Shop.buy(member, Order.class, 2, next)).isEqualTo(40);
+      assertThat(Commands.run(first.stream().map(word -> word.replace(id, next)).toList()))
+          .contains("left 40");
+      assertThat(Shop.buy(member, NotedOrder.class, 2, next)).isEqualTo(40);
+      assertThatThrownBy(() -> Shop.buy(member, NotedOrder.class, 3, next))
+          .isInstanceOf(RequestIdReusedException.class);
     }
   }
 }

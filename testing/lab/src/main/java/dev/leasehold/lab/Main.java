@@ -3,11 +3,13 @@ package dev.leasehold.lab;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.lab.audit.AuditCommand;
+import dev.leasehold.lab.floor.FloorCommand;
 import dev.leasehold.lab.micro.CallsCommand;
 import dev.leasehold.lab.micro.CodecCommand;
 import dev.leasehold.lab.micro.CoordinatorCommand;
 import dev.leasehold.lab.micro.ExpiryCommand;
 import dev.leasehold.lab.micro.ReadCommand;
+import dev.leasehold.lab.micro.TimersCommand;
 import dev.leasehold.lab.micro.TransportCommand;
 import dev.leasehold.lab.peers.PlotCommand;
 import dev.leasehold.lab.run.ClusterUpCommand;
@@ -45,6 +47,7 @@ public final class Main {
         SweepCommand.class,
         HostCommand.class,
         MergeCommand.class,
+        FloorCommand.class,
         SendCommand.class,
         ReceiveCommand.class,
         PlotCommand.class,
@@ -53,6 +56,7 @@ public final class Main {
         CallsCommand.class,
         CodecCommand.class,
         ExpiryCommand.class,
+        TimersCommand.class,
         ReadCommand.class
       })
   static final class Lab {}

@@ -70,15 +70,22 @@ class HistoryTest {
   }
 
   @Test
-  void theStoredSampleOpensWithItsRecords() throws Exception {
+  void theStoredSampleOpensWithItsRecordsEntriesAndTimers() throws Exception {
     SERVER.sql(Files.readString(Path.of("src/test/resources/postgres-v4.sql")));
     TestMember member = SERVER.member("member");
 
     assertThat(member.read("ada").get()).isEqualTo("sword");
-    assertThat(member.client().historySettings()).containsExactly(ON);
+    assertThat(member.client().historySettings())
+        .containsExactlyInAnyOrder(ON, new HistorySetting(TestFeed.NAME, 1, 1, ON.keepMillis(), 1));
     assertThat(newest(member, "ada"))
         .usingRecursiveComparison()
         .isEqualTo(List.of(trade(1, 1), trade(1, 0)));
+    TestFeed feed = new TestFeed(member).drain();
+    assertThat(feed.versionsOf("ada")).containsExactly(1L);
+    assertThat(feed.entries.get(0).body()).asString().isEqualTo("bought");
+    assertThat(member.timers())
+        .usingRecursiveComparison()
+        .isEqualTo(List.of(TimerQueueTest.timer("auction", 9000)));
   }
 
   @Test
@@ -118,7 +125,7 @@ class HistoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"records", "history_tables"})
+  @ValueSource(strings = {"records", "history_tables", "feed_entries", "feed_round", "timer_queue"})
   void aTableTakesNoChangeByHandAndIsRefusedOnceEmptied(String table) throws Exception {
     TestMember running = withTrades(1);
     String emptying = "delete from leasehold." + table;
@@ -172,7 +179,11 @@ class HistoryTest {
   void anErasureReachesMoreArgumentsThanOneStepTakes() throws Exception {
     TestMember member = withTrades(2 * HistoryRemovals.STEP_RECORDS + 1);
 
-    member.client().eraseArguments(TestMember.key("zed"), 5);
+    member.client().eraseArguments(TestMember.key("zed"), 2);
+    assertThat(SERVER.sql("select distinct argument_status from leasehold.history"))
+        .containsExactly("kept");
+
+    member.client().eraseArguments(TestMember.key("zed"), 3);
 
     assertThat(
             SERVER.sql(

@@ -69,7 +69,7 @@ class MaintenanceTest {
       TestServer.await(() -> member.client().read(TestMember.key("bo")).waitNanos() == 0);
       CompletableFuture<String> read;
       CompletableFuture<Boolean> commit;
-      try (Connection operator = transaction("select")) {
+      try (Connection operator = SERVER.transaction("select")) {
         member.claim("cy", 1).get();
         operator.createStatement().execute(rewrite);
         read = member.read("bo");
@@ -96,7 +96,7 @@ class MaintenanceTest {
     Past.FORMAT_2.load(SERVER);
     // With these timeouts, it is always the operator who finds a deadlock, and fails.
     try (Connection operator =
-        transaction(
+        SERVER.transaction(
             "set transaction isolation level repeatable read; set deadlock_timeout = '30s'; select")) {
       SERVER.connect(PostgresStore.at(SERVER.postgres.url() + "&options=-c%20deadlock_timeout=1h"));
       String waitsForOperator =
@@ -141,7 +141,7 @@ class MaintenanceTest {
       assertThat(reader.query(Integer.class, read)).isPositive();
       int pid = reader.query(Integer.class, "select pg_backend_pid()");
       try (Connection operator =
-          transaction("alter table leasehold.rows add noise float default random()")) {
+          SERVER.transaction("alter table leasehold.rows add noise float default random()")) {
         var committed = CompletableFuture.runAsync(() -> commitOnceAwaited(operator, pid));
         assertThat(reader.query(Integer.class, read)).isZero();
         committed.get();
@@ -165,7 +165,8 @@ class MaintenanceTest {
       throws Exception {
     past.load(SERVER);
     TestMember member = SERVER.member("member");
-    try (Connection dump = transaction("set transaction isolation level repeatable read; select")) {
+    try (Connection dump =
+        SERVER.transaction("set transaction isolation level repeatable read; select")) {
       member.commit(write("ada", 7, 2, "later")).get();
       SERVER.sql("call leasehold.finish_upgrade()");
 
@@ -186,7 +187,7 @@ class MaintenanceTest {
     SERVER.sql(mark.formatted(false));
 
     var finished = new FutureTask<>(() -> SERVER.sql("call leasehold.finish_upgrade()"));
-    try (Connection lastStep = transaction(mark.formatted(true))) {
+    try (Connection lastStep = SERVER.transaction(mark.formatted(true))) {
       new Thread(finished).start();
       String waits =
           "select 1 from pg_stat_activity where query like 'call%' and wait_event in ('PgSleep', 'transactionid')";
@@ -243,7 +244,7 @@ class MaintenanceTest {
         WAITING + " and locktype = 'relation' and mode <> 'ShareUpdateExclusiveLock'";
     TestMember member;
     try (Connection holder =
-        transaction(
+        SERVER.transaction(
             "lock leasehold.rows, leasehold.receipts, leasehold.store in " + mode + " mode")) {
       var starting = CompletableFuture.supplyAsync(() -> SERVER.member("member"));
       while (!starting.isDone()) {
@@ -288,13 +289,5 @@ class MaintenanceTest {
     member.create("ada", "sword");
 
     assertThat(member.read("ada").get()).isEqualTo("sword");
-  }
-
-  /** Runs a statement, and leaves its transaction open. */
-  private static Connection transaction(String sql) throws SQLException {
-    Connection connection = DriverManager.getConnection(SERVER.postgres.url());
-    connection.setAutoCommit(false);
-    connection.createStatement().execute(sql);
-    return connection;
   }
 }

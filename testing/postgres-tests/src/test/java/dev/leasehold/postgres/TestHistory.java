@@ -41,7 +41,7 @@ final class TestHistory {
         2,
         History.ArgumentStatus.KEPT,
         "{\"item\": \"sword\"}".getBytes(UTF_8),
-        List.of(new HistoryRecord.Partner(TestMember.key("zed"), 5)),
+        List.of(new HistoryRecord.Partner(TestMember.key("zed"), 5, 3)),
         new byte[] {0, 1});
   }
 

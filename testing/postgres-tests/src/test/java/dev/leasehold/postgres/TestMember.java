@@ -2,12 +2,15 @@ package dev.leasehold.postgres;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Scan;
 import dev.leasehold.store.Store;
+import dev.leasehold.store.Timer;
+import dev.leasehold.store.TimerQuery;
 import dev.leasehold.testkit.StoreClient;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -67,6 +70,22 @@ record TestMember(StoreClient client) {
 
   CompletableFuture<HistoryQuery.Page> history(HistoryQuery query) {
     return start(reply -> client.store().readHistory(query, reply));
+  }
+
+  CompletableFuture<FeedQuery.Page> feed(FeedQuery query) {
+    return start(reply -> client.store().readFeed(query, reply));
+  }
+
+  CompletableFuture<Boolean> expectTimers() {
+    return start(reply -> client.store().expectTimers(() -> reply.accept(true)));
+  }
+
+  /** Returns the earliest timers that have not failed. */
+  List<Timer> timers() throws Exception {
+    TimerQuery all = new TimerQuery.Due(false, 0, 1L << 32, Long.MAX_VALUE, null, 100);
+    return this.<TimerQuery.Page>start(reply -> client.store().readTimers(all, reply))
+        .get()
+        .timers();
   }
 
   /** Claims a new key at epoch 1, and gives it version 1. */

@@ -149,6 +149,14 @@ final class TestServer
     return run(postgres.url(database), sql);
   }
 
+  /** Runs a statement as an operator, and leaves its transaction open. */
+  Connection transaction(String sql) throws SQLException {
+    Connection connection = DriverManager.getConnection(postgres.url());
+    connection.setAutoCommit(false);
+    connection.createStatement().execute(sql);
+    return connection;
+  }
+
   /** Copies a database, which takes no connection from then until {@link #allowConnections}. */
   void shutAndCopy(String database, String copy) throws SQLException {
     sql("alter database " + database + " allow_connections false");

@@ -2,6 +2,7 @@ package dev.leasehold.sim;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.copy.CopyMessage;
+import dev.leasehold.internal.due.DelegateMessage;
 import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.peer.AlarmMessages;
@@ -19,6 +20,7 @@ import dev.leasehold.sim.check.History;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Rules;
+import dev.leasehold.sim.game.TimerRules;
 import dev.leasehold.sim.game.Trails;
 import dev.leasehold.sim.log.Stalls;
 import dev.leasehold.sim.world.Machine;
@@ -43,6 +45,7 @@ final class Cluster implements AutoCloseable {
               .or(Messages.declaredIn(ReplicaStatus.class))
               .or(PeerMessage.READER)
               .or(CensusMessage.READER)
+              .or(DelegateMessage.READER)
               .or(CopyMessage.READER)
               .or(AlarmMessages.READER));
 
@@ -63,6 +66,7 @@ final class Cluster implements AutoCloseable {
   final Expiries expiries;
   final History history;
   final Stalls stalls;
+  final TimerRules timerRules = new TimerRules();
 
   /** One for each member's address: the latest process that was started there. */
   final List<Service> services = new ArrayList<>();

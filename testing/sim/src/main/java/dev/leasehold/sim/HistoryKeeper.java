@@ -7,6 +7,7 @@ import dev.leasehold.internal.history.Settings;
 import dev.leasehold.sim.check.Records;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.world.World;
+import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.HistorySetting;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns every table's history on, often in the midst of the storm, and checks it at the end. The
@@ -24,41 +26,67 @@ final class HistoryKeeper {
 
   private final Cluster cluster;
   private final World world;
+  private final @Nullable Consumers consumers;
   private final Set<String> unconfirmed = new TreeSet<>();
   private long keptFrom = Long.MAX_VALUE;
 
-  HistoryKeeper(Cluster cluster) {
+  /** If there are consumers, their feeds are turned on first, and so hold all of the history. */
+  HistoryKeeper(Cluster cluster, @Nullable Consumers consumers) {
+    this.consumers = consumers;
     this.cluster = cluster;
     this.world = cluster.world;
     for (int key = 0; key < cluster.mix.keys(); key++) {
       unconfirmed.add(Request.key(key).table());
     }
-    world.after(world.chance(0.3) ? 0 : world.random().nextLong(5 * World.SECOND), this::turnOn);
+    world.after(world.chance(0.3) ? 0 : world.random().nextLong(5 * World.SECOND), this::begin);
   }
 
-  private void turnOn() {
-    for (String table : unconfirmed) {
+  private void begin() {
+    Consumers feeds = consumers;
+    if (feeds == null) {
+      turnOn(unconfirmed, this::confirmed);
+    } else {
+      turnOn(
+          new TreeSet<>(feeds.feeds),
+          () -> {
+            feeds.sell();
+            turnOn(unconfirmed, this::confirmed);
+          });
+    }
+  }
+
+  /** Takes each name out of the set once the whole store has its setting. */
+  private void turnOn(Set<String> names, Runnable then) {
+    for (String name : names) {
       HistorySetting on =
-          Settings.next(HistorySetting.none(table), Limits.MAX_TIME_TO_LIVE.toMillis(), 0);
+          Settings.next(Feeds.firstSetting(name), Limits.MAX_TIME_TO_LIVE.toMillis(), 0);
+      Runnable confirmed =
+          () -> {
+            if (names.remove(name) && names.isEmpty()) {
+              then.run();
+            }
+          };
       world
           .pick(cluster.services)
-          .withStore(store -> store.setHistory(on, newest -> confirmed(table)));
+          .withStore(store -> store.setHistory(on, newest -> world.after(0, confirmed)));
     }
-    if (!unconfirmed.isEmpty()) {
-      world.after(3 * World.SECOND, this::turnOn);
+    if (!names.isEmpty()) {
+      world.after(3 * World.SECOND, () -> turnOn(names, then));
     }
   }
 
-  private void confirmed(String table) {
-    if (unconfirmed.remove(table) && unconfirmed.isEmpty()) {
-      world.trace(() -> "HISTORY is kept from now on");
-      keptFrom = cluster.history.position();
-    }
+  private void confirmed() {
+    world.trace(() -> "HISTORY is kept from now on");
+    keptFrom = cluster.history.position();
   }
 
   /** Reads every key's history through a member, in pages of any size, and checks it. */
   void check(Service reader) {
-    world.require(unconfirmed.isEmpty(), "recovery", () -> "no history of " + unconfirmed);
+    // A short run can end between a try that found its member down and the next.
+    world.require(
+        world.runUntil(unconfirmed::isEmpty, PATIENCE_NANOS),
+        "recovery",
+        () -> "no history of " + unconfirmed);
     List<List<KeyPast.Write>> pasts = new ArrayList<>();
     for (int key = 0; key < cluster.mix.keys(); key++) {
       List<KeyPast.Write> past = new ArrayList<>();
@@ -75,6 +103,9 @@ final class HistoryKeeper {
       cluster.count("records of history", past.size());
     }
     new Records(world, cluster.servers.durable, cluster.history, keptFrom, pasts).check();
+    if (consumers != null) {
+      consumers.check(reader, pasts);
+    }
   }
 
   private HistoryQuery.Page read(Service reader, HistoryQuery query) {

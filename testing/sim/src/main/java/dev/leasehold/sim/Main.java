@@ -65,6 +65,14 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--history", description = "Turn the tables' history on, and check it.")
   private boolean history;
 
+  @Option(names = "--feed", description = "As --history, and also consume changes and events.")
+  private boolean feed;
+
+  @Option(
+      names = "--timers",
+      description = "Also schedule, cancel and send commands, and check them.")
+  private boolean timers;
+
   @Option(
       names = "--recovery",
       description =
@@ -91,7 +99,7 @@ public final class Main implements Callable<Integer> {
   private Simulation.Result runSeed(long seed, @Nullable Consumer<String> trace) {
     return recovery
         ? Simulation.runRecovery(seed, trace)
-        : Simulation.run(seed, fault, expiry, history, trace);
+        : Simulation.run(seed, fault, expiry, history, feed, timers, trace);
   }
 
   private int trace(long seed) {
@@ -130,6 +138,8 @@ public final class Main implements Callable<Integer> {
                       + (fault == null ? "" : " --fault " + fault)
                       + (expiry ? " --expiry" : "")
                       + (history ? " --history" : "")
+                      + (feed ? " --feed" : "")
+                      + (timers ? " --timers" : "")
                       + (recovery ? " --recovery" : ""));
             }
           }

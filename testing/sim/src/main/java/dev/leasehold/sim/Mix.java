@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param callerIds the share of writes that bring their own id
  * @param echoes the share of answers that a read at the owner follows at once
  * @param expiring whether writes give keys a time to live
+ * @param market whether most calls are transfers between any two keys, some far busier than others
  */
 record Mix(
     int members,
@@ -54,7 +55,8 @@ record Mix(
     double callerIds,
     double echoes,
     List<Faults.Kind> faults,
-    boolean expiring) {
+    boolean expiring,
+    boolean market) {
   static final Duration DAY = Duration.ofHours(24);
 
   private static final long TIMEOUT_NANOS = 3 * SECOND;
@@ -66,8 +68,10 @@ record Mix(
         List.of(
             Request.Kind.GET,
             world.pick(List.of(Request.Kind.LAMBDA, Request.Kind.COMMAND, Request.Kind.TRANSFER))));
-    if (world.chance(0.1)) {
-      // Loans are shared only while transactions crowd in.
+    double lot = random.nextDouble();
+    boolean market = lot >= 0.1 && lot < 0.25;
+    if (lot < 0.25) {
+      // Loans and commits are shared only while transactions crowd in.
       calls.addAll(Collections.nCopies(4 * calls.size(), Request.Kind.TRANSFER));
     }
     List<Faults.Kind> faults =
@@ -98,7 +102,8 @@ record Mix(
         world.pick(List.of(0.0, 0.2, 0.8)),
         world.pick(List.of(0.0, 0.3, 1.0)),
         faults,
-        expiring);
+        expiring,
+        market);
   }
 
   /** A plain cluster, for a scenario that brings its own traffic and faults. */
@@ -131,6 +136,7 @@ record Mix(
         0,
         0,
         List.of(),
+        false,
         false);
   }
 

@@ -209,12 +209,13 @@ final class Players {
             ? 2
             : kind == Kind.TRANSACTION ? world.random().nextInt(1, Math.min(4, mix.keys()) + 1) : 1;
     List<Integer> keys =
-        new ArrayList<>(List.of(world.chance(0.7) ? hotKey : world.random().nextInt(mix.keys())));
+        new ArrayList<>(
+            List.of(
+                world.chance(mix.market() ? 0.2 : 0.7)
+                    ? hotKey
+                    : world.random().nextInt(mix.keys())));
     while (keys.size() < width) {
-      int key =
-          mix.trading() && world.chance(0.7)
-              ? (hotKey + 1) % mix.keys()
-              : world.random().nextInt(mix.keys());
+      int key = drawFurtherKey(hotKey);
       if (!keys.contains(key)) {
         keys.add(world.random().nextInt(keys.size() + 1), key);
       }
@@ -240,6 +241,15 @@ final class Players {
         world.chance(0.3) ? Temper.MOODY : Temper.WILLING,
         kind == Kind.COMPARE_AND_SET ? lastSeen[keys.get(0)] : null,
         lives);
+  }
+
+  private int drawFurtherKey(int hotKey) {
+    if (mix.market()) {
+      return world.random().nextInt(1 + world.random().nextInt(mix.keys()));
+    }
+    return mix.trading() && world.chance(0.7)
+        ? (hotKey + 1) % mix.keys()
+        : world.random().nextInt(mix.keys());
   }
 
   private Effect drawEffect(Kind kind) {

@@ -7,6 +7,7 @@ import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.AddressBook;
+import dev.leasehold.internal.shard.Deliveries;
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Wire;
@@ -99,8 +100,9 @@ final class Servers implements AutoCloseable {
     network.watch(
         packet -> {
           if (packet.body() instanceof ShardMessages.CommitWrites request) {
-            durable.sent(request.commit());
-            fences.sent(request.commit());
+            Commit ofRows = Deliveries.removeFrom(request.commit());
+            durable.sent(ofRows);
+            fences.sent(ofRows);
           }
         },
         World.FOREVER);
@@ -330,7 +332,7 @@ final class Servers implements AutoCloseable {
 
   private void stop(Group<?> group) {
     groups.remove(group);
-    group.replicas().forEach(Replica::crash);
+    group.mount(false); // A restart that a fault has planned must not bring one back.
   }
 
   private <T> Group<T> add(

@@ -4,6 +4,7 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 
 import dev.leasehold.CodecException;
 import dev.leasehold.Leasehold;
+import dev.leasehold.Procedure;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.RequestOutcome;
@@ -12,6 +13,7 @@ import dev.leasehold.Stats;
 import dev.leasehold.TableKey;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.feed.FeedCalls;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.member.MemberSettings;
@@ -24,6 +26,7 @@ import dev.leasehold.internal.wire.Level;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Rules;
+import dev.leasehold.sim.game.Shop;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Mishaps;
 import dev.leasehold.sim.world.Node;
@@ -39,7 +42,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One service process: a production member on two simulated threads, and its callers. */
@@ -60,6 +65,7 @@ final class Service implements Observer {
   private final Node engine;
   private final Node keeper;
   private final Assembly assembly;
+  private final boolean hasProcedures;
   private final Set<Waiting> waiting = new LinkedHashSet<>();
   private @Nullable Store store;
   private boolean admitted;
@@ -77,6 +83,7 @@ final class Service implements Observer {
     this.cluster = cluster;
     this.world = cluster.world;
     this.machine = machine;
+    hasProcedures = !oldBuild;
     machine.stallInClock(0, 0);
     machine.install(world.chance(cluster.oldReleases) ? Level.OLDEST : Level.CURRENT);
     boolean small = world.chance(cluster.mix.smallMembers());
@@ -96,7 +103,11 @@ final class Service implements Observer {
             small ? world.random().nextInt(100, 1000) : cluster.memoryBytes,
             small ? world.random().nextInt(2, 10) : cluster.maxInFlight,
             cluster.mix.policy(),
-            oldBuild ? List.of() : List.copyOf(Rules.ALL),
+            oldBuild
+                ? List.of()
+                : Stream.of(Rules.ALL, cluster.timerRules.all(), List.of(Shop.SELL, Shop.BARTER))
+                    .<Procedure<?, ?>>flatMap(List::stream)
+                    .toList(),
             Mishaps::spare,
             run -> world.after(world.between(1, 30 * MILLISECOND) + sideDelayNanos, run),
             this,
@@ -139,6 +150,10 @@ final class Service implements Observer {
     return machine;
   }
 
+  boolean hasProcedures() {
+    return hasProcedures;
+  }
+
   long member() {
     return member;
   }
@@ -161,6 +176,10 @@ final class Service implements Observer {
   /** Calls the member's store in one of its engine's turns, if it has one and lives that long. */
   void withStore(Consumer<Store> action) {
     engine.execute(() -> Optional.ofNullable(store).ifPresent(action));
+  }
+
+  FeedCalls feedCalls(Executor thread) {
+    return assembly.subscriptions().callsOn(thread);
   }
 
   long engineTurns() {

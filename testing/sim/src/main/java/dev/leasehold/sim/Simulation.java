@@ -95,7 +95,7 @@ public final class Simulation {
 
   /** Runs one seed. It tells {@code trace}, if there is one, of all that happens. */
   public static Result run(long seed, @Nullable Consumer<String> trace) {
-    return run(seed, null, false, false, trace);
+    return run(seed, null, false, false, false, false, trace);
   }
 
   /** Runs one seed, in which half of the faults are {@code favourite} if there is one. */
@@ -104,6 +104,8 @@ public final class Simulation {
       Faults.@Nullable Kind favourite,
       boolean expiring,
       boolean keepsHistory,
+      boolean feeds,
+      boolean setsTimers,
       @Nullable Consumer<String> trace) {
     World world = new World(seed, trace);
     Mix mix = Mix.draw(world, favourite, expiring);
@@ -113,19 +115,39 @@ public final class Simulation {
       boolean replacing = seed % 5 == 1 && !mix.gentle();
       boolean rebuilding = seed % 5 == 4 && !mix.gentle() && gateways == 0;
       Simulation simulation = new Simulation(cluster, replacing, rebuilding);
-      // Old releases cannot keep history, so their seeds show only that they need not.
+      // Old releases cannot keep history or timers, so their seeds show only that they need not.
+      Consumers consumers =
+          feeds && mix.oldReleases() == 0 && gateways == 0 ? new Consumers(cluster) : null;
       HistoryKeeper keeper =
-          keepsHistory && mix.oldReleases() == 0 ? new HistoryKeeper(cluster) : null;
+          (keepsHistory || feeds) && mix.oldReleases() == 0
+              ? new HistoryKeeper(cluster, consumers)
+              : null;
+      boolean hasTimers = setsTimers && mix.oldReleases() == 0 && gateways == 0;
+      TimerPlayers timers = new TimerPlayers(cluster);
+      if (hasTimers) {
+        timers.play();
+      }
       simulation.storm(seed % 3 == 2);
+      timers.stop();
       simulation.recover();
+      if (consumers != null) {
+        consumers.stop();
+      }
       simulation.retryLongAfterwards();
       simulation.awaitSweeps();
-      simulation.fallIdle();
+      if (hasTimers) {
+        timers.awaitDue();
+      } else if (consumers == null) {
+        simulation.fallIdle();
+      }
       simulation.readEverythingAfresh();
       if (keeper != null) {
         keeper.check(cluster.services.get(0));
       }
       cluster.count(GIVEN_UP, cluster.history.check(mix.keys()) ? 0 : 1);
+      if (hasTimers) {
+        timers.check(cluster.services.get(0));
+      }
       cluster.count("expiries", cluster.servers.ownership.expiries());
       cluster.count("simulated seconds", world.now() / SECOND);
       cluster.count("events", world.eventCount());

@@ -165,12 +165,14 @@ final class BeanShapes {
     ObjectShape shape = new ObjectShape(shapes.binding, raw, creator);
     AnnotatedMember any = bean.findAnyGetter();
     if (any != null && any.getType().isMapLikeType() && !any.hasAnnotation(JsonSerialize.class)) {
+      shape.furtherType = any.getType().getContentType();
       later.add(
           () ->
               shape.further =
                   shapes.shapeOf(any.getType().getContentType(), MapperShapes.Site.NONE));
     }
     shape.isRow = writer instanceof BeanAsArraySerializer;
+    shape.isFiltered = isFiltered();
     shape.ids = idsOf(fields);
     shape.isReachedByItsParts =
         shape.ids != null
@@ -197,15 +199,19 @@ final class BeanShapes {
 
   /** Whether a filter, a view, an injected value or a field for the type id takes part. */
   private boolean usesMore(Callbacks.Reading reading) {
-    BeanProperty field = site.written();
     Map<Object, AnnotatedMember> injected = reading.bean.findInjectables();
-    return annotations.findFilterId(bean.getClassInfo()) != null
-        || (field != null && annotations.findFilterId(field.getMember()) != null)
-        || shapes.provider.getActiveView() != null
+    return isFiltered()
         || shapes.context.getActiveView() != null
         || (injected != null && !injected.isEmpty())
         || type.isThrowable()
         || bean.findProperties().stream().anyMatch(BeanPropertyDefinition::isTypeId);
+  }
+
+  private boolean isFiltered() {
+    BeanProperty field = site.written();
+    return annotations.findFilterId(bean.getClassInfo()) != null
+        || (field != null && annotations.findFilterId(field.getMember()) != null)
+        || shapes.provider.getActiveView() != null;
   }
 
   private @Nullable Creator creatorOf(BeanDeserializerBase fields, Callbacks.Reading reading)
@@ -313,6 +319,7 @@ final class BeanShapes {
     }
     isConverted |= !isAlike(written, input.getType());
     MapperShapes.Site own = new MapperShapes.Site(output, input, raw.isRecord());
+    property.site = own;
     NameTransformer inner = unwrapping(output);
     if (inner != null) {
       addUnwrapped(property, input.getType(), own, inner);

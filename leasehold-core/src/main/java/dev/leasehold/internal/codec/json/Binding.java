@@ -2,7 +2,6 @@ package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -71,6 +70,11 @@ abstract class Binding {
   private volatile @Nullable Set<FieldDefault> listed;
 
   abstract Shape root();
+
+  /** Returns that of the whole value. */
+  Form form() {
+    return Form.plain("");
+  }
 
   /** Returns the defaults that a table's entry has. Asking describes the classes inside leaves. */
   final Set<FieldDefault> listed() {
@@ -141,14 +145,6 @@ abstract class Binding {
             this::open,
             (json, same) -> shape.writeOrNull(new Encoding(this, json, null, echoes), same))
         .tree(false);
-  }
-
-  /** Writes a value's fields as they are, with fractions in the same digits on every JDK. */
-  final Trace traceState(Object value) throws IOException {
-    return new Trace(
-        value,
-        bytes -> open(bytes).enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER.mappedFeature()),
-        (json, same) -> root().writeOrNull(new Encoding(this, json, null, Map.of()), same));
   }
 
   /** Writes a value as the argument of a request. Stored receipts hold checksums made from this. */

@@ -106,18 +106,6 @@ final class BoundClass {
     return namesByAlias.getOrDefault(storedName, storedName);
   }
 
-  /** Returns the first in the alphabet of a field's name and the aliases that only it has. */
-  String firstName(String name) {
-    String first = name;
-    for (Map.Entry<String, String> alias : namesByAlias.entrySet()) {
-      String other = alias.getKey();
-      if (alias.getValue().equals(name) && other.compareTo(first) < 0 && !isTaken(other)) {
-        first = other;
-      }
-    }
-    return first;
-  }
-
   /** Whether a stored name is one that the class itself has, or has had. */
   private boolean declares(String storedName) {
     String name = currentName(storedName);

@@ -2,11 +2,12 @@ package dev.leasehold.internal.codec.json;
 
 import dev.leasehold.internal.codec.Comparison;
 import dev.leasehold.internal.codec.Contents;
+import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Snapshots;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param inAnyOrder has all its sets and maps sorted, and is null if none of them is unordered
  */
 record DefaultValue(@Nullable Object value, String json, @Nullable String inAnyOrder) {
+  private static final String NO_JSON = "an object with the digest ";
+
   interface Source {
     @Nullable Object get() throws IOException;
   }
@@ -30,6 +33,29 @@ record DefaultValue(@Nullable Object value, String json, @Nullable String inAnyO
     }
   }
 
+  /**
+   * As {@link #from}, but a value that cannot be written has a digest in the place of its JSON. It
+   * can still be left out, so a table's entry must notice if it changes.
+   */
+  static @Nullable DefaultValue ofAny(@Nullable Object value, Binding binding, Shape shape) {
+    try {
+      DefaultValue first = of(value, binding, shape);
+      return first.json.equals(of(value, binding, shape).json) ? first : null;
+    } catch (IOException | RuntimeException cannotBeWritten) {
+      String digest = digestOf(value);
+      return digest == null ? null : new DefaultValue(value, digest, null);
+    }
+  }
+
+  static @Nullable String digestOf(@Nullable Object value) {
+    OptionalLong digest = Digest.ofFieldsInUse(value, Comparison.ALL_FIELDS, true);
+    return digest.isPresent() ? NO_JSON + Long.toHexString(digest.getAsLong()) : null;
+  }
+
+  boolean isJson() {
+    return !json.startsWith(NO_JSON);
+  }
+
   static DefaultValue of(@Nullable Object value, Binding binding, Shape shape) throws IOException {
     Node tree = binding.trace(shape, value, Map.of());
     return tree.all().noneMatch(node -> node.isSortable(Contents::isUnordered))
@@ -38,16 +64,6 @@ record DefaultValue(@Nullable Object value, String json, @Nullable String inAnyO
             value,
             tree.sorting(Contents::isUnordered).toJson(),
             tree.sorting(any -> true).toJson());
-  }
-
-  /** Whether a traced field holds it. Decoding may have fixed the order that some JVM chose. */
-  boolean isHeldBy(Node field) {
-    if (inAnyOrder != null) {
-      return inAnyOrder.equals(field.sorting(any -> true).toJson());
-    }
-    // Most fields are not at their defaults, and may be large.
-    return (field.children.isEmpty() || json.length() > "null".length())
-        && field.isWrittenAs(json.getBytes(StandardCharsets.UTF_8));
   }
 
   boolean is(@Nullable Object other) {

@@ -2,6 +2,7 @@ package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.core.JsonParser;
 import dev.leasehold.internal.codec.Contents;
+import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Snapshots;
 import dev.leasehold.internal.codec.code.ClassFiles;
 import dev.leasehold.internal.codec.code.PartialRun;
@@ -94,7 +95,7 @@ public final class FieldDefault {
   /** Returns its JSON if the class files prove that no code gives it anything else, or null. */
   public @Nullable String constant() {
     DefaultValue known = proof() == Proof.CONSTANT ? initialValue() : null;
-    return known == null ? null : known.json();
+    return known == null || !known.isJson() ? null : known.json();
   }
 
   /** Whether it would be a constant but for holders that copy its objects, or make new ones. */
@@ -114,6 +115,21 @@ public final class FieldDefault {
   public String initialJson() {
     DefaultValue known = isStampedByItsClass() && !isLeftOutByJackson() ? null : initialValue();
     return known == null ? VARIES : known.json();
+  }
+
+  /** Returns a text for what its creator gives it, which is the same in every JVM. */
+  String inAnyOrder() {
+    DefaultValue known = initialJson().equals(VARIES) ? null : initialValue();
+    if (known == null || !known.isJson()) {
+      return known == null ? "not constant" : known.json();
+    }
+    Node json = Node.parse(known.json());
+    if (json.kind == Node.Kind.NUMBER && json.text.contains("E")) {
+      return Double.toHexString(Double.parseDouble(json.text));
+    }
+    return json.children.isEmpty()
+        ? known.json()
+        : Long.toHexString(Digest.ofText(unordered(json)));
   }
 
   /** Jackson leaves out even a default that comes from a setting, so the entry must know that. */
@@ -156,6 +172,9 @@ public final class FieldDefault {
       return Likeness.SAME;
     }
     DefaultValue mine = initialValue();
+    if (mine != null && json.equals(DefaultValue.digestOf(mine.value()))) {
+      return Likeness.SAME;
+    }
     DefaultValue theirs = read(json);
     if (mine == null || theirs == null) {
       return theirs != null && !initial().isFollowed ? Likeness.UNSURE : Likeness.OTHER;
@@ -270,7 +289,7 @@ public final class FieldDefault {
       Object value = new FieldRun(holder, property).ifMissing();
       return PartialRun.UNKNOWN.equals(value)
           ? new Initial(null, own.proof != Proof.CONSTANT)
-          : new Initial(DefaultValue.from(() -> value, holder.binding, property.shape), true);
+          : new Initial(DefaultValue.ofAny(value, holder.binding, property.shape), true);
     } catch (InvocationTargetException | IOException | RuntimeException demandsTheField) {
       return new Initial(null, true);
     } catch (ReflectiveOperationException notFollowed) {

@@ -77,6 +77,11 @@ public final class JsonCodec<V> implements Schema<V> {
     return binding.root().outline();
   }
 
+  /** Returns that of the whole value. Its {@link #outline} has those of the fields. */
+  public Form form() {
+    return binding.form();
+  }
+
   /**
    * Returns an equal codec for one table.
    *
@@ -215,10 +220,6 @@ public final class JsonCodec<V> implements Schema<V> {
 
   Node trace(Object value) {
     return writing(() -> binding.traceRequest(value).tree(true));
-  }
-
-  Node traceState(Object value) {
-    return writing(() -> binding.traceState(value).tree(true));
   }
 
   /** Returns a number that two builds share only if they know the same fields, or 0 if unsure. */

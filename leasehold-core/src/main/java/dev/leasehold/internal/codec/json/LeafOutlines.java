@@ -17,11 +17,9 @@ import com.fasterxml.jackson.databind.ser.std.ReferenceTypeSerializer;
 import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
 import com.fasterxml.jackson.databind.util.Converter;
 import com.fasterxml.jackson.databind.util.NameTransformer;
-import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.json.MapperShapes.Site;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what is inside the leaves that Jackson itself converts, so that a table's entry covers
- * their fields and constants too. What an application's serializer writes stays closed. For one
- * thread at a time.
+ * their fields and constants too. What an application's serializer writes is left to {@link
+ * FormSurvey}. For one thread at a time.
  */
 final class LeafOutlines {
   private final MapperShapes shapes;
@@ -94,44 +92,6 @@ final class LeafOutlines {
     return type.isReferenceType() ? content : container(type, true, content);
   }
 
-  /** An application's serializer may hand Jackson any enum that its type declares, at any depth. */
-  Outline closed(ConvertedShape leaf) throws IOException {
-    Map<String, JavaType> enums = new TreeMap<>();
-    findEnums(leaf.declared, "it", new HashSet<>(), enums);
-    return parts(leaf, enums, Site.NONE);
-  }
-
-  private void findEnums(
-      JavaType type, String path, Set<Class<?>> met, Map<String, JavaType> enums) {
-    Class<?> raw = type.getRawClass();
-    if (type.isEnumType()) {
-      // A deploy may rename either the enum or a field on the way to it.
-      enums.putIfAbsent(path, type);
-      enums.putIfAbsent(raw.getSimpleName(), type);
-    } else if (type.isArrayType()) {
-      findEnums(type.getContentType(), path, met, enums);
-    } else {
-      for (int i = 0; i < type.containedTypeCount(); i++) {
-        findEnums(type.containedType(i), path + "." + (i + 1), met, enums);
-      }
-      if (!Structure.isOfJdk(raw) && !raw.getName().startsWith("com.fasterxml.") && met.add(raw)) {
-        Structure.of(raw)
-            .state()
-            .forEach(
-                field ->
-                    findEnums(
-                        config.getTypeFactory().constructType(field.getGenericType()),
-                        path + "." + field.getName(),
-                        met,
-                        enums));
-        for (Class<?> subtype : raw.isSealed() ? raw.getPermittedSubclasses() : new Class<?>[0]) {
-          findEnums(
-              config.constructType(subtype), path + "." + subtype.getSimpleName(), met, enums);
-        }
-      }
-    }
-  }
-
   private Shape outputOf(Object converter, AnnotatedMember field) throws IOException {
     return shapes.shapeOf(
         shapes.provider.converterInstance(field, converter).getOutputType(config.getTypeFactory()),
@@ -155,7 +115,7 @@ final class LeafOutlines {
     property.merged = found.get(key);
   }
 
-  private @Nullable ObjectShape fieldsOf(JavaType type, Site site, BeanSerializerBase bean)
+  @Nullable ObjectShape fieldsOf(JavaType type, Site site, BeanSerializerBase bean)
       throws IOException {
     return new BeanShapes(
             shapes, type, site, NameTransformer.NOP, bean, shapes.deserializerOf(type, site))
@@ -244,13 +204,13 @@ final class LeafOutlines {
         () -> type.isMapLikeType() ? keys(type.getKeyType().getRawClass()) : List.of());
   }
 
-  private List<EnumConstant> keys(Class<?> type) {
+  List<EnumConstant> keys(Class<?> type) {
     Shape map = shapes.mapKeyedBy(type);
     return EnumConstant.allOf(
         type, key -> binding.trace(map, Map.of(key, "a"), Map.of()).children.get(0).name);
   }
 
-  private Outline constants(ConvertedShape leaf) {
+  Outline constants(ConvertedShape leaf) {
     return constants(leaf.declared.getRawClass(), leaf, UnaryOperator.identity());
   }
 
@@ -273,10 +233,8 @@ final class LeafOutlines {
       Class<?> raw = each.getType();
       if (MapperShapes.isConcreteSubtype(raw, base)) {
         String id = names == null ? raw.getSimpleName() : names.idFromValueAndType(null, raw);
-        all.add(
-            id,
-            raw,
-            shapes.subtypeShape(config.getTypeFactory().constructSpecializedType(base, raw, true)));
+        JavaType subtype = config.getTypeFactory().constructSpecializedType(base, raw, true);
+        all.add(id, subtype, shapes.subtypeShape(subtype));
       }
     }
     return all;

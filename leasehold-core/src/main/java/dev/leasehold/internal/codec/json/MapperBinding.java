@@ -40,7 +40,9 @@ final class MapperBinding extends Binding {
 
   private final ObjectReader reader;
   private final ObjectWriter writer;
-  private final MapperShapes shapes;
+  final MapperShapes shapes;
+  private final @Nullable ObjectMapper given;
+  private @Nullable MapperBinding aside;
   private final Shape root;
   private final Collection<?> types;
   private final Map<JavaType, Optional<ObjectShape>> inLeaves = new ConcurrentHashMap<>();
@@ -49,6 +51,7 @@ final class MapperBinding extends Binding {
 
   /** Uses the library's own mapper unless one is given. */
   MapperBinding(@Nullable ObjectMapper given, Type declared) {
+    this.given = given;
     ObjectMapper plain = given == null ? Mappers.create() : Mappers.copyOf(given);
     NamedDates.addTo(plain, namedDates);
     mapper = Mappers.withCallbacks(plain, this);
@@ -105,10 +108,7 @@ final class MapperBinding extends Binding {
       }
       try {
         Outline found = describe(search);
-        if (found.equals(leaf)) {
-          return describe(() -> shapes.leaves.closed(leaf));
-        }
-        return found instanceof Shape shape ? shape.outline() : found;
+        return found instanceof Shape shape && !shape.equals(leaf) ? shape.outline() : found;
       } catch (IOException | RuntimeException notBound) {
         // A field of such a type does no harm while it is null. Using it gives Jackson's reason.
         return leaf;
@@ -116,6 +116,28 @@ final class MapperBinding extends Binding {
         searched.remove(leaf);
       }
     }
+  }
+
+  /** Runs a search that uses {@link #shapes}, which are for one thread at a time. */
+  void alone(Runnable search) {
+    synchronized (shapes) {
+      search.run();
+    }
+  }
+
+  /** Returns a binding with the same settings, in which describing a class changes no codec. */
+  MapperBinding aside() {
+    synchronized (shapes) {
+      if (aside == null) {
+        aside = new MapperBinding(given, String.class);
+      }
+      return aside;
+    }
+  }
+
+  @Override
+  Form form() {
+    return FormSurvey.ofType(this, whole.declared, root.outline());
   }
 
   interface Description<T> {

@@ -358,7 +358,7 @@ final class MapperShapes {
           shape instanceof ObjectShape object
               && !object.isRow
               && object.byName.get(all.typeProperty() + "") == null;
-      all.add(subtype.getKey(), subtype.getValue().getRawClass(), shape);
+      all.add(subtype.getKey(), subtype.getValue(), shape);
     }
     binding.copies &= typeIds.getTypeInclusion() != JsonTypeInfo.As.EXISTING_PROPERTY;
     return all;

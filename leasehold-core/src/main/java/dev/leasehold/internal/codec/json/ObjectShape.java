@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.type.WritableTypeId;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.Structure;
@@ -56,6 +57,11 @@ final class ObjectShape extends Shape {
 
   /** What the map of its {@code JsonAnyGetter} holds. */
   @Nullable Shape further;
+
+  @Nullable JavaType furtherType;
+
+  /** Whether a filter or a view may leave out any of its fields. */
+  boolean isFiltered;
 
   /** The field into whose first object it is read, if that has {@code JsonMerge}. */
   @Nullable Property mergedInto;
@@ -292,12 +298,39 @@ final class ObjectShape extends Shape {
               own.missing,
               // The first entries of a merged map fill whatever the stored ones leave out.
               (own.merges && Map.class.isAssignableFrom(own.type))
+                  || isFiltered
                   || (own.omission != null && (isOnlyOutline || own.missing.isSteady()))));
     }
     return slot instanceof OutputSlot output
             && (output.sort == OutputSlot.Sort.SHOWN || output.sort == OutputSlot.Sort.READ_ONLY)
         ? Stream.of(output.asMember())
         : Stream.of();
+  }
+
+  @Override
+  public @Nullable Form formOf(Member member) {
+    FieldDefault missing = member.missing();
+    if (missing != null) {
+      return FormSurvey.ofField(binding, pathTo(missing.property), member.value());
+    }
+    return withUnwrapped()
+        .flatMap(each -> Stream.ofNullable(each.furtherType))
+        .filter(type -> member.name().isEmpty())
+        .findFirst()
+        .map(type -> FormSurvey.ofType(binding.mapped(), type, member.value()))
+        .orElse(null);
+  }
+
+  /** Returns a property after the unwrapped ones that lead to it, or nothing if it is not here. */
+  private List<Property> pathTo(Property wanted) {
+    for (Property each : unnamed) {
+      List<Property> rest =
+          each.shape instanceof ObjectShape inner ? inner.pathTo(wanted) : List.of();
+      if (!rest.isEmpty()) {
+        return Stream.concat(Stream.of(each), rest.stream()).toList();
+      }
+    }
+    return List.of(properties).contains(wanted) ? List.of(wanted) : List.of();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.leasehold.internal.codec.json;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import java.io.IOException;
 import java.lang.reflect.Member;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ final class OneOfShape extends Shape {
   final Map<String, Shape> subtypes = new TreeMap<>();
 
   private final Map<String, Set<String>> aliases = new HashMap<>();
+  private final Map<String, JavaType> types = new HashMap<>();
   private final Binding binding;
   private final TypeSerializer ids;
 
@@ -42,9 +45,10 @@ final class OneOfShape extends Shape {
     this.converted = converted;
   }
 
-  void add(String id, Class<?> type, Shape subtype) {
+  void add(String id, JavaType type, Shape subtype) {
+    types.put(id, type);
     subtypes.put(id, subtype);
-    Set<String> others = new HashSet<>(binding.synonyms.getOrDefault(type, Set.of()));
+    Set<String> others = new HashSet<>(binding.synonyms.getOrDefault(type.getRawClass(), Set.of()));
     aliases.put(id, others.remove(id) ? others : Set.of());
     if (subtype instanceof ObjectShape object && !object.isRow) {
       byId.put(id, object);
@@ -124,6 +128,12 @@ final class OneOfShape extends Shape {
                     null,
                     false)));
     return members;
+  }
+
+  @Override
+  public Form formOf(Member member) {
+    return FormSurvey.ofSubtype(
+        binding.mapped(), Objects.requireNonNull(types.get(member.name())), member.value());
   }
 
   @Override

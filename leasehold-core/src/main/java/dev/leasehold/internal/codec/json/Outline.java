@@ -56,6 +56,11 @@ public interface Outline {
     return List.of();
   }
 
+  /** Returns the form of a field or a subtype, or null for a member that has none of its own. */
+  default @Nullable Form formOf(Member member) {
+    return null;
+  }
+
   /** Returns the names in an object's {@code Retired}. */
   default Set<String> retired() {
     return Set.of();

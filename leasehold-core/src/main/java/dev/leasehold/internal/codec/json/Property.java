@@ -49,6 +49,8 @@ final class Property extends Slot {
 
   @Nullable Method getter;
 
+  MapperShapes.Site site = MapperShapes.Site.NONE;
+
   /** The getter of a stored collection. Fingerprints sort only what it shows as a set. */
   @Nullable Method shownBy;
 
@@ -91,7 +93,7 @@ final class Property extends Slot {
   @SuppressWarnings("NullAway.Init")
   SampledDefault sampled;
 
-  private final Class<?> holder;
+  final Class<?> holder;
 
   /**
    * The names that this build could leave out, and that this process has found stored all the same,

@@ -1,6 +1,5 @@
 package dev.leasehold.internal.codec.json;
 
-import dev.leasehold.internal.codec.Immutability;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -40,29 +39,11 @@ final class SampledDefault {
   private record Found(@Nullable DefaultValue value) {}
 
   private volatile @Nullable Found sampled;
-  private volatile @Nullable Found beside;
 
   SampledDefault(ObjectShape holder, Property property, boolean isDerived) {
     this.holder = holder;
     this.property = property;
     this.isDerived = isDerived;
-  }
-
-  /**
-   * Returns what two new objects of this process have agreed on, or null.
-   *
-   * @param model lends its other fields to a constructor that takes no samples
-   */
-  @Nullable DefaultValue observedBeside(Object model) {
-    if (isDerived || observed() != null) {
-      return observed();
-    }
-    Found known = beside;
-    if (known == null) {
-      known = find(model);
-      beside = known;
-    }
-    return known.value;
   }
 
   /** False if a missing field has been seen to read as something else than a value. */
@@ -74,35 +55,31 @@ final class SampledDefault {
   private @Nullable DefaultValue observed() {
     Found known = sampled;
     if (known == null) {
-      known = isDerived ? new Found(null) : find(null);
+      known = isDerived ? new Found(null) : find();
       sampled = known;
     }
     return known.value;
   }
 
-  private Found find(@Nullable Object model) {
+  private Found find() {
     return new Found(
         DefaultValue.from(
             () ->
                 property.isAssignedAsGiven
                     ? holder.creator.absent[property.parameter]
-                    : property.valueIn(make(holder, property, model, 0)),
+                    : property.valueIn(make(holder, property, 0)),
             holder.binding,
             property.shape));
   }
 
-  private static Object make(
-      ObjectShape object, @Nullable Property missing, @Nullable Object model, int depth)
+  private static Object make(ObjectShape object, @Nullable Property missing, int depth)
       throws IOException {
     Creator creator = object.creator;
     @Nullable Object[] arguments = creator.absent.clone();
     BitSet given = new BitSet();
     for (Property other : object.properties) {
       if (other.parameter >= 0 && !other.equals(missing)) {
-        arguments[other.parameter] =
-            (model != null && (other.shape instanceof ScalarShape || Immutability.holdsFor(model)))
-                ? other.valueIn(model)
-                : sample(other.shape, depth);
+        arguments[other.parameter] = sample(other.shape, depth);
         given.set(other.parameter, arguments[other.parameter] != null);
       }
     }
@@ -112,7 +89,7 @@ final class SampledDefault {
 
   private static @Nullable Object sample(Shape shape, int depth) throws IOException {
     if (shape instanceof ObjectShape object) {
-      return depth < MAX_DEPTH ? make(object, null, null, depth + 1) : null;
+      return depth < MAX_DEPTH ? make(object, null, depth + 1) : null;
     } else if (shape instanceof OneOfShape oneOf && !oneOf.subtypes.isEmpty()) {
       return sample(oneOf.subtypes.values().iterator().next(), depth);
     } else if (shape instanceof ConvertedShape leaf) {

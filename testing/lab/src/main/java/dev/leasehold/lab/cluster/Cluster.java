@@ -138,7 +138,7 @@ public final class Cluster implements AutoCloseable {
     database = postgres == null ? options.database : postgres.url();
     name(named, "gateway-", file.gateways());
     start(named, build);
-    access = Access.of(file, LOOPBACK, file.gateways().isEmpty() ? database : null);
+    access = Access.of(file, LOOPBACK, 0, file.gateways().isEmpty() ? database : null);
     replicas = file.client();
     groups = file.groups().subList(0, 1);
     leader(groups.get(0));

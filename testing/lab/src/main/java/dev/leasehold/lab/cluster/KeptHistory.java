@@ -43,13 +43,20 @@ public final class KeptHistory implements AutoCloseable {
 
   private static KeptWrite told(History.Entry<Value> entry) {
     byte[] argument = entry.argument();
+    long operation = argument == null ? 0 : Change.BINARY.decode(argument).id();
+    return told(entry.before(), entry.after(), operation, entry.partners());
+  }
+
+  static KeptWrite told(
+      History.State<Value> before,
+      History.State<Value> after,
+      long operation,
+      List<History.Partner> partners) {
     return new KeptWrite(
-        LeaseholdBackend.state(entry.before().value()),
-        LeaseholdBackend.state(entry.after().value()),
-        argument == null ? 0 : Change.BINARY.decode(argument).id(),
-        entry.partners().isEmpty()
-            ? Recorder.NO_KEY
-            : Integer.parseInt(entry.partners().get(0).key()));
+        LeaseholdBackend.state(before.value()),
+        LeaseholdBackend.state(after.value()),
+        operation,
+        partners.isEmpty() ? Recorder.NO_KEY : Integer.parseInt(partners.get(0).key()));
   }
 
   @Override

@@ -58,6 +58,7 @@ public record LeaseholdConnector(
   public Backend connect(int member, World world, Watch watch) {
     LeaseholdBuilder builder =
         builder(access).register(LeaseholdBackend.ADD, LeaseholdBackend.PAY).movePolicy(policy);
+    builder.listen(access.addressOf(member));
     if (tuned) {
       builder
           .maxMemoryBytes(Runtime.getRuntime().maxMemory() / 2)
@@ -67,7 +68,7 @@ public record LeaseholdConnector(
     builder.hooks(new OwnHooks(watch));
     Backend backend =
         new LeaseholdBackend(
-            builder.start(),
+            TimerChains.startMember(builder),
             values.codec(),
             calls == Calls.FUTURES ? null : calls.threads(),
             keepsLoaded);

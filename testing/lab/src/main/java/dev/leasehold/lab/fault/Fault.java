@@ -89,6 +89,7 @@ public enum Fault {
         || this == PAUSE_OWNER
         || this == ROLLING_RESTART
         || this == KILL_HOST
+        || this == KILL_ZONE
         || this == KILL_ALL;
   }
 

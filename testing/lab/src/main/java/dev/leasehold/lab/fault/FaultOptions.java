@@ -1,6 +1,7 @@
 package dev.leasehold.lab.fault;
 
 import dev.leasehold.lab.fleet.Host;
+import dev.leasehold.lab.process.Zones;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,21 @@ public final class FaultOptions {
               + " Default: leases and then shard-0.")
   @Nullable String group;
 
+  @Option(
+      names = "--kill-at",
+      paramLabel = "UNIX_SECONDS",
+      description =
+          "For 'lab host --faults kill-zone': when the zone is lost. Kill its servers then. The"
+              + " steady seconds last until that time.")
+  @Nullable Long killAtSeconds;
+
+  @Option(
+      names = "--reconnecting",
+      paramLabel = "PERCENT",
+      description =
+          "How many of a failed member's keys are asked for at once, on top of the load. Default: 100.")
+  int reconnectingPercent = 100;
+
   boolean upgrades;
 
   /** Returns the options for just these faults. */
@@ -75,6 +91,15 @@ public final class FaultOptions {
     return steadySeconds != null ? steadySeconds : Math.min(STEADY_SECONDS, seconds / 4);
   }
 
+  /** Refuses to begin a load whose warm-up, which ends at that time, would meet the kill. */
+  public void requireKillAfter(long unixSeconds) {
+    long least = unixSeconds + MemberFaults.ZONE_AIMING_SECONDS;
+    if (killAtSeconds != null && killAtSeconds < least) {
+      throw new IllegalArgumentException(
+          "--kill-at is %d s too early for the warm-up to end".formatted(least - killAtSeconds));
+    }
+  }
+
   /** Refuses what cannot be done, before anything is started. */
   public void check(int members, Host host, boolean ownServers) throws IOException {
     if (victims.size() != 1 && victims.size() != faults.size()) {
@@ -86,6 +111,16 @@ public final class FaultOptions {
     if (any() && victims.stream().anyMatch(count -> count < 1 || count >= members)) {
       throw new IllegalArgumentException(
           "--victims must be at least 1, and faults need more --members than that");
+    }
+    if (reconnectingPercent < 1 || reconnectingPercent > 100) {
+      throw new IllegalArgumentException("--reconnecting must be from 1 to 100");
+    }
+    if ((killAtSeconds != null || (!ownServers && faults.contains(Fault.KILL_ZONE)))
+        && (killAtSeconds == null
+            || host.count() < Zones.COUNT
+            || !faults.equals(List.of(Fault.KILL_ZONE)))) {
+      throw new IllegalArgumentException(
+          "In 'lab host', kill-zone goes with --kill-at, three hosts or more, and no other fault");
     }
     if (faults.contains(Fault.UPGRADE) && !upgrades) {
       throw new IllegalArgumentException("The fault upgrade needs --upgrade-from");

@@ -59,6 +59,10 @@ public final class Faults {
    */
   public List<Span.Episode> inflict(int fromSecond, int untilSecond)
       throws IOException, InterruptedException, ExecutionException {
+    members.reconnectOnly(options.reconnectingPercent);
+    if (options.killAtSeconds != null) {
+      return loseZoneOfHosts(fromSecond, options.killAtSeconds);
+    }
     Random random = new Random(State.tag(fleet.world().seed()));
     agenda.begin(fromSecond + options.steadySeconds(untilSecond - fromSecond));
     if (options.upgrades) {
@@ -92,6 +96,23 @@ public final class Faults {
       agenda.next(HOMECOMING_SECONDS);
       endEpisode(fromSecond);
     }
+    return episodes;
+  }
+
+  /** The first episode begins with the kill, so that its figures count from then. */
+  private List<Span.Episode> loseZoneOfHosts(int fromSecond, long unixSeconds)
+      throws IOException, InterruptedException {
+    int at = (int) Math.round(unixSeconds - fleet.instantOf(0).toEpochMilli() / 1000.0);
+    episode = Fault.KILL_ZONE.toString();
+    began = at - fromSecond;
+    members.killZoneOfHosts(
+        at,
+        () -> {
+          endEpisode(fromSecond);
+          episode += " members return";
+        });
+    agenda.next(HOMECOMING_SECONDS);
+    endEpisode(fromSecond);
     return episodes;
   }
 

@@ -11,6 +11,7 @@ import dev.leasehold.lab.measure.Owners;
 import dev.leasehold.lab.measure.Span;
 import dev.leasehold.lab.member.Visit;
 import dev.leasehold.lab.process.Cut;
+import dev.leasehold.lab.process.Zones;
 import dev.leasehold.store.Key;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -58,6 +59,12 @@ final class MemberFaults implements Members {
   private static final int DOWN_SECONDS = 3;
   private static final int COLD_START_SECONDS = 45;
 
+  /** The same for a zone of hosts: finding its keys, the time away, and its members' start. */
+  static final int ZONE_AIMING_SECONDS = 5;
+
+  private static final int ZONE_AWAY_SECONDS = 30;
+  private static final int ZONE_START_SECONDS = 25;
+
   private final Fleet fleet;
   private final @Nullable Cluster cluster;
   private final World world;
@@ -68,6 +75,7 @@ final class MemberFaults implements Members {
   private final List<Span.Recovery> recoveries = new CopyOnWriteArrayList<>();
 
   private int victimCount = 1;
+  private int reconnectingPercent = 100;
 
   /** Something done to some members. */
   interface Harm {
@@ -84,6 +92,10 @@ final class MemberFaults implements Members {
     this.say = say;
     deck = new ArrayList<>(new TreeSet<>(everyone()));
     Collections.shuffle(deck, new Random(State.tag(world.seed())));
+  }
+
+  void reconnectOnly(int percent) {
+    reconnectingPercent = percent;
   }
 
   void hitAtOnce(int victims) {
@@ -204,6 +216,32 @@ final class MemberFaults implements Members {
     kill(everyone().stream().filter(last::runs).collect(Collectors.toSet()));
   }
 
+  /** Kills the members of the last zone at a given second. Hosts take turns among the zones. */
+  void killZoneOfHosts(int at, Runnable beforeReturn) throws IOException, InterruptedException {
+    Set<Integer> victims =
+        everyone().stream()
+            .filter(member -> member % fleet.host().count() % Zones.COUNT == Zones.COUNT - 1)
+            .collect(Collectors.toSet());
+    agenda.begin(at - ZONE_AIMING_SECONDS);
+    markOrphans(victims); // The first pass over millions of keys could make the kill late.
+    agenda.begin(at - AIMING_SECONDS);
+    fail(
+        "killing a zone's",
+        victims,
+        () -> {
+          if (fleet.second() > at) {
+            fleet.tally().missedBar("This host was over a second late for the loss of the zone.");
+          }
+          fleet.kill(victims);
+        },
+        0);
+    agenda.next(ZONE_AWAY_SECONDS);
+    beforeReturn.run();
+    fleet.restart(victims);
+    agenda.next(ZONE_START_SECONDS);
+    welcomeBack(victims);
+  }
+
   void pause(Set<Integer> victims) throws IOException, InterruptedException {
     fail("pausing", victims, () -> fleet.pause(victims), FAILURE_MILLIS);
     fleet.resume();
@@ -255,9 +293,13 @@ final class MemberFaults implements Members {
     long faultNanos = System.nanoTime();
     harm.inflict();
     // Again, for the keys that changed owner in the last moments.
-    int[] orphans = markOrphans(victims);
+    int[] lost = markOrphans(victims);
+    int[] orphans =
+        IntStream.of(lost)
+            .filter(key -> Math.floorMod(State.tag(key), 100) < reconnectingPercent)
+            .toArray();
     long claimsBefore = claims(orphans);
-    say.accept("%s %s, with %,d keys".formatted(verb, names(victims), orphans.length));
+    say.accept("%s %s, with %,d keys".formatted(verb, names(victims), lost.length));
     TimeUnit.MILLISECONDS.sleep(NOTICE_MILLIS - millisSince(faultNanos));
     fleet.announceAway();
     Visit visit = fleet.reconnect(orphans);

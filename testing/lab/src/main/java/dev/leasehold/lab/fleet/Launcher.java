@@ -117,12 +117,17 @@ public final class Launcher {
     return all;
   }
 
-  /** Reads every key through helpers, which can only get it from the store. */
+  /**
+   * Reads this host's share of the keys through helpers, which can only get them from the store.
+   */
   public Visit readBack() throws IOException {
     List<MemberProcess> readers = startHelpers("reader-");
-    int count = readers.size();
-    List<CompletableFuture<Visit>> visits =
-        readers.stream().map(r -> r.ask(w -> w.readBack(count, HELPER_WINDOW))).toList();
+    int step = host.count() * readers.size();
+    List<CompletableFuture<Visit>> visits = new ArrayList<>();
+    for (MemberProcess reader : readers) {
+      int first = host.index() + host.count() * visits.size();
+      visits.add(reader.ask(worker -> worker.readBack(first, step, HELPER_WINDOW)));
+    }
     Visit all = Visit.sum(visits.stream().map(CompletableFuture::join).toList());
     Child.kill(readers.stream().map(MemberProcess::child).toList());
     return all;

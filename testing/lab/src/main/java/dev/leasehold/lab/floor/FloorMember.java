@@ -3,6 +3,7 @@ package dev.leasehold.lab.floor;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.lab.history.State;
 import dev.leasehold.lab.load.Backend;
 import dev.leasehold.lab.load.Change;
@@ -12,6 +13,7 @@ import dev.leasehold.lab.load.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -29,6 +31,7 @@ final class FloorMember implements Backend, Loop.Handler {
   private static final byte READ = 0;
   private static final byte WRITE = 1;
   private static final byte ANSWER = 2;
+  private static final int MAX_MEETINGS = 100;
   private static final int HEAD_BYTES = 1 + Integer.BYTES;
 
   /** A key's value as readers see it, and with the writes that are on their way to the log. */
@@ -44,7 +47,8 @@ final class FloorMember implements Backend, Loop.Handler {
 
   private final World world;
   private final int member;
-  private final int[] ports;
+  private final List<Address> members;
+  private final int hosts;
   private final Loop loop;
   private final Thread thread;
   private final Link leader;
@@ -56,12 +60,14 @@ final class FloorMember implements Backend, Loop.Handler {
   private final LongAdder reads = new LongAdder();
   private final LongAdder localReads = new LongAdder();
 
-  FloorMember(World world, int member, int[] ports, int leaderPort) throws IOException {
+  FloorMember(World world, int member, List<Address> members, int hosts, Address leaderAt)
+      throws IOException {
     this.world = world;
     this.member = member;
-    this.ports = ports;
-    loop = new Loop(ports[member], this);
-    leader = loop.dial(leaderPort);
+    this.members = members;
+    this.hosts = hosts;
+    loop = new Loop(members.get(member), this);
+    leader = loop.dial(leaderAt);
     thread = new Thread(loop, "floor");
     thread.start();
   }
@@ -81,14 +87,18 @@ final class FloorMember implements Backend, Loop.Handler {
       return CompletableFuture.completedFuture(entry.committed);
     }
     CompletableFuture<@Nullable Value> answer = new CompletableFuture<>();
-    forward(
-        READ,
-        key,
-        new Change(0, 0),
-        reply -> {
-          byte[] bytes = rest(reply);
-          answer.complete(bytes.length == 0 ? null : Value.BINARY.decode(bytes));
-        });
+    try {
+      forward(
+          READ,
+          key,
+          new Change(0, 0),
+          reply -> {
+            byte[] bytes = rest(reply);
+            answer.complete(bytes.length == 0 ? null : Value.BINARY.decode(bytes));
+          });
+    } catch (UncheckedIOException ownerIsNotUp) {
+      answer.completeExceptionally(ownerIsNotUp);
+    }
     return answer;
   }
 
@@ -148,16 +158,22 @@ final class FloorMember implements Backend, Loop.Handler {
     int number = numbers.incrementAndGet();
     forwarded.put(number, reply);
     loop.send(
-        owners.computeIfAbsent(world.home(key), this::dial),
+        owners.computeIfAbsent(ownerOf(key), this::dial),
         frame(kind, number, Integer.BYTES + 2 * Long.BYTES)
             .putInt(key)
             .putLong(change.id())
             .putLong(change.amount()));
   }
 
+  /** Hosts meet at the keys past the run's own, which each one's first member loads. */
+  private int ownerOf(int key) {
+    long past = (long) key - world.keys();
+    return past >= 0 && past < (long) MAX_MEETINGS * hosts ? (int) past % hosts : world.home(key);
+  }
+
   private Link dial(int owner) {
     try {
-      return loop.dial(ports[owner]);
+      return loop.dial(members.get(owner));
     } catch (IOException e) {
       throw new UncheckedIOException("Member " + member + " cannot reach " + owner, e);
     }

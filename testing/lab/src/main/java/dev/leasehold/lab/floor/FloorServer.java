@@ -1,5 +1,6 @@
 package dev.leasehold.lab.floor;
 
+import dev.leasehold.internal.actor.Address;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -8,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The floor's leader or one of its followers. Each is one thread and one preallocated file. */
 final class FloorServer implements Loop.Handler {
@@ -28,7 +30,7 @@ final class FloorServer implements Loop.Handler {
   private List<Link> senders = new ArrayList<>();
   private long writes;
 
-  private FloorServer(Path file, int port) throws IOException {
+  private FloorServer(Path file, Address own) throws IOException {
     log = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     // Page by page, since the system syncs a large unit of its cache whole when a byte changes.
     ByteBuffer page = ByteBuffer.allocateDirect(4096);
@@ -36,14 +38,19 @@ final class FloorServer implements Loop.Handler {
       log.write(page.clear());
     }
     log.position(0).force(true);
-    loop = new Loop(port, this);
+    loop = new Loop(own, this);
   }
 
-  /** The arguments are the log's file, the port and, for the leader, its followers' ports. */
+  /** The arguments are the log's file, the address and, for the leader, its followers'. */
   public static void main(String[] args) throws IOException {
-    FloorServer server = new FloorServer(Path.of(args[0]), Integer.parseInt(args[1]));
-    for (int i = 2; i < args.length; i++) {
-      server.followers.add(server.loop.dial(Integer.parseInt(args[i])));
+    List<Address> addresses = Stream.of(args).skip(1).map(Address::parse).toList();
+    serve(Path.of(args[0]), addresses.get(0), addresses.subList(1, addresses.size()));
+  }
+
+  static void serve(Path log, Address own, List<Address> followers) throws IOException {
+    FloorServer server = new FloorServer(log, own);
+    for (Address follower : followers) {
+      server.followers.add(server.loop.dial(follower));
     }
     System.out.println("ready");
     server.loop.run();

@@ -1,8 +1,8 @@
 package dev.leasehold.lab.floor;
 
+import dev.leasehold.internal.actor.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
@@ -28,20 +28,20 @@ final class Loop implements Runnable {
   private final List<Link> unflushed = new ArrayList<>();
   private volatile @Nullable Thread thread;
 
-  Loop(int port, Handler handler) throws IOException {
+  Loop(Address own, Handler handler) throws IOException {
     this.handler = handler;
     ServerSocketChannel.open()
-        .bind(loopback(port), 1024)
+        .bind(resolved(own), 1024)
         .configureBlocking(false)
         .register(selector, SelectionKey.OP_ACCEPT);
   }
 
-  private static InetSocketAddress loopback(int port) {
-    return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+  private static InetSocketAddress resolved(Address address) {
+    return new InetSocketAddress(address.host(), address.port());
   }
 
-  Link dial(int port) throws IOException {
-    Link link = new Link(SocketChannel.open(loopback(port)), selector);
+  Link dial(Address to) throws IOException {
+    Link link = new Link(SocketChannel.open(resolved(to)), selector);
     selector.wakeup();
     return link;
   }

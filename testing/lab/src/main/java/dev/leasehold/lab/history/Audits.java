@@ -1,5 +1,6 @@
 package dev.leasehold.lab.history;
 
+import dev.leasehold.internal.feed.ConsumerState;
 import dev.leasehold.lab.history.Violation.Kind;
 import dev.leasehold.server.coordinator.Audit;
 import dev.leasehold.server.store.AuditFile;
@@ -19,8 +20,11 @@ public final class Audits {
 
   private Audits() {}
 
+  /** Returns a key's number. That of a consumer is beyond the load's, and so is passed over. */
   static int number(Key key) {
-    return Integer.parseInt(key.name());
+    return key.table().equals(ConsumerState.TABLE)
+        ? Integer.MAX_VALUE
+        : Integer.parseInt(key.name());
   }
 
   /** Checks promise P3 in every replica's record, and returns how many events they hold. */

@@ -28,6 +28,11 @@ public final class Checker {
 
   /** Checks the records of several hosts, whose clocks have been measured. */
   public static Verdict check(Path folder, int keys, Clocks clocks) {
+    return checkPart(folder, keys, 0, 1, clocks);
+  }
+
+  /** Checks one of several {@link Parts}, given every host's records of it. */
+  public static Verdict checkPart(Path folder, int keys, int part, int parts, Clocks clocks) {
     List<Tape> tapes = Tape.openAll(folder, Row.WRITES, Row.WRITE_COLUMNS);
     tapes.addAll(Tape.openAll(folder, Row.READS, Row.READ_COLUMNS));
     if (tapes.isEmpty()) {
@@ -41,12 +46,12 @@ public final class Checker {
     var transfers = new Transfers(timeline);
     var ledger = new Ledger();
     // Workers draw keys one by one, since the hot ones have neighbouring numbers.
-    var nextKey = new AtomicInteger();
+    var nextKey = new AtomicInteger(part);
     IntStream.range(0, Runtime.getRuntime().availableProcessors())
         .parallel()
         .forEach(
             worker -> {
-              for (int key; (key = nextKey.getAndIncrement()) < keys; ) {
+              for (int key; (key = nextKey.getAndAdd(parts)) < keys; ) {
                 new KeyCheck(key, timeline).run(calls.of(key), transfers, ledger, findings);
               }
             });

@@ -107,8 +107,10 @@ public final class KeptWrites {
     }
     write.placed = true;
     int partner = call.key() == key ? call.toKey() : call.key();
+    boolean isUnnamed =
+        kept.operation() == KeptWrite.UNTOLD || (kept.operation() == 0 && !call.isTransfer());
     if (kept.partner() != partner
-        || (kept.operation() != call.operation() && (kept.operation() != 0 || call.isTransfer()))
+        || (kept.operation() != call.operation() && !isUnnamed)
         || (write.isAcknowledged() && !call.state(key).equals(kept.after()))) {
       throw new Broken(Kind.FORKED_KEY, "its history tells a write as " + kept, call);
     }

@@ -56,6 +56,17 @@ final class Tape {
     Instant now = Instant.now();
     long createdNanos = System.nanoTime();
     long wallOffsetNanos = ChronoUnit.NANOS.between(Instant.EPOCH, now) - createdNanos;
+    return create(folder, process, suffix, columns, createdNanos, wallOffsetNanos);
+  }
+
+  /** Starts a file for rows whose times are those of another clock. */
+  static Tape create(
+      Path folder,
+      String process,
+      String suffix,
+      int columns,
+      long createdNanos,
+      long wallOffsetNanos) {
     try {
       Path file = Files.createTempFile(Files.createDirectories(folder), process + ".", suffix);
       Files.write(
@@ -134,6 +145,13 @@ final class Tape {
       mapUpTo(row >>> SEGMENT_BITS, MapMode.READ_WRITE);
     }
     return row;
+  }
+
+  /** Appends a row of a tape that has the same columns. */
+  void appendCopy(Tape from, int row) {
+    int copy = append();
+    segments[copy >>> SEGMENT_BITS].put(
+        offset(copy, 0), from.segments[row >>> SEGMENT_BITS], from.offset(row, 0), rowBytes);
   }
 
   void set(int row, int column, long value) {

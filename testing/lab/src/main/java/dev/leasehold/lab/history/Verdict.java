@@ -2,6 +2,7 @@ package dev.leasehold.lab.history;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * What the checker found.
@@ -20,6 +21,19 @@ public record Verdict(
     long violations,
     List<Violation> examples,
     long unidentifiedWrites) {
+  private static final int MAX_EXAMPLES = 30;
+
+  /** Adds the verdict on other keys. */
+  public Verdict plus(Verdict other) {
+    return new Verdict(
+        operationsChecked + other.operationsChecked,
+        storeEventsChecked + other.storeEventsChecked,
+        tenuresChecked + other.tenuresChecked,
+        violations + other.violations,
+        Stream.concat(examples.stream(), other.examples.stream()).limit(MAX_EXAMPLES).toList(),
+        unidentifiedWrites + other.unidentifiedWrites);
+  }
+
   /** Returns the verdict in words, with an account of each example. */
   public String report() {
     var text = new StringBuilder();

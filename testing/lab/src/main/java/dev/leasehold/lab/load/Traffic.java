@@ -5,8 +5,10 @@ import dev.leasehold.lab.history.State;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.apache.commons.rng.UniformRandomProvider;
 import org.apache.commons.rng.sampling.distribution.AliasMethodDiscreteSampler;
@@ -40,8 +42,13 @@ public final class Traffic {
     void write(Write write, boolean withRequestId);
   }
 
-  /** The other members whose players this one shares, and where it stands among those left. */
-  private record Guests(int[] from, int position, int hosts) {}
+  /**
+   * The other members' players that have come to this one.
+   *
+   * @param weight their activity, as a share of that of its own players
+   * @param hosts how many members are left
+   */
+  private record Guests(IntSupplier players, double weight, int hosts) {}
 
   private final World world;
   private final Workload workload;
@@ -49,6 +56,7 @@ public final class Traffic {
   private final SplittableRandom random;
   private final long arrivalSeed;
   private final Seats seats;
+  private final Market market;
   private final DiscreteSampler ranks;
   private final IntSupplier sharedKeys;
   private final double sharedWeight;
@@ -74,7 +82,8 @@ public final class Traffic {
     random = new SplittableRandom(State.tag(world.seed()) ^ State.tag(~stream));
     arrivalSeed = random.nextLong();
     seats = new Seats(world);
-    guests = new Guests(new int[0], member, world.members());
+    market = new Market(world, random);
+    guests = noGuests(world.members());
     UniformRandomProvider source = random::nextLong;
     double skew = workload.isEven() ? 0 : PLAYER_SKEW;
     ranks = RejectionInversionZipfSampler.of(source, world.rows(), skew);
@@ -84,6 +93,11 @@ public final class Traffic {
         IntStream.range(0, workload == Workload.LOGINS ? world.rows() : 0)
             .map(rank -> seats.player(member, rank))
             .toArray();
+    if (workload.isMarket()) {
+      sharedKeys = () -> market.account(elapsedNanos);
+      sharedWeight = 1;
+      return;
+    }
     if (workload == Workload.UNSTICKY) {
       DiscreteSampler any = RejectionInversionZipfSampler.of(source, world.keys(), SHARED_SKEW);
       sharedKeys = () -> (int) ((any.sample() - 1) * SCATTERING_PRIME % world.keys());
@@ -116,13 +130,40 @@ public final class Traffic {
 
   /** Names the members whose players have gone to the others. */
   public void setAway(Set<Integer> away) {
-    guests =
-        away.contains(member)
-            ? new Guests(new int[0], member, world.members())
-            : new Guests(
-                away.stream().mapToInt(Integer::intValue).sorted().toArray(),
-                member - (int) away.stream().filter(other -> other < member).count(),
-                world.members() - away.size());
+    guests = away.contains(member) ? noGuests(world.members()) : guestsFrom(away);
+  }
+
+  private static Guests noGuests(int hosts) {
+    return new Guests(() -> Recorder.NO_KEY, 0, hosts);
+  }
+
+  private Guests guestsFrom(Set<Integer> away) {
+    int hosts = world.members() - away.size();
+    int position = member - (int) away.stream().filter(other -> other < member).count();
+    int rows = world.rows();
+    IntStream.Builder players = IntStream.builder();
+    DoubleStream.Builder heats = DoubleStream.builder();
+    for (int home : new TreeSet<>(away)) {
+      for (int rank = 0; rank < rows; rank++) {
+        int player = seats.player(home, rank);
+        if (world.refuge(player, hosts) == position) {
+          players.add(player);
+          heats.add(playerHeat(rank));
+        }
+      }
+    }
+    int[] keys = players.build().toArray();
+    double[] heat = heats.build().toArray();
+    if (keys.length == 0) {
+      return noGuests(hosts);
+    }
+    DiscreteSampler sampler = AliasMethodDiscreteSampler.of(random::nextLong, heat);
+    double own = IntStream.range(0, rows).mapToDouble(this::playerHeat).sum();
+    return new Guests(() -> keys[sampler.sample()], Arrays.stream(heat).sum() / own, hosts);
+  }
+
+  private double playerHeat(int rank) {
+    return workload.isEven() ? 1 : Math.pow(rank + 1, -PLAYER_SKEW);
   }
 
   /** Returns how many draws this member makes for each operation that the fleet is offered. */
@@ -136,7 +177,7 @@ public final class Traffic {
   }
 
   private double playerDraws(Guests now) {
-    return (1 - workload.shared) * (1 + now.from.length);
+    return (1 - workload.shared) * (1 + now.weight);
   }
 
   /** Lets players roam, as they have by this time since the traffic began. */
@@ -145,7 +186,7 @@ public final class Traffic {
     seats.advanceTo(elapsedNanos);
   }
 
-  /** Draws an operation. It is left out if it is that of a player who went to another member. */
+  /** Draws an operation. */
   public void draw(Sink sink) {
     if (workload == Workload.CATALOGUE && elapsedNanos >= nextRewriteNanos) {
       rewriteCatalogue(sink);
@@ -156,18 +197,16 @@ public final class Traffic {
       operate(sharedKeys.getAsInt(), true, sink);
       return;
     }
-    int guest = now.from.length == 0 ? -1 : random.nextInt(-1, now.from.length);
-    if (guest < 0
+    boolean isGuest = now.weight > 0 && random.nextDouble() * (1 + now.weight) >= 1;
+    if (!isGuest
         && workload == Workload.LOGINS
         && random.nextDouble() * (1 - workload.shared) < LOGIN_SHARE) {
       logIn(sink);
       return;
     }
-    int player = playerOf(guest < 0 ? member : now.from[guest]);
-    if (guest < 0 || world.refuge(player, now.hosts) == now.position) {
-      boolean visit = !workload.isEven() && random.nextDouble() < VISITOR_SHARE;
-      operate(visit ? playerOf(otherMember()) : player, false, sink);
-    }
+    int player = isGuest ? now.players.getAsInt() : playerOf(member);
+    boolean visit = !workload.isEven() && random.nextDouble() < VISITOR_SHARE;
+    operate(visit ? playerOf(otherMember()) : player, false, sink);
   }
 
   /** The members together rewrite each key about every 10 s, whatever the rate. */
@@ -215,6 +254,9 @@ public final class Traffic {
   }
 
   private Write transfer(int key, boolean bank) {
+    if (workload.isMarket()) {
+      return market.transfer(elapsedNanos);
+    }
     if (workload == Workload.TWOBANKS) {
       int from = random.nextInt(2);
       return new Write(Write.Kind.TRANSFER, from, 1 - from, 1);

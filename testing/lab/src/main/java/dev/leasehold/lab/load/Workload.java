@@ -14,7 +14,12 @@ public enum Workload {
   HOTKEY(0, 1, 0),
   HOTBANK(0, 0, 1),
   TWOBANKS(0, 1, 1),
-  SAVES(0, 0, 0);
+  SAVES(0, 0, 0),
+  MARKET(0, 1, 1),
+  MARKET_FLAT(0, 1, 1),
+  MARKETS(0, 1, 1),
+  MARKET_SHIFTING(0, 1, 1),
+  MARKET_MIXED(0.5, 1, 0.8);
 
   private static final int CATALOGUE_KEYS = 100;
 
@@ -35,6 +40,13 @@ public enum Workload {
 
   public boolean hasTransfers() {
     return transfers > 0;
+  }
+
+  boolean isMarket() {
+    return switch (this) {
+      case MARKET, MARKET_FLAT, MARKETS, MARKET_SHIFTING, MARKET_MIXED -> true;
+      default -> false;
+    };
   }
 
   /** Whether it has transfers, or most of its writes go to keys that many members use. */
@@ -69,6 +81,6 @@ public enum Workload {
 
   @Override
   public String toString() {
-    return name().toLowerCase(Locale.ROOT);
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 }

@@ -21,6 +21,7 @@ public record World(Workload workload, int members, int keys, int extraKeys, lon
 
   private static final int BANK_PERCENT = 3;
   private static final int BANK_SHARERS = 50;
+  private static final int ACCOUNT_BYTES = 32;
   private static final int BANK_BYTES = 256;
   private static final int INVENTORY_BYTES = 512;
   private static final int MATCH_BYTES = 1024;
@@ -97,14 +98,20 @@ public record World(Workload workload, int members, int keys, int extraKeys, lon
 
   /** Returns the value that a key is loaded with. */
   public Value firstValue(int key) {
-    int bytes =
-        key < banks()
-            ? BANK_BYTES
-            : inCatalogue(key)
-                ? CATALOGUE_BYTES
-                : draw(key, MATCH_ONE_IN) == 0 ? MATCH_BYTES : INVENTORY_BYTES;
+    int bytes = valueBytes(key);
     int from = draw(key, LETTERS.length() - CATALOGUE_BYTES);
     return new Value(State.initial(key), LETTERS.substring(from, from + bytes - Value.STATE_BYTES));
+  }
+
+  private int valueBytes(int key) {
+    if (workload.isMarket()) {
+      return ACCOUNT_BYTES;
+    } else if (key < banks()) {
+      return BANK_BYTES;
+    } else if (inCatalogue(key)) {
+      return CATALOGUE_BYTES;
+    }
+    return draw(key, MATCH_ONE_IN) == 0 ? MATCH_BYTES : INVENTORY_BYTES;
   }
 
   /** Returns a number below {@code bound} that depends only on the seed and {@code subject}. */

@@ -3,6 +3,7 @@ package dev.leasehold.lab.measure;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,7 +27,8 @@ public final class Figures {
   private static final String PART_LINE =
       """
 
-      {fault}, {seconds} s: {errors} errors; longest read {longest_read_ms}, write \
+      {fault}, {seconds} s: {errors} errors, none after {errors_until_s} s; median second's p99 \
+      {median_second_read_p99_ms}, {median_second_write_p99_ms} ms; longest read {longest_read_ms}, write \
       {longest_write_ms} ms; unaffected keys' p99 {other_read_p99_ms}, {other_write_p99_ms} ms; \
       {orphaned_keys} orphans, {recovery_ms} ms, {claims_per_orphaned_key} claims each""";
 
@@ -91,6 +93,14 @@ public final class Figures {
     bySecond.put("errors", each(s -> (double) timeline.sum(s, s + 1, Series.values()).failed()));
     bySecond.put("read_p99_ms", each(s -> timeline.reads(s, s + 1).percentileMillis(99)));
     bySecond.put("write_p99_ms", each(s -> timeline.writes(s, s + 1).percentileMillis(99)));
+    for (String name : List.of("read_p99_ms", "write_p99_ms")) {
+      double[] values = Objects.requireNonNull(bySecond.get(name));
+      put(
+          "median_second_" + name,
+          Arrays.stream(values).sorted().skip(seconds / 2).findFirst().orElse(0));
+    }
+    fields.put("warm_up_errors", counter(Span.WARM_UP_ERRORS));
+    fields.put("ramp_errors", counter(Span.RAMP_ERRORS));
     fields.put("errors_until_s", afterLast("errors", 0));
     fields.put(
         "loose_from_s",
@@ -259,6 +269,9 @@ public final class Figures {
         {worst_5s_read_p99_ms}, longest {longest_read_ms} ms; local share {local_read_share}
         writes  p50 {write_p50_ms}, p99 {write_p99_ms}, p99.9 {write_p999_ms}, worst 5 s p99 \
         {worst_5s_write_p99_ms}, longest {longest_write_ms} ms
+        median  second's p99: reads {median_second_read_p99_ms}, writes \
+        {median_second_write_p99_ms} ms
+        warm-up {warm_up_errors} errors, {ramp_errors} of them while the rate rose
         first   {first_reads} reads: p50 {first_read_p50_ms}, p99 {first_read_p99_ms} ms; \
         {first_writes} writes: p50 {first_write_p50_ms}, p99 {first_write_p99_ms} ms
         settled no error after {errors_until_s} s; within the loose limits from {loose_from_s} s

@@ -27,6 +27,12 @@ public record Span(
   /** The counter of leases lost by members that no fault was aimed at. */
   public static final String FALSE_EXPIRIES = "falseExpiries";
 
+  /** The counter of calls that failed in the warm-up before the span. */
+  public static final String WARM_UP_ERRORS = "warmUpErrors";
+
+  /** The counter of those that were due while the rate rose. */
+  public static final String RAMP_ERRORS = "rampErrors";
+
   /** The counter of reads of the catalogue's keys. */
   public static final String CATALOGUE_READS = "catalogueReads";
 

@@ -115,7 +115,12 @@ public final class Worker {
 
   /** Reads every {@code step}th key, from this member's number on, as the run's last word. */
   public Visit readBack(int step, int window) {
-    return Visitor.visit(every(member, step), window, 0, (key, first) -> caller.readBack(key));
+    return readBack(member, step, window);
+  }
+
+  /** Reads every {@code step}th key, from the {@code first} on, as the run's last word. */
+  public Visit readBack(int first, int step, int window) {
+    return Visitor.visit(every(first, step), window, 0, (key, firstTry) -> caller.readBack(key));
   }
 
   /** Warms up before the fleet has loaded any key, so that the classes of every call are in use. */

@@ -1,16 +1,15 @@
 package dev.leasehold.lab.micro;
 
+import static dev.leasehold.lab.micro.OtherCalls.at;
+
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
-import dev.leasehold.LeaseholdBuilder;
 import dev.leasehold.Page;
 import dev.leasehold.Table;
 import dev.leasehold.lab.cluster.Cluster;
 import dev.leasehold.lab.cluster.ClusterOptions;
-import dev.leasehold.lab.measure.Latencies;
 import dev.leasehold.lab.process.Build;
 import dev.leasehold.lab.process.Processes;
-import dev.leasehold.postgres.PostgresStore;
 import dev.leasehold.processes.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,10 +19,8 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -36,7 +33,6 @@ import picocli.CommandLine.Option;
     description =
         "Lets many keys expire at one moment, and times other calls before and during their removal.")
 public final class ExpiryCommand implements Callable<Integer> {
-  private static final int GAME_KEYS = 10_000;
   private static final int BATCH_KEYS = 10_000;
   private static final Duration STEADY = Duration.ofSeconds(20);
 
@@ -60,8 +56,8 @@ public final class ExpiryCommand implements Callable<Integer> {
     try (Processes processes = new Processes(folder, List.of(folder));
         Cluster servers =
             new Cluster(processes, cluster, Build.OWN, false, Ports::reserve, 2, null);
-        Leasehold game = builder(servers).start();
-        Leasehold other = builder(servers).start()) {
+        Leasehold game = OtherCalls.builder(servers).start();
+        Leasehold other = OtherCalls.builder(servers).start()) {
       Instant end = Instant.now().plusSeconds(seconds);
       load(game, end);
       if (Instant.now().isAfter(end.minus(STEADY).minusSeconds(10))) {
@@ -69,24 +65,15 @@ public final class ExpiryCommand implements Callable<Integer> {
       }
       // The other member has no view with a time to live, so it lists what the store holds.
       Table<byte[]> stored = other.table("mail", Codecs.bytes());
-      Table<Long> gold = game.table("gold", Codecs.int64());
-      for (int i = 0; i < GAME_KEYS; i += 2) {
-        other.table("gold", Codecs.int64()).prefer("" + i);
-      }
-      play("warm-up", gold, at(end.minus(STEADY)));
-      play("before", gold, at(end));
-      play("during", gold, CompletableFuture.runAsync(() -> awaitLast(stored)));
-      play("after", gold, at(Instant.now().plus(STEADY)));
+      OtherCalls calls = new OtherCalls(game, other, rate);
+      calls.play("warm-up", at(end.minus(STEADY)));
+      calls.play("before", at(end));
+      calls.play("during", CompletableFuture.runAsync(() -> awaitLast(stored)));
+      calls.play("after", at(Instant.now().plus(STEADY)));
       long left = count(stored);
       System.out.printf("%,d of %,d keys are left%n", left, keys);
       return left == 0 ? 0 : 1;
     }
-  }
-
-  private static LeaseholdBuilder builder(Cluster servers) {
-    LeaseholdBuilder builder = Leasehold.builder().coordinators(servers.access().coordinators());
-    String url = servers.access().postgres();
-    return url == null ? builder : builder.store(PostgresStore.at(url));
   }
 
   /** Names of one length, which both stores sort alike. */
@@ -108,11 +95,6 @@ public final class ExpiryCommand implements Callable<Integer> {
     }
   }
 
-  private static CompletableFuture<?> at(Instant time) {
-    long millis = Duration.between(Instant.now(), time).toMillis();
-    return new CompletableFuture<>().completeOnTimeout(time, millis, TimeUnit.MILLISECONDS);
-  }
-
   private void awaitLast(Table<byte[]> stored) {
     while (!stored.keys(name(keys - 1), null, 1).items().isEmpty()) {
       LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
@@ -128,45 +110,5 @@ public final class ExpiryCommand implements Callable<Integer> {
       after = page.next();
     } while (after != null);
     return count;
-  }
-
-  /** Makes calls at a fixed rate, each timed from when it was due. */
-  private void play(String phase, Table<Long> gold, CompletableFuture<?> over) {
-    Latencies reads = new Latencies();
-    Latencies writes = new Latencies();
-    SplittableRandom random = new SplittableRandom(1);
-    long startNanos = System.nanoTime();
-    for (long made = 0; !over.isDone(); made++) {
-      long dueNanos = startNanos + made * 1_000_000_000L / rate;
-      while (System.nanoTime() < dueNanos) {
-        LockSupport.parkNanos(dueNanos - System.nanoTime());
-      }
-      String key = "" + random.nextInt(GAME_KEYS);
-      boolean writing = made % 5 == 0;
-      var unused =
-          (writing ? gold.async().put(key, made) : gold.async().get(key))
-              .whenComplete(
-                  (result, failure) -> {
-                    synchronized (this) {
-                      (writing ? writes : reads)
-                          .record(System.nanoTime() - dueNanos, failure == null);
-                    }
-                  });
-    }
-    over.join();
-    synchronized (this) {
-      System.out.printf(
-          "%-8s %5.0f s   reads %s   writes %s%n",
-          phase, (System.nanoTime() - startNanos) / 1e9, show(reads), show(writes));
-    }
-  }
-
-  private static String show(Latencies calls) {
-    return String.format(
-        "p50 %.2f, p99 %.2f, longest %.0f ms, %d failed",
-        calls.percentileMillis(50),
-        calls.percentileMillis(99),
-        calls.longestMillis(),
-        calls.failed());
   }
 }

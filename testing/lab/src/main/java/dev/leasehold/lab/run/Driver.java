@@ -33,6 +33,7 @@ final class Driver {
   private final Owners owners;
   private final Consumer<String> say;
   private int reportSeconds = 5;
+  private @Nullable Integer rampSeconds;
 
   Driver(
       Fleet fleet,
@@ -45,6 +46,10 @@ final class Driver {
     this.cluster = cluster;
     this.owners = owners;
     this.say = say;
+  }
+
+  void rampFor(int seconds) {
+    rampSeconds = seconds;
   }
 
   void reportEvery(int seconds) {
@@ -85,7 +90,7 @@ final class Driver {
     int start = Math.max(0, fleet.second() + 2);
     int from = start + warmUpSeconds;
     // The rate climbs at first, or code that is not yet compiled would start a backlog.
-    int climb = warmUpSeconds * 2 / 3;
+    int climb = rampSeconds != null ? rampSeconds : warmUpSeconds * 2 / 3;
     for (int i = 0; i <= climb; i++) {
       fleet.offer(start + i, rate * (i + 1) / (climb + 1));
     }
@@ -122,6 +127,8 @@ final class Driver {
     fleet.collect();
     Map<String, Long> counters = fleet.tally().takeCounters();
     counters.put(Span.HOTTEST_KEY_CLAIMS, hottest);
+    counters.put(Span.RAMP_ERRORS, fleet.tally().failed(start, start + climb));
+    counters.put(Span.WARM_UP_ERRORS, fleet.tally().failed(start, from));
     return new Span(
         rate,
         until - from,

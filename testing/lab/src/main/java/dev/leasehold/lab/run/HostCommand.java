@@ -41,6 +41,9 @@ public final class HostCommand implements Callable<Integer> {
   /** Time for every host to hear that the last has come to a meeting. */
   private static final long MARGIN_MILLIS = 5000;
 
+  /** More of it for each host, since all of them then ask the first for its time. */
+  private static final long MILLIS_PER_HOST = 100;
+
   @Mixin LoadOptions load = new LoadOptions();
   @Mixin HostOptions reach = new HostOptions();
   @Mixin FaultOptions faults = new FaultOptions();
@@ -65,6 +68,12 @@ public final class HostCommand implements Callable<Integer> {
       description = "Gets a folder host-N, with this host's records, figures and logs.")
   Path out;
 
+  @Option(
+      names = "--ramp",
+      paramLabel = "N",
+      description = "The seconds of the warm-up in which the rate rises. Default: two thirds.")
+  @Nullable Integer rampSeconds;
+
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     World world = load.world(load.operations());
@@ -74,7 +83,16 @@ public final class HostCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "Several hosts need --clock, such as host0:7501, to compare their clocks");
     }
-    Connector connector = reach.connector(load::connector);
+    if (rampSeconds != null && (rampSeconds < 0 || rampSeconds > load.warmUp())) {
+      throw new IllegalArgumentException("--ramp must be from 0 to the seconds of the warm-up");
+    }
+    if (reach.isFloor()) {
+      reach.requireAddressesOf(hosts);
+      if (faults.any()) {
+        throw new IllegalArgumentException("The floor runs without faults");
+      }
+    }
+    Connector connector = reach.connector(world, load::connector);
     Path folder = Files.createDirectories(out.toAbsolutePath()).resolve("host-" + index);
     Path records = Files.createDirectory(Files.createDirectory(folder).resolve("records"));
     Path result = folder.resolve(HostResult.FILE);
@@ -87,11 +105,17 @@ public final class HostCommand implements Callable<Integer> {
       Owners owners = new Owners(records, world.keys());
       Setup setup = new Setup(connector, Build.OWN, load.tuned, faults.any(), load.jvmOptions);
       Launcher launcher = new Launcher(processes, world, host, setup, records);
-      Fleet fleet = Driver.startFleet(world, host, launcher, load.tuned, say);
+      Fleet fleet = Driver.startFleet(world, host, launcher, load.tuned || reach.isFloor(), say);
       Driver driver = new Driver(fleet, processes, null, owners, say);
+      if (rampSeconds != null) {
+        driver.rampFor(rampSeconds);
+      }
       // Now, so that no host is late for the start.
       fleet.prepare((double) load.operations());
-      long beginMillis = fleet.meetHosts(PATIENCE) + MARGIN_MILLIS;
+      long readyMillis = fleet.meetHosts(PATIENCE) + MARGIN_MILLIS + hosts * MILLIS_PER_HOST;
+      // The traffic's seconds are then the wall clock's, at one of which others may kill servers.
+      long beginMillis = (readyMillis / 1000 + 1) * 1000;
+      faults.requireKillAfter(beginMillis / 1000 + load.warmUp());
       ClockOffset before = measureClock(say);
       Json.write(result, begun.with(before, null));
       say.accept("every host is ready; the load begins at " + Instant.ofEpochMilli(beginMillis));
@@ -102,6 +126,10 @@ public final class HostCommand implements Callable<Integer> {
       Json.write(result, begun.with(before.covering(measureClock(say)), span));
       // To a host that is behind, the end of this one's members would be a fault.
       fleet.meetHosts(PATIENCE);
+      if (reach.isFloor()) {
+        fleet.readBack();
+        fleet.meetHosts(PATIENCE);
+      }
       Thread.sleep(MARGIN_MILLIS);
       fleet.end(!load.jvmOptions.isEmpty());
       System.out.println("\nThis host alone, and not yet checked:\n" + new Figures(span).summary());

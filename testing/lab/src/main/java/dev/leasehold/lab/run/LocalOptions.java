@@ -40,6 +40,14 @@ final class LocalOptions {
       description = "Has the table keep its history, and compares that with what callers saw.")
   boolean history;
 
+  @Option(names = "--timers", description = "Also runs 4,000 timers a second, and checks them.")
+  boolean timers;
+
+  @Option(
+      names = "--feed",
+      description = "Consumes the table's changes, and compares them with what callers saw.")
+  boolean feed;
+
   @Option(names = "--json", paramLabel = "FILE", description = "Writes all figures to this file.")
   @Nullable Path json;
 

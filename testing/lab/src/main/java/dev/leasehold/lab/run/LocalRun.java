@@ -1,12 +1,15 @@
 package dev.leasehold.lab.run;
 
 import dev.leasehold.lab.cluster.Cluster;
+import dev.leasehold.lab.cluster.ConsumedChanges;
 import dev.leasehold.lab.cluster.KeptHistory;
+import dev.leasehold.lab.cluster.TimerChains;
 import dev.leasehold.lab.fleet.Fleet;
 import dev.leasehold.lab.fleet.Host;
 import dev.leasehold.lab.fleet.Launcher;
 import dev.leasehold.lab.fleet.Setup;
 import dev.leasehold.lab.history.Checker;
+import dev.leasehold.lab.history.KeptWrite;
 import dev.leasehold.lab.history.KeptWrites;
 import dev.leasehold.lab.history.Recorder;
 import dev.leasehold.lab.history.Verdict;
@@ -34,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +58,7 @@ final class LocalRun implements AutoCloseable {
   private @Nullable Cluster cluster;
   private @Nullable Launcher launcher;
   private @Nullable Fleet fleet;
+  private @Nullable ConsumedChanges changes;
   private boolean passed;
 
   LocalRun(LocalOptions options, boolean faulty, long expectedOperations, Consumer<String> say)
@@ -67,8 +72,10 @@ final class LocalRun implements AutoCloseable {
       throw new IllegalArgumentException(
           "The floor has no transfers, so it cannot run " + world.workload());
     }
-    if (options.history && !options.backend.equals(LocalOptions.LEASEHOLD)) {
-      throw new IllegalArgumentException("--history works only with --backend leasehold");
+    if ((options.history || options.feed || options.timers)
+        && !options.backend.equals(LocalOptions.LEASEHOLD)) {
+      throw new IllegalArgumentException(
+          "--history, --feed and --timers work only with --backend leasehold");
     }
     build = options.build == null ? Build.OWN : Build.at(options.build);
     String time = FOLDER_NAME.format(LocalDateTime.now(ZoneId.systemDefault()));
@@ -112,6 +119,9 @@ final class LocalRun implements AutoCloseable {
       jvmOptions.addAll(peer.memberJvmOptions());
     }
     jvmOptions.addAll(options.load.jvmOptions);
+    if (options.timers) {
+      jvmOptions.add(TimerChains.JVM_OPTION);
+    }
     Owners owners = new Owners(records, world.keys());
     Setup setup = new Setup(connector, build, options.load.tuned, faulty, jvmOptions);
     launcher = new Launcher(processes, world, Host.ONLY, setup, records);
@@ -127,6 +137,11 @@ final class LocalRun implements AutoCloseable {
         history.turnOn();
       }
     }
+    if (options.feed) {
+      changes =
+          new ConsumedChanges(
+              Objects.requireNonNull(cluster).access(), options.load.values, faulty);
+    }
     Driver driver = new Driver(fleet, processes, cluster, owners, say);
     if (peer == null) {
       Objects.requireNonNull(cluster).settle(expectedOperations);
@@ -135,6 +150,9 @@ final class LocalRun implements AutoCloseable {
     }
     syncFiles(processes.data());
     say.accept("synced the servers' files");
+    if (options.timers) {
+      TimerChains.start(Objects.requireNonNull(cluster).access());
+    }
     fleet.begin(System.nanoTime());
     return driver;
   }
@@ -181,7 +199,20 @@ final class LocalRun implements AutoCloseable {
     say.accept("checking");
     Verdict verdict = Checker.check(records, world.keys(), Duration.ZERO);
     if (options.history) {
-      checkHistory(members);
+      try (KeptHistory history = openHistory()) {
+        compare("The keys' histories", history::of, members);
+      }
+    }
+    if (changes != null) {
+      say.accept(changes.finish());
+      compare("The feed", changes::of, members);
+    }
+    if (options.timers) {
+      TimerChains.Findings chains = TimerChains.finish(Objects.requireNonNull(cluster).access());
+      say.accept(chains.report());
+      if (!chains.broken().isEmpty()) {
+        members.tally().missedBar(chains.report());
+      }
     }
     Findings findings =
         new Findings(
@@ -194,20 +225,21 @@ final class LocalRun implements AutoCloseable {
     return new KeptHistory(Objects.requireNonNull(cluster).access(), options.load.values);
   }
 
-  private void checkHistory(Fleet members) {
-    try (KeptHistory history = openHistory()) {
-      Verdict verdict = KeptWrites.check(records, world.keys(), history::of);
-      String report = "The keys' histories: " + verdict.report();
-      say.accept(report);
-      if (verdict.violations() > 0) {
-        members.tally().missedBar(report);
-      }
+  private void compare(String source, IntFunction<List<KeptWrite>> writes, Fleet members) {
+    Verdict verdict = KeptWrites.check(records, world.keys(), writes);
+    String report = source + ": " + verdict.report();
+    say.accept(report);
+    if (verdict.violations() > 0) {
+      members.tally().missedBar(report);
     }
   }
 
   @Override
   public void close() throws IOException {
     try (processes) {
+      if (changes != null) {
+        changes.close();
+      }
       if (cluster != null) {
         cluster.close();
       }

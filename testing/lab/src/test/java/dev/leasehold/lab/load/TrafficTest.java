@@ -140,6 +140,23 @@ class TrafficTest {
     assertThat(share(all, d -> d.key == 0)).isCloseTo(0.5, within(0.01));
   }
 
+  @Test
+  void theBusiestAccountOfAMarketIsInOverHalfOfItsTransfers() {
+    List<Drawn> all = draw(new World(Workload.MARKET, 4, 100_000, 1), Set.of());
+
+    assertThat(all).allMatch(d -> d.write.toKey() != d.key && d.write.amount() <= 5);
+    assertThat(share(all, d -> d.key == 0)).isCloseTo(0.32, within(0.01));
+    assertThat(share(all, d -> d.write.toKey() == 0)).isCloseTo(0.32, within(0.01));
+  }
+
+  @Test
+  void noTransferJoinsTwoSeparateMarkets() {
+    List<Drawn> all = draw(new World(Workload.MARKETS, 4, 100_000, 1), Set.of());
+
+    assertThat(all).allMatch(d -> d.write.toKey() % 4 == d.key % 4);
+    assertThat(share(all, d -> d.key % 4 == 3)).isCloseTo(0.25, within(0.01));
+  }
+
   private static World withExtraKeys(Workload workload) {
     int extra = workload.extraKeys(OPERATIONS);
     return new World(workload, 4, 1000 + extra, extra, 1);

@@ -194,7 +194,7 @@ public final class Records {
       mayBeErased |= erased;
       require(
           erased
-              || landed <= keptFrom
+              || mayHaveBegunUnrecorded(key, write)
               || pasts.get(other).stream()
                   .map(Write::record)
                   .filter(its -> its.id().version() == partner.version())
@@ -202,13 +202,10 @@ public final class Records {
           key,
           write,
           "has no twin in " + partner.key());
-      int erasures = 0;
       for (Story story : stories.values()) {
         if (story.request.kind() == Request.Kind.ERASE && story.request.keys().contains(other)) {
           // Before history was on everywhere, an erasure may have left no record of its own.
           mayBeErased |= story.start < keptFrom;
-          // The retry of one that another has followed cannot tell where its own commit was.
-          mayBeErased |= story.mayHaveChanged() && ++erasures > 1;
           boolean finished = story.answer != null && story.answer.text().equals("done");
           require(
               record.argument() == null || !finished || story.start <= landed,
@@ -223,6 +220,13 @@ public final class Records {
         key,
         write,
         "has lost its argument, though no partner was erased after it");
+  }
+
+  /** Whether its request began while history was on for some of its tables at most. */
+  private boolean mayHaveBegunUnrecorded(int key, Write write) {
+    Story story = storyOf(write);
+    return (story == null ? stories.values() : List.of(story))
+        .stream().anyMatch(each -> each.start <= keptFrom && fits(each.request, key, write));
   }
 
   /** Returns the position of a key's last erasure, or -1 if its history shows none. */

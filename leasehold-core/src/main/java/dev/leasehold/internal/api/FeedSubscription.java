@@ -1,0 +1,95 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.Feed;
+import dev.leasehold.internal.feed.Worker;
+import dev.leasehold.internal.log.Logs;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Shows a {@link Worker} to the threads of its user. */
+final class FeedSubscription implements Feed.Subscription {
+  private final Gate gate;
+  private final Worker worker;
+  private final HandlerThread<?> handler;
+  private final Executor workerThread;
+  private final long timeoutNanos;
+  private final CompletableFuture<Long> closingSinceNanos = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+  private volatile long lagMillis;
+  private volatile boolean off;
+  private volatile boolean failing;
+
+  FeedSubscription(
+      Gate gate,
+      Worker worker,
+      HandlerThread<?> handler,
+      Executor workerThread,
+      long timeoutNanos) {
+    this.gate = gate;
+    this.worker = worker;
+    this.handler = handler;
+    this.workerThread = workerThread;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  /** Runs on the worker's thread. */
+  void tick() {
+    worker.tick();
+    if (worker.isOff() && !off) {
+      Logs.of(Feed.class).error("{} waits, since they have been turned off", handler);
+    }
+    off = worker.isOff();
+    failing = worker.isFailing();
+    lagMillis = worker.lagMillis();
+    if (worker.hasLeft()) {
+      end();
+    }
+  }
+
+  @Override
+  public Duration lag() {
+    return Duration.ofMillis(lagMillis);
+  }
+
+  @Nullable String problem() {
+    if (off) {
+      return handler + " waits, since they have been turned off.";
+    }
+    return failing ? handler + " is held up by a handler that throws. Its log says why." : null;
+  }
+
+  void beginToClose() {
+    if (closingSinceNanos.complete(gate.clock.nanos())) {
+      workerThread.execute(() -> worker.leave(false));
+    }
+  }
+
+  /** If the cursors cannot be saved in time, the worker goes on trying while its member lives. */
+  @Override
+  public void close() {
+    gate.requireMayBlock();
+    beginToClose();
+    if (!handler.isCurrentThread() && !endsWithin(timeoutNanos)) {
+      handler.stop();
+      workerThread.execute(() -> worker.leave(true));
+      var unused = endsWithin(2 * timeoutNanos);
+    }
+  }
+
+  private boolean endsWithin(long nanos) {
+    long leftNanos = closingSinceNanos.join() + nanos - gate.clock.nanos();
+    return ended.copy().completeOnTimeout(false, leftNanos, TimeUnit.NANOSECONDS).join();
+  }
+
+  void end() {
+    handler.stop();
+    ended.complete(true);
+  }
+
+  boolean hasEnded() {
+    return ended.isDone();
+  }
+}

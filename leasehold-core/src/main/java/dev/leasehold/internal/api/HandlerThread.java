@@ -1,0 +1,150 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.Feed;
+import dev.leasehold.Limits;
+import dev.leasehold.internal.actor.Daemons;
+import dev.leasehold.internal.feed.Recipient;
+import dev.leasehold.internal.log.Logs;
+import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.Counters.Counter;
+import dev.leasehold.store.FeedQuery;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/** Runs one subscription's handler, on a thread that it may block for as long as it likes. */
+final class HandlerThread<T> implements Recipient {
+  private static final Logger LOG = Logs.of(Feed.class);
+  private static final int MOST_ITEMS = 500;
+
+  private final StoredFeed<T> feed;
+  private final String consumer;
+  private final Feed.Handler<T> handler;
+  private final Counters counters;
+  private final Executor workerThread;
+  private final @Nullable ClassLoader loader = Thread.currentThread().getContextClassLoader();
+  private final ThreadPoolExecutor executor =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          this::newThread,
+          new ThreadPoolExecutor.DiscardPolicy());
+  private volatile @Nullable Thread thread;
+
+  HandlerThread(
+      StoredFeed<T> feed,
+      String consumer,
+      Feed.Handler<T> handler,
+      Counters counters,
+      Executor workerThread) {
+    this.feed = feed;
+    this.consumer = consumer;
+    this.handler = handler;
+    this.counters = counters;
+    this.workerThread = workerThread;
+  }
+
+  private Thread newThread(Runnable task) {
+    Thread made = Daemons.of("leasehold-consumer-" + consumer, task);
+    made.setContextClassLoader(loader);
+    thread = made;
+    return made;
+  }
+
+  boolean isCurrentThread() {
+    return Thread.currentThread().equals(thread);
+  }
+
+  /** Interrupts the handler, and never calls it again. */
+  void stop() {
+    executor.shutdownNow();
+  }
+
+  @Override
+  public void take(
+      OptionalLong missedSinceMillis, List<FeedQuery.Entry> entries, Consumer<Boolean> done) {
+    counters.add(Counter.FEED_GAPS, missedSinceMillis.isPresent() ? 1 : 0);
+    executor.execute(
+        () -> {
+          Batches batches = new Batches();
+          boolean handled = handle(missedSinceMillis, entries, batches);
+          workerThread.execute(
+              () -> {
+                counters.add(Counter.FEED_HANDLED, batches.handled);
+                counters.add(Counter.FEED_FAILED, handled ? 0 : 1);
+                done.accept(handled);
+              });
+        });
+  }
+
+  private boolean handle(
+      OptionalLong missedSinceMillis, List<FeedQuery.Entry> entries, Batches batches) {
+    try {
+      if (missedSinceMillis.isPresent()) {
+        Instant since = Instant.ofEpochMilli(missedSinceMillis.getAsLong());
+        LOG.error("{} may have missed some from {} on, which are no longer kept", this, since);
+        handler.missed(since);
+      }
+      entries.forEach(entry -> feed.items.read(entry, batches::add));
+      batches.flush();
+      return true;
+    } catch (Exception | Error e) {
+      if (!executor.isShutdown()) {
+        Throwable cause =
+            e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
+        LOG.warn("{} has failed, and will get the same ones again", this, cause);
+      }
+      return false;
+    }
+  }
+
+  /** Bounds each call of the handler, since one entry can hold thousands of large values. */
+  private final class Batches {
+    private List<T> items = new ArrayList<>();
+    private long bytes;
+    long handled;
+
+    void add(T item, int itemBytes) {
+      items.add(item);
+      bytes += itemBytes;
+      if (items.size() == MOST_ITEMS || bytes >= Limits.MAX_VALUE_BYTES) {
+        flush();
+      }
+    }
+
+    void flush() {
+      int count = items.size();
+      if (count == 0) {
+        return;
+      } else if (executor.isShutdown()) {
+        throw new CancellationException();
+      }
+      try {
+        handler.handle(items);
+      } catch (Exception e) {
+        throw new CompletionException(e);
+      }
+      handled += count;
+      items = new ArrayList<>();
+      bytes = 0;
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "The consumer '" + consumer + "' of " + feed;
+  }
+}

@@ -1,0 +1,124 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.call.HistoryCall;
+import dev.leasehold.internal.call.HistoryPermitCall;
+import dev.leasehold.internal.history.Settings;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Feeds;
+import dev.leasehold.store.HistorySetting;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Store;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Reads and changes for how long the cluster keeps a table's history, or a feed. */
+final class Retention {
+  private final Gate gate;
+  private final String name;
+  private final String subject;
+
+  /**
+   * Names a setting.
+   *
+   * @param name the table's or the feed's
+   * @param subject what an error calls that which is kept
+   */
+  Retention(Gate gate, String name, String subject) {
+    this.gate = gate;
+    this.name = name;
+    this.subject = subject;
+  }
+
+  void keepFor(Duration time) {
+    long keepMillis = Settings.keepMillis(time);
+    // This comes first, so that a store which cannot keep history shuts no member out.
+    requireWholeStoreRecords();
+    requireEveryMemberRecords();
+    change(keepMillis);
+  }
+
+  /** This setting changes nothing, but only a store that could keep another one answers it. */
+  private void requireWholeStoreRecords() {
+    try {
+      set(HistorySetting.none(name));
+    } catch (NotAppliedException e) {
+      throw new NotAppliedException(
+          "%s. To keep %s, all of the store must be up, at 0.9.0 or later"
+              .formatted(e.getMessage(), subject));
+    }
+  }
+
+  private void requireEveryMemberRecords() {
+    List<Address> old =
+        gate.await(
+            new PreparedCall<List<Address>, List<Address>>(
+                name,
+                "history",
+                (router, done) -> new HistoryPermitCall(router, whole(), done),
+                Function.identity()));
+    if (!old.isEmpty()) {
+      throw new IllegalStateException(
+          "The cluster cannot keep %s until every member runs 0.9.0 or later. The one at %s does not%s"
+              .formatted(
+                  subject,
+                  old.get(0),
+                  old.size() == 1 ? "" : ", nor do " + (old.size() - 1) + " more"));
+    }
+  }
+
+  void discard() {
+    change(0);
+  }
+
+  private void change(long keepMillis) {
+    HistorySetting present = setting();
+    while (true) {
+      HistorySetting next = Settings.next(present, keepMillis, gate.clock.historyMillis());
+      if (next.equals(present)) {
+        return;
+      }
+      HistorySetting newest = set(next);
+      // Another caller's setting may have reached only a part of the store.
+      present = newest.equals(next) ? next : setting();
+    }
+  }
+
+  private HistorySetting set(HistorySetting setting) {
+    return ask(whole(), (store, reply) -> store.setHistory(setting, reply));
+  }
+
+  Optional<Duration> keptFor() {
+    return Optional.of(setting())
+        .filter(HistorySetting::isOn)
+        .map(setting -> Duration.ofMillis(setting.keepMillis()));
+  }
+
+  private HistorySetting setting() {
+    List<HistorySetting> all = ask(whole(), Store::historySettings);
+    return all.stream()
+        .filter(setting -> setting.table().equals(name))
+        .findAny()
+        .orElse(Feeds.firstSetting(name));
+  }
+
+  /** Returns the key that stands for all of the table or feed in a call. */
+  Key whole() {
+    return new Key(name, "*");
+  }
+
+  /** Makes one of the store's calls about what is kept, and waits. */
+  <T> T ask(Key key, BiFunction<Store, Consumer<T>, Call> question) {
+    return gate.await(
+        new PreparedCall<T, T>(
+            name,
+            "history",
+            (router, done) -> new HistoryCall<>(router, key, question, done),
+            Function.identity()));
+  }
+}

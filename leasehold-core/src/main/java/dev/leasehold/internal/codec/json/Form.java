@@ -1,0 +1,19 @@
+package dev.leasehold.internal.codec.json;
+
+import java.util.Map;
+
+/**
+ * All that gives one field's JSON its meaning, apart from what its {@link Outline} says: formats,
+ * the mapper's settings, the application's code, and the classes behind that code.
+ *
+ * @param facts by the part that each is about. The field itself is "", and always has one
+ * @param source the field's name in the code, or "" if it is no field
+ */
+public record Form(Map<String, String> facts, String source) {
+  /** The fact about anything that is stored as the library's own mapper stores its type. */
+  public static final String PLAIN = "plain";
+
+  static Form plain(String source) {
+    return new Form(Map.of("", PLAIN), source);
+  }
+}

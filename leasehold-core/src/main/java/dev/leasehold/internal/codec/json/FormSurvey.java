@@ -1,0 +1,421 @@
+package dev.leasehold.internal.codec.json;
+
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.BeanProperty;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.databind.jsontype.TypeIdResolver;
+import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
+import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
+import com.fasterxml.jackson.databind.ser.PropertyWriter;
+import com.fasterxml.jackson.databind.ser.std.BeanSerializerBase;
+import com.fasterxml.jackson.databind.ser.std.JsonValueSerializer;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import com.fasterxml.jackson.databind.util.Converter;
+import dev.leasehold.internal.codec.Structure;
+import dev.leasehold.internal.codec.code.ClassFiles;
+import dev.leasehold.internal.codec.code.ConversionCode;
+import dev.leasehold.internal.codec.json.MapperShapes.Site;
+import java.io.IOException;
+import java.lang.annotation.Annotation;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Finds one {@link Form}. It follows a declared type through all that it can hold, and stops only
+ * at classes whose fields have lines, and so forms, of their own.
+ */
+final class FormSurvey {
+  /**
+   * Where the survey stands.
+   *
+   * @param part names it among the facts. Lists, maps and wrappers add nothing to that
+   * @param isHidden whether it is behind an application's code, where the outline shows nothing
+   * @param isText whether a serializer above stores it as its {@code toString}
+   */
+  private record At(String part, boolean isHidden, boolean isText) {
+    At hidden(String more) {
+      return new At(part + more, true, false);
+    }
+  }
+
+  private final MapperBinding binding;
+  private final ClassFiles files = new ClassFiles();
+  private final Map<String, Set<String>> facts = new TreeMap<>();
+  private final Set<Object> met = new HashSet<>();
+
+  /** The outlines that the field leads to before any further field. */
+  private final Set<Outline> outlined = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  private FormSurvey(MapperBinding binding, Outline outline) {
+    this.binding = binding;
+    collect(outline);
+    open("");
+  }
+
+  /** Takes a whole value or the values of a {@code JsonAnyGetter}. */
+  static Form ofType(MapperBinding binding, JavaType type, Outline outline) {
+    FormSurvey survey = new FormSurvey(binding, outline);
+    return survey.after(() -> survey.type(type, Site.NONE, new At("", false, false)), "");
+  }
+
+  static Form ofSubtype(MapperBinding binding, JavaType type, Outline outline) {
+    FormSurvey survey = new FormSurvey(binding, outline);
+    return survey.after(() -> survey.untyped(type, Site.NONE, new At("", false, false)), "");
+  }
+
+  /** Takes a field, after the unwrapped ones that it stands in. */
+  static Form ofField(Binding binding, List<Property> path, Outline outline) {
+    String source =
+        path.stream()
+            .flatMap(each -> each.backing.stream())
+            .map(Field::getName)
+            .collect(Collectors.joining("."));
+    if (!(binding instanceof MapperBinding mapped)) {
+      return Form.plain(source);
+    }
+    FormSurvey survey = new FormSurvey(mapped, outline);
+    return survey.after(
+        () -> {
+          for (Property each : path) {
+            survey.property(each, new At("", false, false));
+          }
+        },
+        source);
+  }
+
+  private Form after(MapperShapes.Later search, String source) {
+    binding.alone(() -> attempt(search));
+    Map<String, String> texts = new TreeMap<>();
+    facts.forEach(
+        (part, all) -> texts.put(part, all.isEmpty() ? Form.PLAIN : String.join(", ", all)));
+    return new Form(texts, source);
+  }
+
+  private void attempt(MapperShapes.Later search) {
+    try {
+      search.run();
+    } catch (IOException | IllegalArgumentException notBound) {
+      // Jackson can store nothing of such a type, and says why at a write that tries.
+    } catch (RuntimeException | LinkageError handlerFailed) {
+      open("").add("a part that cannot be examined");
+    }
+  }
+
+  private void collect(Outline outline) {
+    if (outlined.add(outline) && outline.type() == null) {
+      outline.members().forEach(member -> collect(member.value()));
+    }
+  }
+
+  private Set<String> open(String part) {
+    return facts.computeIfAbsent(part, unused -> new TreeSet<>());
+  }
+
+  /** A hidden class may never reach Jackson, so the codec's own rules must not hear of it. */
+  private MapperShapes shapes(At at) {
+    return (at.isHidden ? binding.aside() : binding).shapes;
+  }
+
+  private void property(Property property, At at) throws IOException {
+    Method getter = property.getter;
+    if (getter != null) {
+      Class<?> holder = property.holder;
+      ConversionCode writing = ConversionCode.of(files, holder, getter);
+      code("getter", writing, at);
+      enums(writing, property.backing.stream().map(this::typeOf).toList(), at);
+      if (property.setterMethod != null) {
+        code("setter", ConversionCode.of(files, holder, property.setterMethod), at);
+      }
+    }
+    BeanProperty read = property.site.read();
+    if (read != null && property.placement == Property.Placement.NAMED) {
+      field(read.getType(), property.site, at);
+    }
+  }
+
+  private JavaType typeOf(Field field) {
+    return binding.mapper.constructType(field.getGenericType());
+  }
+
+  private void field(JavaType type, Site site, At at) throws IOException {
+    if (hasConstantLines(type, at)) {
+      return;
+    }
+    Handlers handlers = Handlers.ofField(shapes(at), site);
+    annotations(Handlers.annotationsOf(site), at);
+    At below = handlers(handlers, type, site, at);
+    if (handlers.reachJackson(files)) {
+      type(type, site, below);
+    }
+  }
+
+  /** Such lines say what is stored for each constant, whichever code or setting has chosen it. */
+  private boolean hasConstantLines(JavaType type, At at) {
+    return !at.isHidden
+        && (type.isCollectionLikeType() ? type.getContentType() : type).isEnumType()
+        && outlined.stream().noneMatch(Outline::open)
+        && outlined.stream().anyMatch(outline -> !outline.constants().isEmpty());
+  }
+
+  private void annotations(List<Annotation> all, At at) {
+    for (Annotation each : all) {
+      if (Declarations.mayChangeMeaning(each)) {
+        Declarations.describe(each, files).ifPresent(open(at.part)::add);
+      }
+    }
+  }
+
+  private void type(JavaType type, Site site, At at) throws IOException {
+    SerializationConfig config = shapes(at).provider.getConfig();
+    AnnotatedMember field = site.written() == null ? null : site.written().getMember();
+    TypeSerializer ids = Handlers.typeIdsOf(shapes(at), type, field);
+    if (ids == null) {
+      untyped(type, site, at);
+      return;
+    }
+    annotations(Declarations.on(config, type), at);
+    if (!at.isHidden && outlined.stream().anyMatch(OneOfShape.class::isInstance)) {
+      return;
+    }
+    TypeIdResolver names = ids.getTypeIdResolver();
+    Map<String, Class<?>> subtypes = new TreeMap<>();
+    for (NamedType each :
+        config.getSubtypeResolver().collectAndResolveSubtypesByClass(config, field, type)) {
+      Class<?> raw = each.getType();
+      if (MapperShapes.isConcreteSubtype(raw, type)) {
+        String id = names == null ? raw.getSimpleName() : names.idFromValueAndType(null, raw);
+        subtypes.put("<" + id + ">", raw);
+      }
+    }
+    subtypes.forEach(
+        (id, raw) ->
+            attempt(
+                () ->
+                    untyped(
+                        config.getTypeFactory().constructSpecializedType(type, raw, true),
+                        Site.NONE,
+                        at.hidden(id))));
+  }
+
+  private void untyped(JavaType type, Site site, At above) throws IOException {
+    Class<?> raw = type.getRawClass();
+    boolean isOwn = !ConversionCode.isLibrary(raw);
+    open(above.part);
+    if (hasConstantLines(type, above)
+        || (isOwn && !raw.isEnum() && !met.add(List.of(type, above.isHidden)))) {
+      return;
+    }
+    Handlers handlers = Handlers.ofType(shapes(above), type, site);
+    At at = handlers(handlers, type, site, above);
+    MapperShapes shapes = shapes(at);
+    if (isOwn) {
+      annotations(Declarations.on(shapes.provider.getConfig(), type), at);
+    }
+    JsonSerializer<?> writer = shapes.serializerOf(type, site);
+    if (!handlers.reachJackson(files)) {
+      return;
+    } else if (raw.isEnum()) {
+      EnumFacts.ofTexts(shapes.binding, type, site)
+          .forEach((part, fact) -> open(at.part + part).add(fact));
+    } else if (isOwn && at.isText) {
+      text(type, "toString", at);
+    } else if (writer instanceof JsonValueSerializer) {
+      wrapper(type, site, at);
+    } else if (writer instanceof BeanSerializerBase bean) {
+      object(type, site, bean, at);
+    } else if (type.getContentType() == null || raw == byte[].class) {
+      if (handlers.own().isEmpty()) {
+        open(at.part).addAll(LeafSamples.ofValue(shapes, type, site));
+      }
+      for (JavaType parameter : type.getBindings().getTypeParameters()) {
+        type(parameter, site, at);
+      }
+      for (Field field : isOwn ? Structure.of(raw).state() : List.<Field>of()) {
+        attempt(() -> type(typeOf(field), Site.NONE, at.hidden("." + field.getName())));
+      }
+    } else {
+      if (type.isMapLikeType()) {
+        attempt(() -> key(type.getKeyType(), site, at));
+      }
+      type(type.getContentType(), site, at);
+    }
+  }
+
+  /** Notes the application's handlers of a type. Returns where that type stands behind them. */
+  private At handlers(Handlers handlers, JavaType type, Site site, At at) throws IOException {
+    for (Object handler : handlers.own()) {
+      ConversionCode code = ConversionCode.ofHandler(files, handler);
+      boolean writes = handlers.writing().contains(handler);
+      code(writes ? "serializer" : "deserializer", code, at);
+      if (writes) {
+        enums(code, List.of(type), at);
+      }
+      if (code.usesMapper()) {
+        open(at.part).addAll(Declarations.formatOf(binding.mapper, type, site));
+        Handlers.annotationsOf(site).stream()
+            .filter(each -> code.classes().contains(each.annotationType()))
+            .forEach(each -> Declarations.describe(each, files).ifPresent(open(at.part)::add));
+      }
+      if (writes && handler instanceof Converter<?, ?> converter) {
+        type(converter.getOutputType(binding.mapper.getTypeFactory()), site, at);
+      }
+    }
+    return new At(
+        at.part,
+        at.isHidden || handlers.own().stream().anyMatch(handlers.writing()::contains),
+        at.isText || handlers.writing().stream().anyMatch(ToStringSerializer.class::isInstance));
+  }
+
+  private void code(String role, ConversionCode code, At at) {
+    open(at.part).add(role + " " + code.digest());
+    if (!code.usesMapper() || !met.add(code.digest())) {
+      return;
+    }
+    open(at.part).addAll(Declarations.settingsOf(binding.mapper));
+    int count = 0;
+    for (Class<?> used : code.classes()) {
+      if (LeafSamples.isTime(used) || isData(used)) {
+        At inside = at.hidden(" (class " + ++count + " of its " + role + ")");
+        attempt(() -> type(binding.mapper.constructType(used), Site.NONE, inside));
+      }
+    }
+  }
+
+  private static boolean isData(Class<?> type) {
+    return !ConversionCode.isLibrary(type)
+        && !type.isAnnotation()
+        && !type.isAnonymousClass()
+        && !JsonSerializer.class.isAssignableFrom(type)
+        && !JsonDeserializer.class.isAssignableFrom(type)
+        && !Throwable.class.isAssignableFrom(type);
+  }
+
+  private void enums(ConversionCode writing, List<JavaType> given, At at) {
+    EnumFacts.behind(writing, given, binding.mapper.getTypeFactory())
+        .forEach((part, fact) -> open(at.part + part).add(fact));
+  }
+
+  private void key(JavaType type, Site site, At at) throws IOException {
+    Handlers handlers = Handlers.ofKey(shapes(at), type, site);
+    var unused = handlers(handlers, type, site, at);
+    BeanDescription bean = shapes(at).provider.getConfig().introspect(type);
+    if (type.isEnumType()) {
+      if (at.isHidden) {
+        EnumFacts.ofKeys(shapes(at), type).forEach((part, fact) -> open(at.part + part).add(fact));
+      }
+    } else if (!ConversionCode.isLibrary(type.getRawClass())) {
+      AnnotatedMember marked =
+          bean.findJsonKeyAccessor() != null
+              ? bean.findJsonKeyAccessor()
+              : bean.findJsonValueAccessor();
+      if (marked != null) {
+        accessor(type, marked, at);
+      } else if (Collections.disjoint(handlers.own(), handlers.writing())) {
+        text(type, "key's toString", at);
+      }
+    } else if (handlers.own().isEmpty()) {
+      open(at.part).addAll(LeafSamples.ofKey(shapes(at), type));
+    }
+  }
+
+  private void text(JavaType type, String role, At at) {
+    try {
+      converting(type, type.getRawClass().getMethod("toString"), role, at);
+    } catch (NoSuchMethodException isAnInterface) {
+      open(at.part).add(role);
+    }
+  }
+
+  private void wrapper(JavaType type, Site site, At at) throws IOException {
+    AnnotatedMember value =
+        shapes(at).provider.getConfig().introspect(type).findJsonValueAccessor();
+    if (value != null) {
+      accessor(type, value, at);
+      // Jackson gives the content the format of the field that holds the wrapper.
+      open(at.part).addAll(Declarations.formatOf(binding.mapper, value.getType(), site));
+      field(value.getType(), Handlers.siteOf(value), at);
+    }
+  }
+
+  private void accessor(JavaType type, AnnotatedMember value, At at) {
+    if (value.getMember() instanceof Method getter
+        && files.flowOf(type.getRawClass(), getter).returnedField() == null) {
+      converting(type, getter, "@JsonValue", at);
+    }
+  }
+
+  /** Takes a method whose result is stored for its whole object, and the creators that undo it. */
+  private void converting(JavaType type, Method method, String role, At at) {
+    ConversionCode writing = ConversionCode.of(files, type.getRawClass(), method);
+    code(role, writing, at);
+    enums(writing, List.of(type), at);
+    for (Executable creator : Handlers.creatorsOf(shapes(at), type, method.getReturnType())) {
+      code("creator", ConversionCode.of(files, type.getRawClass(), creator), at);
+    }
+  }
+
+  private void object(JavaType type, Site site, BeanSerializerBase bean, At at) throws IOException {
+    AnnotatedMember any = shapes(at).provider.getConfig().introspect(type).findAnyGetter();
+    List<Outline> listed =
+        outlined.stream()
+            .filter(each -> each.type() != null && type.isTypeOrSuperTypeOf(each.type()))
+            .toList();
+    boolean hasLines = !at.isHidden && !listed.isEmpty();
+    if (any != null && !(hasLines && listed.get(0).further() != null)) {
+      field(any.getType(), Handlers.siteOf(any), at.hidden(""));
+    }
+    if (hasLines) {
+      return;
+    }
+    MapperShapes aside = binding.aside().shapes;
+    ObjectShape shape =
+        aside.serializerOf(type, site) instanceof BeanSerializerBase own
+            ? aside.leaves.fieldsOf(type, site, own)
+            : null;
+    aside.finish();
+    if (shape != null) {
+      shape.withUnwrapped().forEach(each -> hiddenFields(each, at));
+      return;
+    }
+    for (Iterator<PropertyWriter> all = bean.properties(); all.hasNext(); ) {
+      if (all.next() instanceof BeanPropertyWriter output) {
+        At inside = at.hidden("." + output.getName());
+        attempt(() -> field(output.getType(), new Site(output, null, false), inside));
+      }
+    }
+    // Nothing says which of its fields take their defaults from where.
+    for (Executable creator : type.getRawClass().getDeclaredConstructors()) {
+      open(at.part)
+          .add("creator " + ConversionCode.of(files, type.getRawClass(), creator).digest());
+    }
+  }
+
+  private void hiddenFields(ObjectShape shape, At at) {
+    for (Property property : shape.properties) {
+      At inside = at.hidden("." + property.name);
+      if (shape.isRow) {
+        open(inside.part).add("place " + property.index);
+      }
+      if (property.placement == Property.Placement.NAMED) {
+        open(inside.part).add("default " + property.missing.inAnyOrder());
+      }
+      attempt(() -> property(property, inside));
+    }
+  }
+}

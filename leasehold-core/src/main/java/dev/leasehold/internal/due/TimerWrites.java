@@ -1,0 +1,159 @@
+package dev.leasehold.internal.due;
+
+import dev.leasehold.Codec;
+import dev.leasehold.Command;
+import dev.leasehold.Procedure;
+import dev.leasehold.RefusedException;
+import dev.leasehold.RequestId;
+import dev.leasehold.UpdateFailedException;
+import dev.leasehold.internal.call.Change;
+import dev.leasehold.internal.call.Completion;
+import dev.leasehold.internal.call.Router;
+import dev.leasehold.internal.call.WriteCall;
+import dev.leasehold.internal.key.OwnedTable;
+import dev.leasehold.internal.key.WrittenTables;
+import dev.leasehold.internal.log.Logs;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.Cause;
+import dev.leasehold.internal.peer.Signature;
+import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.peer.Terms;
+import dev.leasehold.internal.value.Intent;
+import dev.leasehold.internal.value.Logic;
+import dev.leasehold.internal.value.TimerBody;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Timer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/** Makes the write that runs a due timer, and after a failure the write that postpones it. */
+final class TimerWrites {
+  private static final Logger LOG = Logs.of(TimerWrites.class);
+
+  /** As the writes of one thread, a key's timers keep the order in which they were started. */
+  private static final long THREAD = -1;
+
+  private static final long FIRST_PAUSE_MILLIS = 1000;
+  private static final long LONGEST_PAUSE_MILLIS = 300_000;
+
+  private final Context context;
+  private final Router router;
+  private long member;
+  private long nextWarningNanos;
+
+  TimerWrites(Context context, Router router) {
+    this.context = context;
+    this.router = router;
+  }
+
+  /** Returns a timer's command if this process has registered it and opened the table. */
+  @Nullable Command<?, ?, ?> commandOf(Timer timer, TimerBody body) {
+    for (Procedure<?, ?> procedure : context.settings.procedures()) {
+      if (procedure instanceof Command<?, ?, ?> command
+          && command.version() == body.version()
+          && command.name().equals(timer.command())) {
+        return tableOf(timer).isUsable() ? command : null;
+      }
+    }
+    return null;
+  }
+
+  private OwnedTable tableOf(Timer timer) {
+    return router.host.keys.table(timer.key().table());
+  }
+
+  /** Has the command run, at the key's owner if that has it too, and then runs {@code ended}. */
+  void run(Timer timer, TimerBody body, Command<?, ?, ?> command, Runnable ended) {
+    WrittenTables table = new WrittenTables(List.of(tableOf(timer)));
+    List<Codec<?>> codecs = table.codecs();
+    Terms own = Terms.of(command.argument(), codecs);
+    // Nothing that this process has read in part has gone into the timer.
+    Signature signature =
+        own == null ? null : Signature.of(command, new Terms(own.argument(), List.of()));
+    Logic logic = Logic.ofRegistered(command, body.argument()).asTimer(body.setForMillis());
+    Change change =
+        Change.running(
+                List.of(timer.key()),
+                codecs.get(0),
+                stamp(timer, body),
+                signature,
+                body.argument(),
+                table.settingNoHeldField(logic))
+            .by(Cause.calling(Signature.of(command, Terms.NONE), body.argument()));
+    long startNanos = context.now();
+    write(
+        change,
+        failure -> {
+          if (failure == null || failure instanceof RefusedException) {
+            context.count(Counters.Counter.TIMERS_RUN);
+            ended.run();
+          } else if (failure instanceof UpdateFailedException
+              || context.now() - startNanos > Tuning.TIMER_RUN_NANOS / 2) {
+            // A command that never returns shows only as a timeout.
+            postpone(timer, body, String.valueOf(failure.getMessage()), ended);
+          } else {
+            ended.run();
+          }
+        });
+  }
+
+  /** Moves a timer to the queue of failing ones, for a pause that doubles with each failure. */
+  void postpone(Timer timer, TimerBody body, String problem, Runnable ended) {
+    long pauseMillis =
+        Math.min(
+            LONGEST_PAUSE_MILLIS, FIRST_PAUSE_MILLIS << Math.min(timer.failures(), Short.SIZE));
+    Intent later =
+        new Intent.SetTimer(
+            0,
+            timer.key(),
+            timer.name(),
+            Math.max(timer.dueMillis(), context.env.clock().historyMillis()) + pauseMillis,
+            timer.failures() + 1,
+            timer.command(),
+            body.failedWith(problem).toBytes());
+    context.count(Counters.Counter.TIMERS_FAILED);
+    if (context.now() >= nextWarningNanos) {
+      nextWarningNanos = context.now() + Tuning.LOG_GAP_NANOS;
+      LOG.warn("The timer '{}' of {} will be tried again: {}", timer.name(), timer.key(), problem);
+    }
+    write(Change.intending(timer.key(), stamp(timer, body), later), unused -> ended.run());
+  }
+
+  private Stamp stamp(Timer timer, TimerBody body) {
+    RequestId id =
+        new RequestId("", member, context.nextNumber(), context.env.clock().issueMillis());
+    return new Stamp(
+        id, false, 0, new Stamp.DueTimer(timer.name(), timer.token(), body.setForMillis()));
+  }
+
+  /** Hears the id from which requests' ids are made, also while the member is between leases. */
+  void joinedAs(long id) {
+    member = id;
+  }
+
+  private void write(Change change, Ending ending) {
+    long nowNanos = context.now();
+    router.admit(
+        new WriteCall(router, change, THREAD, ending), nowNanos, nowNanos + Tuning.TIMER_RUN_NANOS);
+  }
+
+  @FunctionalInterface
+  private interface Ending extends Completion<Value> {
+    void ended(@Nullable RuntimeException failure);
+
+    @Override
+    default boolean succeed(Value result) {
+      ended(null);
+      return true;
+    }
+
+    @Override
+    default boolean fail(RuntimeException failure) {
+      ended(failure);
+      return true;
+    }
+  }
+}

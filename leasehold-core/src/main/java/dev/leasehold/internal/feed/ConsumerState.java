@@ -1,0 +1,183 @@
+package dev.leasehold.internal.feed;
+
+import dev.leasehold.Limits;
+import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.MalformedException;
+import dev.leasehold.internal.wire.Text;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Feeds;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * What the cluster remembers of one consumer of one feed: who holds each part, and how far it has
+ * come. A worker changes its own copy, and stores that by compare-and-set.
+ */
+public final class ConsumerState {
+  /** The reserved table of all consumers. */
+  public static final String TABLE = "leasehold.consumers";
+
+  private static final int FORMAT = 1;
+
+  /** Names a worker. Once its member's lease has ended, it is gone for good. */
+  public record Holder(long member, long number) {
+    public static final Holder NOBODY = new Holder(0, 0);
+  }
+
+  /** One of the feed's {@link Feeds#PARTS}. */
+  static final class Part {
+    Holder holder = Holder.NOBODY;
+
+    /** Who has asked for it. The holder hands it over once its handler has finished with it. */
+    Holder heir = Holder.NOBODY;
+
+    /** The revision at which it got its holder. What was read under another is void. */
+    long term;
+
+    List<Cursor> cursors;
+
+    private Part(List<Cursor> cursors) {
+      this.cursors = cursors;
+    }
+
+    private Holder nextHolder() {
+      return heir.equals(Holder.NOBODY) ? holder : heir;
+    }
+  }
+
+  final List<Part> parts = new ArrayList<>();
+
+  private String clusterId;
+  private long revision;
+
+  private ConsumerState(String clusterId, long revision) {
+    this.clusterId = clusterId;
+    this.revision = revision;
+  }
+
+  /** Checks a consumer's name, and returns its key in {@link #TABLE}. */
+  public static String keyOf(String consumer, String feed) {
+    if (Text.check("A consumer's name", consumer, Limits.MAX_NAME_BYTES).contains("/")) {
+      throw new IllegalArgumentException("A consumer's name must have no slash: " + consumer);
+    }
+    return consumer + "/" + feed;
+  }
+
+  /** The revision is random, so that no term of a consumer that was forgotten comes back. */
+  static ConsumerState first(String clusterId, long revision, long nowMillis) {
+    ConsumerState state = new ConsumerState(clusterId, revision);
+    for (int part = 0; part < Feeds.PARTS; part++) {
+      state.parts.add(new Part(List.of(Cursor.atStartOf(part, nowMillis))));
+    }
+    return state;
+  }
+
+  /** Returns the workers that hold a part or have asked for one. */
+  public List<Holder> workers() {
+    return parts.stream()
+        .flatMap(part -> Stream.of(part.holder, part.heir))
+        .filter(worker -> !worker.equals(Holder.NOBODY))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns about up to when all of the feed had been handled when this was stored. */
+  public long upToMillis() {
+    return parts.stream()
+        .flatMap(part -> part.cursors.stream())
+        .mapToLong(Cursor::upToMillis)
+        .min()
+        .orElseThrow();
+  }
+
+  /** Members' ids start again in a cluster that was restored from a backup. */
+  void adoptInto(String cluster) {
+    if (!clusterId.equals(cluster)) {
+      clusterId = cluster;
+      dismiss(worker -> true);
+    }
+  }
+
+  /** Takes workers out. Their parts go to those who have asked for them, or become free. */
+  void dismiss(Predicate<Holder> isGone) {
+    for (Part part : parts) {
+      if (isGone.test(part.heir)) {
+        part.heir = Holder.NOBODY;
+      }
+      if (!part.holder.equals(Holder.NOBODY) && isGone.test(part.holder)) {
+        handOver(part);
+      }
+    }
+  }
+
+  void handOver(Part part) {
+    part.holder = part.heir;
+    part.heir = Holder.NOBODY;
+    part.term = revision + 1;
+  }
+
+  /** Takes every free part, and asks for more until nobody would have two more than this worker. */
+  void claimShare(Holder worker) {
+    for (Part part : parts) {
+      if (part.holder.equals(Holder.NOBODY)) {
+        part.heir = worker;
+        handOver(part);
+      }
+    }
+    while (true) {
+      Part spare =
+          parts.stream()
+              .max(Comparator.comparingLong(part -> shareOf(part.nextHolder())))
+              .orElseThrow();
+      if (shareOf(spare.nextHolder()) <= shareOf(worker) + 1) {
+        return;
+      }
+      spare.heir = spare.holder.equals(worker) ? Holder.NOBODY : worker;
+    }
+  }
+
+  long shareOf(Holder worker) {
+    return parts.stream().filter(part -> part.nextHolder().equals(worker)).count();
+  }
+
+  /** Makes this differ from every earlier state, so that no late write replaces it. */
+  ConsumerState revised() {
+    revision++;
+    return this;
+  }
+
+  byte[] toBytes() {
+    Buffer out = new Buffer(1024).writeByte(FORMAT).writeLong(revision);
+    Wire.putString(out, clusterId);
+    for (Part part : parts) {
+      Wire.putList(out, part.cursors, Cursor::put);
+      for (Holder worker : List.of(part.holder, part.heir)) {
+        Wire.putNumber(out, worker.member);
+        Wire.putNumber(out, worker.number);
+      }
+      out.writeLong(part.term);
+    }
+    return out.toArray();
+  }
+
+  public static ConsumerState of(byte[] bytes) {
+    Buffer in = new Buffer(bytes);
+    int format = in.readUnsignedByte();
+    if (format != FORMAT) {
+      throw new MalformedException("a consumer's state of format " + format);
+    }
+    long revision = in.readLong();
+    ConsumerState state = new ConsumerState(Wire.getString(in), revision);
+    while (state.parts.size() < Feeds.PARTS) {
+      Part part = new Part(Wire.getList(in, Cursor::get));
+      part.holder = new Holder(Wire.getNumber(in), Wire.getNumber(in));
+      part.heir = new Holder(Wire.getNumber(in), Wire.getNumber(in));
+      part.term = in.readLong();
+      state.parts.add(part);
+    }
+    return state;
+  }
+}

@@ -1,0 +1,73 @@
+package dev.leasehold.internal.feed;
+
+import dev.leasehold.internal.history.FeedBody;
+import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.FeedQuery;
+import dev.leasehold.store.Feeds;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far one range of a feed's keys has been read. A part starts as one range, which is split
+ * wherever a shard's keys end.
+ *
+ * @param era the feed's era, in which alone {@code after} means anything; 0 before the first page
+ * @param after the store's own cursor, or null for the oldest entry
+ * @param upToMillis about up to when the range has been read
+ */
+public record Cursor(long from, long to, long era, byte @Nullable [] after, long upToMillis) {
+  static Cursor atStartOf(int part, long nowMillis) {
+    return new Cursor(Feeds.startOf(part), Feeds.startOf(part + 1), 0, null, nowMillis);
+  }
+
+  FeedQuery query(String feed, int limit) {
+    return new FeedQuery(feed, from, to, after, limit);
+  }
+
+  Cursor within(long start, long end) {
+    return new Cursor(start, end, era, after, upToMillis);
+  }
+
+  /**
+   * What a page adds.
+   *
+   * @param missed whether entries before these may have left the store unread
+   */
+  record Step(boolean missed, List<FeedQuery.Entry> entries, Cursor next, boolean more) {}
+
+  /** Takes a page of a feed that is on. The page covers this very range. */
+  Step step(FeedQuery.Page page, long askedMillis) {
+    long present = page.setting().era();
+    if (era != 0 && era != present) {
+      return new Step(true, List.of(), new Cursor(from, to, present, null, askedMillis), true);
+    }
+    // The store cannot tell what a reader has missed who has yet to finish its first page.
+    boolean missed =
+        after == null ? askedMillis - upToMillis >= page.setting().keepMillis() : page.missed();
+    List<FeedQuery.Entry> entries = page.entries();
+    long millis = askedMillis;
+    if (page.more()) {
+      millis = entries.isEmpty() ? upToMillis : FeedBody.millisOf(entries.get(entries.size() - 1));
+    }
+    return new Step(
+        missed, entries, new Cursor(from, to, present, page.next(), millis), page.more());
+  }
+
+  static void put(Buffer out, Cursor cursor) {
+    Wire.putNumber(out, cursor.from);
+    Wire.putNumber(out, cursor.to);
+    Wire.putNumber(out, cursor.era);
+    Wire.putOptionalBytes(out, cursor.after);
+    Wire.putNumber(out, cursor.upToMillis);
+  }
+
+  static Cursor get(Buffer in) {
+    return new Cursor(
+        Wire.getNumber(in),
+        Wire.getNumber(in),
+        Wire.getNumber(in),
+        Wire.getOptionalBytes(in),
+        Wire.getNumber(in));
+  }
+}

@@ -1,0 +1,215 @@
+package dev.leasehold.internal.feed;
+
+import dev.leasehold.internal.feed.RangeReader.Waiting;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.store.FeedQuery;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/**
+ * Reads the parts that a worker holds, and gives their entries to its recipient. It reads only a
+ * little ahead, so a slow recipient costs the store and this process nothing more.
+ */
+final class Delivery {
+  /** A cursor passes whole pages, so this bounds what a crash repeats of a slow handler's work. */
+  private static final int PAGE_ENTRIES = 250;
+
+  private static final int BATCH_ENTRIES = 500;
+  private static final int MOST_PAGES_AHEAD = 16;
+  private static final long MOST_BYTES_AHEAD = 16 << 20;
+
+  /** A handler that reads a key must not find it older than the change that it was given. */
+  private static final long HOLD_BACK_NANOS =
+      Timing.surelyAfter(Timing.SHOW_OLD_VALUE_MILLIS * Timing.MILLISECOND_NANOS);
+
+  private final String feed;
+  private final FeedCalls calls;
+  private final Recipient recipient;
+
+  /** The one that has waited longest for the recipient comes first. */
+  private final List<RangeReader> readers = new ArrayList<>();
+
+  /** The member under whose lease the parts are held. */
+  private long member;
+
+  private boolean busy;
+  private boolean off;
+  private long batches;
+
+  Delivery(String feed, FeedCalls calls, Recipient recipient) {
+    this.feed = feed;
+    this.calls = calls;
+    this.recipient = recipient;
+  }
+
+  void begin(List<Cursor> cursors, long holder) {
+    member = holder;
+    cursors.forEach(cursor -> readers.add(new RangeReader(cursor)));
+  }
+
+  void drop(int part) {
+    of(part).forEach(reader -> reader.asked = null);
+    readers.removeIf(reader -> reader.part() == part);
+  }
+
+  /** Stops or resumes a part's batches. One that has begun goes on. */
+  void setLeaving(int part, boolean leaving) {
+    of(part).forEach(reader -> reader.leaving = leaving);
+  }
+
+  boolean isBusy() {
+    return busy;
+  }
+
+  boolean isBusyWith(int part) {
+    return of(part).anyMatch(reader -> reader.taken > 0);
+  }
+
+  /** Returns how far a part has been handled. */
+  List<Cursor> cursors(int part) {
+    return of(part)
+        .map(reader -> reader.handled)
+        .sorted(Comparator.comparingLong(Cursor::from))
+        .toList();
+  }
+
+  private Stream<RangeReader> of(int part) {
+    return readers.stream().filter(reader -> reader.part() == part);
+  }
+
+  /** Counts the batches that have been handled. */
+  long batches() {
+    return batches;
+  }
+
+  boolean isOff() {
+    return off && !readers.isEmpty();
+  }
+
+  boolean isFailing() {
+    return readers.stream().anyMatch(reader -> reader.pauseNanos > 0);
+  }
+
+  long lagMillis() {
+    long nowMillis = calls.clock().historyMillis();
+    return readers.stream()
+        .mapToLong(reader -> nowMillis - reader.handled.upToMillis())
+        .reduce(0, Math::max);
+  }
+
+  /** Has the ranges that were at their end ask again, all at once, which a store can batch. */
+  void poll() {
+    readers.forEach(reader -> reader.more = true);
+  }
+
+  /** Does all that can be done now. */
+  void advance() {
+    long nowNanos = calls.clock().nanos();
+    long bytes = 0;
+    for (RangeReader reader : readers) {
+      for (Waiting page : reader.pages) {
+        bytes += page.bytes();
+      }
+    }
+    for (RangeReader reader : readers) {
+      boolean hasRoom =
+          reader.pages.isEmpty()
+              || (reader.pages.size() < MOST_PAGES_AHEAD && bytes < MOST_BYTES_AHEAD);
+      boolean isDue =
+          reader.asked == null
+              ? reader.more && nowNanos >= reader.resumeNanos
+              : nowNanos - reader.askedNanos > FeedCalls.PATIENCE_NANOS;
+      if (hasRoom && isDue && !reader.leaving) {
+        ask(reader, nowNanos);
+      }
+    }
+    // Others take this worker's parts only once its lease has ended.
+    if (!busy && calls.isLeased() && calls.member() == member) {
+      deliver(nowNanos);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A question that is asked again equals the stale one.
+  private void ask(RangeReader reader, long nowNanos) {
+    FeedQuery query = reader.read.query(feed, PAGE_ENTRIES);
+    long askedMillis = calls.clock().historyMillis();
+    reader.asked = query;
+    reader.askedNanos = nowNanos;
+    calls.read(
+        query,
+        page -> {
+          if (reader.asked == query) {
+            reader.asked = null;
+            reader.more = false;
+            heard(reader, page, askedMillis);
+            advance();
+          }
+        });
+  }
+
+  private void heard(RangeReader reader, FeedQuery.Page page, long askedMillis) {
+    off = !page.setting().isOn();
+    boolean isNarrower = page.to() < reader.read.to();
+    // The pages that wait are of the whole range, so it is split only after them.
+    if (off || (isNarrower && !reader.pages.isEmpty())) {
+      return;
+    }
+    if (isNarrower) {
+      readers.add(reader.splitAt(page.to()));
+    }
+    reader.add(reader.read.step(page, askedMillis), calls.clock().nanos() + HOLD_BACK_NANOS);
+  }
+
+  private void deliver(long nowNanos) {
+    List<RangeReader> from = new ArrayList<>();
+    List<FeedQuery.Entry> entries = new ArrayList<>();
+    long missedMillis = Long.MAX_VALUE;
+    for (RangeReader reader : readers) {
+      // One that has failed goes alone, so that a bad item holds up no other range.
+      boolean alone = reader.pauseNanos > 0;
+      if (reader.leaving || (alone && !from.isEmpty())) {
+        continue;
+      }
+      for (Waiting page : reader.pages) {
+        List<FeedQuery.Entry> next = page.step().entries();
+        if (page.readyNanos() > nowNanos || entries.size() + next.size() > BATCH_ENTRIES) {
+          break;
+        }
+        if (page.step().missed()) {
+          missedMillis = Math.min(missedMillis, reader.handled.upToMillis());
+        }
+        entries.addAll(next);
+        reader.taken++;
+      }
+      if (reader.taken > 0) {
+        from.add(reader);
+        if (alone) {
+          break;
+        }
+      }
+    }
+    if (!from.isEmpty()) {
+      busy = true;
+      readers.removeAll(from);
+      readers.addAll(from);
+      recipient.take(
+          missedMillis == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(missedMillis),
+          entries,
+          handled -> ended(from, handled));
+    }
+  }
+
+  private void ended(List<RangeReader> from, boolean handled) {
+    busy = false;
+    if (handled) {
+      batches++;
+      from.forEach(RangeReader::succeeded);
+    } else {
+      from.forEach(reader -> reader.failed(calls.clock().nanos()));
+    }
+    advance();
+  }
+}

@@ -1,0 +1,93 @@
+package dev.leasehold.internal.feed;
+
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.store.FeedQuery;
+import dev.leasehold.store.Feeds;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** One range that a worker holds: what has been handled of it, and the pages that come next. */
+final class RangeReader {
+  private static final long FIRST_PAUSE_NANOS = 100 * Timing.MILLISECOND_NANOS;
+  private static final long LONGEST_PAUSE_NANOS = 10 * Timing.SECOND_NANOS;
+
+  /** A page that waits for the handler, which may have it from {@code readyNanos} on. */
+  record Waiting(Cursor.Step step, long bytes, long readyNanos) {}
+
+  final Deque<Waiting> pages = new ArrayDeque<>();
+
+  /** All before this has been handled. */
+  Cursor handled;
+
+  /** All before this has been handled, or is in {@link #pages}. */
+  Cursor read;
+
+  /** The question that is out. The answer to any other is stale. */
+  @Nullable FeedQuery asked;
+
+  long askedNanos;
+
+  /** Whether the store may have more right now, so that the next question need not wait. */
+  boolean more = true;
+
+  /** Whether another worker has asked for its part, so that no further batch may begin. */
+  boolean leaving;
+
+  /** How many of its first pages the handler has now. */
+  int taken;
+
+  /** The pause after its last batch, which is 0 unless that failed, and when the pause ends. */
+  long pauseNanos;
+
+  long resumeNanos = Long.MIN_VALUE;
+
+  RangeReader(Cursor start) {
+    handled = start;
+    read = start;
+  }
+
+  int part() {
+    return Feeds.partOf(handled.from());
+  }
+
+  /** Keeps the keys below a position, and returns a reader of the rest. No page may be waiting. */
+  RangeReader splitAt(long position) {
+    RangeReader rest = new RangeReader(read.within(position, read.to()));
+    rest.leaving = leaving;
+    read = read.within(read.from(), position);
+    handled = read;
+    return rest;
+  }
+
+  void add(Cursor.Step step, long readyNanos) {
+    read = step.next();
+    more = step.more();
+    if (step.missed() || !step.entries().isEmpty()) {
+      long bytes = step.entries().stream().mapToLong(entry -> entry.body().length).sum();
+      pages.add(new Waiting(step, bytes, readyNanos));
+    } else if (pages.isEmpty()) {
+      handled = read;
+      // What the handler failed on has been erased.
+      pauseNanos = more ? pauseNanos : 0;
+    }
+  }
+
+  void succeeded() {
+    for (; taken > 0; taken--) {
+      handled = pages.remove().step().next();
+    }
+    pauseNanos = 0;
+  }
+
+  /** Its pages are read anew after a pause, so that they take no room and show no erased key. */
+  void failed(long nowNanos) {
+    taken = 0;
+    pages.clear();
+    read = handled;
+    asked = null;
+    more = true;
+    pauseNanos = Math.min(LONGEST_PAUSE_NANOS, Math.max(FIRST_PAUSE_NANOS, 2 * pauseNanos));
+    resumeNanos = nowNanos + pauseNanos;
+  }
+}

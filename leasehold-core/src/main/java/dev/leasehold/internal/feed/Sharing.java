@@ -1,0 +1,201 @@
+package dev.leasehold.internal.feed;
+
+import dev.leasehold.internal.feed.ConsumerState.Holder;
+import dev.leasehold.internal.feed.ConsumerState.Part;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.store.Feeds;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * A worker's dealings with its consumer's key. In each round it reads the {@link ConsumerState},
+ * asks the coordinator which of its workers still have a lease, and writes back its own cursors and
+ * claims. No worker is thought dead for being quiet.
+ */
+final class Sharing {
+  /** A crash repeats the work of about this long. */
+  private static final long ROUND_NANOS = Timing.SECOND_NANOS;
+
+  /** The gap while a part changes hands, and the longest after a lost race. */
+  private static final long QUICK_ROUND_NANOS = 200 * Timing.MILLISECOND_NANOS;
+
+  /** A whole fleet may stand by. Those that work take over from the dead meanwhile. */
+  private static final long STANDBY_ROUND_NANOS = 10 * Timing.SECOND_NANOS;
+
+  /** An idle cursor is saved too, so that its age shows whether anyone is reading. */
+  private static final long IDLE_SAVE_NANOS = 10 * Timing.SECOND_NANOS;
+
+  private enum Stage {
+    WORKING,
+    /** It begins no batch, and waits for the last one. */
+    FINISHING,
+    LEAVING,
+    LEFT
+  }
+
+  private final String key;
+  private final long number;
+  private final FeedCalls calls;
+  private final Delivery delivery;
+  private final RandomGenerator random;
+
+  /** The term of each part that is being delivered. */
+  private final Map<Integer, Long> held = new HashMap<>();
+
+  private Stage stage = Stage.WORKING;
+  private long round;
+  private long nextRoundNanos = Long.MIN_VALUE;
+  private long savedBatches;
+  private long savedNanos;
+
+  Sharing(String key, long number, FeedCalls calls, Delivery delivery, RandomGenerator random) {
+    this.key = key;
+    this.number = number;
+    this.calls = calls;
+    this.delivery = delivery;
+    this.random = random;
+  }
+
+  /** Begins to leave. Unless {@code atOnce}, the batch that is being handled ends first. */
+  void leave(boolean atOnce) {
+    held.keySet().forEach(part -> delivery.setLeaving(part, true));
+    if (stage == Stage.WORKING) {
+      stage = Stage.FINISHING;
+    }
+    if (stage == Stage.FINISHING && (atOnce || !delivery.isBusy())) {
+      stage = Stage.LEAVING;
+      begin();
+    }
+  }
+
+  boolean hasLeft() {
+    return stage == Stage.LEFT;
+  }
+
+  void tick() {
+    if (stage == Stage.FINISHING) {
+      leave(false);
+    } else if ((stage == Stage.LEAVING || (stage == Stage.WORKING && calls.isLeased()))
+        && calls.clock().nanos() >= nextRoundNanos) {
+      begin();
+    }
+  }
+
+  private void begin() {
+    round++;
+    againAfter(FeedCalls.PATIENCE_NANOS);
+    Holder self = new Holder(calls.member(), number);
+    calls.load(key, inThisRound(stored -> loaded(stored, self)));
+  }
+
+  private void againAfter(long nanos) {
+    nextRoundNanos = calls.clock().nanos() + nanos;
+  }
+
+  private <T> Consumer<T> inThisRound(Consumer<T> step) {
+    long present = round;
+    return answer -> {
+      if (round == present) {
+        step.accept(answer);
+      }
+    };
+  }
+
+  private void loaded(FeedCalls.Stored stored, Holder self) {
+    ConsumerState state =
+        stored.value() != null
+            ? ConsumerState.of(stored.value())
+            : ConsumerState.first(
+                stored.clusterId(), random.nextLong(), calls.clock().historyMillis());
+    state.adoptInto(stored.clusterId());
+    follow(state, self);
+    if (stage == Stage.LEAVING
+        || state.workers().stream().allMatch(worker -> worker.member() == self.member())) {
+      plan(stored, state, self);
+    } else {
+      // The list is newer than the state, so a worker that it lacks has not just joined.
+      calls.listMembers(
+          inThisRound(
+              (Set<Long> living) -> {
+                state.dismiss(worker -> !living.contains(worker.member()));
+                plan(stored, state, self);
+              }));
+    }
+  }
+
+  /** Delivers the parts that a stored state gives to this worker, and no others. */
+  private void follow(ConsumerState state, Holder self) {
+    for (int i = 0; i < Feeds.PARTS; i++) {
+      Part part = state.parts.get(i);
+      Long term = part.holder.equals(self) ? part.term : null;
+      if (!Objects.equals(term, held.get(i))) {
+        delivery.drop(i);
+        held.remove(i);
+        if (term != null) {
+          held.put(i, term);
+          delivery.begin(part.cursors, self.member());
+        }
+      }
+      delivery.setLeaving(i, stage != Stage.WORKING || !part.heir.equals(Holder.NOBODY));
+    }
+    delivery.advance();
+  }
+
+  private void plan(FeedCalls.Stored stored, ConsumerState state, Holder self) {
+    boolean leaves = stage == Stage.LEAVING;
+    if (leaves) {
+      state.dismiss(self::equals);
+    } else {
+      for (int i : held.keySet()) {
+        if (!state.parts.get(i).heir.equals(Holder.NOBODY) && !delivery.isBusyWith(i)) {
+          state.handOver(state.parts.get(i));
+        }
+      }
+      state.claimShare(self);
+    }
+    long batches = delivery.batches();
+    boolean hasNews =
+        batches != savedBatches
+            || (!held.isEmpty() && calls.clock().nanos() - savedNanos > IDLE_SAVE_NANOS);
+    // One that leaves always writes, so that no earlier claim of its own can land afterwards.
+    if (!leaves && !hasNews && Arrays.equals(state.toBytes(), stored.value())) {
+      rest(state, self);
+      return;
+    }
+    held.keySet().forEach(i -> state.parts.get(i).cursors = delivery.cursors(i));
+    calls.replace(
+        key,
+        stored.value(),
+        state.revised().toBytes(),
+        inThisRound(
+            (Boolean replaced) -> {
+              if (!replaced) {
+                againAfter(random.nextLong(held.isEmpty() ? ROUND_NANOS : QUICK_ROUND_NANOS));
+                return;
+              }
+              savedBatches = batches;
+              savedNanos = calls.clock().nanos();
+              stage = leaves ? Stage.LEFT : stage;
+              follow(state, self);
+              rest(state, self);
+            }));
+  }
+
+  private void rest(ConsumerState state, Holder self) {
+    boolean changesHands =
+        state.parts.stream()
+            .anyMatch(
+                part ->
+                    part.heir.equals(self)
+                        || (part.holder.equals(self) && !part.heir.equals(Holder.NOBODY)));
+    long nanos =
+        changesHands ? QUICK_ROUND_NANOS : held.isEmpty() ? STANDBY_ROUND_NANOS : ROUND_NANOS;
+    // Workers that began together would otherwise race in every round.
+    againAfter(random.nextLong(nanos / 2, nanos));
+  }
+}

@@ -1,0 +1,145 @@
+package dev.leasehold.internal.placement;
+
+import dev.leasehold.MovePolicy;
+import dev.leasehold.internal.inspect.Departure.Reason;
+import dev.leasehold.internal.key.Agenda;
+import dev.leasehold.internal.key.Borrowed;
+import dev.leasehold.internal.key.Entry;
+import dev.leasehold.internal.key.Heat;
+import dev.leasehold.internal.key.Job;
+import dev.leasehold.internal.key.KeyState;
+import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.key.Ownership;
+import dev.leasehold.internal.key.Traffic;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.store.Key;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Brings keys that keep meeting in transactions to one owner, where they need no loans.
+ *
+ * <p>A member that often borrows a key for others than its owner invites it. Of that key and the
+ * lead, the one with the less busy company then moves to the other, so a market gathers around its
+ * busiest key. A key stays if its owner's own calls, or its company there, matter more. So a player
+ * stays at home, and markets that seldom trade with each other stay apart.
+ */
+public final class Meetings {
+  /** A key is invited once this many recent transactions have had it on loan. */
+  private static final int USES_TO_INVITE = 2;
+
+  /** However large the table, a member keeps only so many of the keys that it has invited. */
+  private static final int MOST_INVITED = 32_768;
+
+  private final Context context;
+  private final OwnedKeys keys;
+  private final Agenda agenda;
+  private final Ownership ownership;
+  private final Mover mover;
+  private final Heat loanUses;
+
+  /** The one that has gone longest without a look comes first. */
+  private final Set<Key> invited = new LinkedHashSet<>();
+
+  public Meetings(
+      Context context, OwnedKeys keys, Agenda agenda, Ownership ownership, Mover mover) {
+    this.context = context;
+    this.keys = keys;
+    this.agenda = agenda;
+    this.ownership = ownership;
+    this.mover = mover;
+    loanUses = new Heat(context.now());
+  }
+
+  /** Hears of a transaction that has just run here, and still has its keys. */
+  public void ran(Job job, KeyState lead) {
+    long nowNanos = context.now();
+    Traffic traffic = lead.entry.traffic;
+    if (traffic == null || (context.isSelf(job.from) && !traffic.isContended(nowNanos))) {
+      job.partners.forEach(partner -> partner.entry.calledLocally());
+      return;
+    }
+    for (int i = 0; i < job.partners.size(); i++) {
+      Entry partner = job.partners.get(i).entry;
+      partner.addCredit(1);
+      Traffic other = Mover.trafficOf(partner, nowNanos);
+      other.written(context.settings.readsBeforeCopies(), nowNanos);
+      traffic.ranWith(other, nowNanos);
+    }
+    for (int i = 0; i < job.loans.size(); i++) {
+      Borrowed loan = job.loans.get(i);
+      if (!loan.lender.equals(job.from)) {
+        used(loan, lead, traffic, nowNanos);
+      }
+    }
+  }
+
+  private void used(Borrowed loan, KeyState lead, Traffic traffic, long nowNanos) {
+    Key key = loan.draft.key;
+    loanUses.cool(nowNanos);
+    int uses = loanUses.add(key, 1);
+    if (uses >= USES_TO_INVITE
+        && !loan.invited
+        && !context.isSelf(loan.lender)
+        && mayInvite(key, nowNanos)) {
+      loan.invited = true;
+      loanUses.add(key, -uses);
+      context.send(
+          loan.lender,
+          new PeerMessage.Invitation(
+              key, context.self(), uses, traffic.company(nowNanos), lead.key));
+    }
+  }
+
+  private boolean mayInvite(Key key, long nowNanos) {
+    if (context.settings.movePolicy() != MovePolicy.ADAPTIVE || !mover.canTakeKeys(nowNanos)) {
+      return false;
+    }
+    return invited.contains(key)
+        || ((invited.size() < MOST_INVITED || makeRoom(nowNanos)) && invited.add(key));
+  }
+
+  /** Releases an invited key that has cooled, and returns whether it found one. */
+  private boolean makeRoom(long nowNanos) {
+    Key oldest = invited.iterator().next();
+    invited.remove(oldest);
+    Entry entry = keys.get(oldest);
+    if (entry == null) {
+      return true;
+    } else if (entry.state() != null || (entry.traffic != null && entry.traffic.isTied(nowNanos))) {
+      invited.add(oldest);
+      return false;
+    }
+    ownership.evict(oldest, entry, Reason.IDLE);
+    return true;
+  }
+
+  public void receive(PeerMessage.Invitation invitation, long nowNanos) {
+    Key key = invitation.key();
+    Entry entry = keys.get(key);
+    if (entry == null
+        || !entry.loaded()
+        || entry.standsIn()
+        || context.settings.movePolicy() != MovePolicy.ADAPTIVE
+        || !context.hearsCoordinator(nowNanos)) {
+      return;
+    }
+    Traffic traffic = Mover.trafficOf(entry, nowNanos);
+    entry.takeUses();
+    Member host = invitation.host();
+    // A member that is closing or slow has given the busiest key away, and the rest must follow.
+    int company = mover.canTakeKeys(nowNanos) ? traffic.company(nowNanos) : 0;
+    if (company <= invitation.company()) {
+      if (traffic.invited(invitation.uses())) {
+        agenda.open(key, keys.table(key.table()), entry).bequeath(host, Reason.TRAFFIC);
+      }
+    } else if (invitation.lead() != null && mayInvite(invitation.lead(), nowNanos)) {
+      // The uses were those of any leads, and only the last is known to be this one's.
+      context.send(
+          host.address(),
+          new PeerMessage.Invitation(invitation.lead(), context.self(), 1, company, null));
+    }
+  }
+}

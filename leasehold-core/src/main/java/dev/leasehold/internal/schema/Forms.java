@@ -1,0 +1,147 @@
+package dev.leasehold.internal.schema;
+
+import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.Digest;
+import dev.leasehold.internal.codec.json.Form;
+import dev.leasehold.internal.schema.Line.Step;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares one build's {@linkplain Form forms} with an entry's. A part may be added or removed. Any
+ * other difference refuses the build, until an operator has accepted it.
+ */
+public final class Forms {
+  private static final String IS = " is ";
+
+  /** The fact about a part whose removal has been accepted. */
+  private static final String GONE = "gone";
+
+  private static final int CHANGES_NAMED = 5;
+
+  private final Set<String> changes = new TreeSet<>();
+
+  /** Each changed fact in full, with its path. */
+  private final Set<String> changedFacts = new TreeSet<>();
+
+  Forms() {}
+
+  static Line lineOf(String name, Form form) {
+    Set<String> facts = new HashSet<>();
+    form.facts().forEach((part, fact) -> facts.add(part + IS + fact));
+    Set<String> source = form.source().isEmpty() ? Set.of() : Set.of(form.source());
+    return new Line(Step.FORM, name, SchemaEntry.NOTHING, facts, source, null, Set.of());
+  }
+
+  static boolean isPlain(Line form) {
+    return form.kinds().equals(Set.of(IS + Form.PLAIN));
+  }
+
+  /** Returns a stored entry that admits the builds which have been refused with some code. */
+  public static byte[] accepting(byte @Nullable [] stored, String code) {
+    SchemaEntry entry = SchemaEntry.of(stored);
+    List<List<Line>> places = new ArrayList<>(entry.places());
+    Line accepted = Line.remark(Step.ACCEPTED, code, "change");
+    places.set(
+        SchemaEntry.TOP,
+        Stream.concat(entry.at(SchemaEntry.TOP).stream(), Stream.of(accepted)).distinct().toList());
+    return new SchemaEntry(places, entry.rollout()).toBytes();
+  }
+
+  /** Returns a build's line with all that earlier builds have had there, and notes what differs. */
+  Line merge(List<Line> earlier, Line own, String path, boolean isMeant) {
+    Set<String> facts = new HashSet<>();
+    Set<String> sources = new HashSet<>(own.aliases());
+    earlier.forEach(line -> facts.addAll(line.kinds()));
+    earlier.forEach(line -> sources.addAll(line.aliases()));
+    Map<String, Set<String>> known = byPart(facts);
+    Map<String, Set<String>> mine = byPart(own.kinds());
+    List<String> lacked =
+        known.keySet().stream()
+            .filter(part -> !mine.containsKey(part) && !facts.contains(part + IS + GONE))
+            .toList();
+    mine.forEach(
+        (part, one) -> {
+          String fact = String.join("", one);
+          Set<String> before = known.get(part);
+          String change = null;
+          if (before != null && !before.contains(fact)) {
+            change = difference(path + part, fact, before);
+          } else if (before == null && !lacked.isEmpty()) {
+            // It may be the same part under a new name, and with another meaning.
+            lacked.forEach(gone -> facts.add(gone + IS + GONE));
+            change = "This build adds %s%s and lacks %1$s%s".formatted(path, part, lacked.get(0));
+          }
+          if (change != null && !isMeant) {
+            changes.add(change);
+            changedFacts.add(path + part + IS + fact);
+          }
+        });
+    facts.addAll(own.kinds());
+    return new Line(Step.FORM, own.name(), SchemaEntry.NOTHING, facts, sources, null, Set.of());
+  }
+
+  /** Notes a field of the class that is stored under the name which another has had. */
+  void compareSources(List<Line> place, Line known, Line own, String path) {
+    for (Line other : place) {
+      if (other.step() == Step.FORM
+          && Collections.disjoint(known.aliases(), own.aliases())
+          && !Collections.disjoint(other.aliases(), own.aliases())) {
+        String change =
+            "%s holds the field %s, which an earlier build stores as %s"
+                .formatted(path, String.join("", own.aliases()), other.name());
+        changes.add(change);
+        changedFacts.add(change);
+      }
+    }
+  }
+
+  private static String difference(String path, String fact, Set<String> before) {
+    String other = before.iterator().next();
+    return "%s has [%s] in this build, and [%s] in an earlier one"
+        .formatted(path, without(fact, other), without(other, fact));
+  }
+
+  private static String without(String fact, String other) {
+    List<String> words = new ArrayList<>(List.of(fact.split(", ", -1)));
+    words.removeAll(List.of(other.split(", ", -1)));
+    return String.join(", ", words);
+  }
+
+  private static Map<String, Set<String>> byPart(Set<String> facts) {
+    Map<String, Set<String>> parts = new TreeMap<>();
+    for (String each : facts) {
+      String[] halves = each.split(IS, 2);
+      parts.computeIfAbsent(halves[0], unused -> new TreeSet<>()).add(halves[halves.length - 1]);
+    }
+    return parts;
+  }
+
+  /**
+   * Ends the comparison.
+   *
+   * @throws CodecException if there are differences, unless just these have been accepted
+   */
+  void requireAccepted(SchemaEntry entry) {
+    String code = "%016x".formatted(Digest.ofText(String.join("\n", changedFacts)));
+    if (!changes.isEmpty() && entry.find(SchemaEntry.TOP, Step.ACCEPTED, code) == null) {
+      throw EntryMerge.refusal(
+          "%s%s. So stored values may read in another sense. Undo that, or give the field a new"
+              + " name. If every stored value keeps its meaning, run: leasehold schema TABLE --accept %s",
+          changes.stream().limit(CHANGES_NAMED).collect(Collectors.joining(". ")),
+          changes.size() > CHANGES_NAMED
+              ? ". There are " + (changes.size() - CHANGES_NAMED) + " more changes"
+              : "",
+          code);
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package dev.leasehold.internal.feed;
+
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.FeedQuery;
+import dev.leasehold.store.Feeds;
+import dev.leasehold.store.HistorySetting;
+import dev.leasehold.store.Key;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** One feed, one consumer's key and a coordinator, in memory and on a clock that a test moves. */
+final class ScriptedFeed implements Clock {
+  private static final String FEED = Feeds.eventsOf("sales");
+
+  /** Each entry's version is its place in this list. */
+  final List<FeedQuery.Entry> entries = new ArrayList<>();
+
+  /** What handlers have finished, with repeats. */
+  final List<FeedQuery.Entry> handled = new ArrayList<>();
+
+  final Set<Long> living = new HashSet<>();
+  HistorySetting setting = Feeds.firstSetting(FEED);
+  String clusterId = "first";
+  byte[] stored;
+  int dropped;
+  long shardWidth = 1L << 32;
+
+  private final List<Member> members = new ArrayList<>();
+  private final Queue<Runnable> replies = new ArrayDeque<>();
+  private long nanos;
+
+  @Override
+  public long nanos() {
+    return nanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return nanos / Timing.MILLISECOND_NANOS;
+  }
+
+  void publish(int count) {
+    for (int i = 0; i < count; i++) {
+      byte[] body = Wire.toBytes(out -> Wire.putNumber(out.writeByte(1), wallMillis()));
+      entries.add(new FeedQuery.Entry(new Key("shop", "k" + i % 200), entries.size(), body));
+    }
+  }
+
+  void runSeconds(int seconds) {
+    for (long end = nanos + seconds * Timing.SECOND_NANOS; nanos < end; ) {
+      nanos += Worker.TICK_NANOS;
+      members.stream().filter(member -> member.runs).forEach(member -> member.worker.tick());
+      while (!replies.isEmpty()) {
+        replies.remove().run();
+      }
+    }
+  }
+
+  Member start(long id) {
+    living.add(id);
+    members.add(new Member(id));
+    return members.get(members.size() - 1);
+  }
+
+  private FeedQuery.Page page(FeedQuery query) {
+    long to = Math.min(query.to(), (query.from() / shardWidth + 1) * shardWidth);
+    int after = query.after() == null ? dropped : new Buffer(query.after()).readInt();
+    List<FeedQuery.Entry> page = new ArrayList<>();
+    int next = Math.max(after, dropped);
+    for (; next < entries.size() && page.size() < query.limit(); next++) {
+      long position = entries.get(next).key().position();
+      if (position >= query.from() && position < to) {
+        page.add(entries.get(next));
+      }
+    }
+    byte[] cursor = new Buffer(4).writeInt(next).toArray();
+    return new FeedQuery.Page(setting, to, page, cursor, next < entries.size(), after < dropped);
+  }
+
+  /** A process with one subscription. */
+  final class Member implements FeedCalls, Recipient {
+    final Worker worker;
+    final long id;
+    boolean runs = true;
+    boolean leased = true;
+    boolean hangs;
+    Predicate<FeedQuery.Entry> isPoison = entry -> false;
+    Runnable finish;
+    int count;
+    int read;
+    int gaps;
+
+    Member(long id) {
+      this.id = id;
+      worker = new Worker(FEED, "billing", members.size() + 1, this, this, new Random(id));
+    }
+
+    @Override
+    public void take(OptionalLong missed, List<FeedQuery.Entry> batch, Consumer<Boolean> done) {
+      gaps += missed.isPresent() ? 1 : 0;
+      finish =
+          () -> {
+            boolean succeeds = batch.stream().noneMatch(isPoison);
+            if (succeeds) {
+              handled.addAll(batch);
+              count += batch.size();
+            }
+            done.accept(succeeds);
+          };
+      if (!hangs) {
+        replies.add(finish);
+      }
+    }
+
+    @Override
+    public Clock clock() {
+      return ScriptedFeed.this;
+    }
+
+    @Override
+    public long member() {
+      return id;
+    }
+
+    @Override
+    public boolean isLeased() {
+      return leased;
+    }
+
+    @Override
+    public void read(FeedQuery query, Consumer<FeedQuery.Page> reply) {
+      FeedQuery.Page page = page(query);
+      read += page.entries().size();
+      replies.add(() -> reply.accept(page));
+    }
+
+    @Override
+    public void load(String key, Consumer<Stored> reply) {
+      replies.add(() -> reply.accept(new Stored(clusterId, stored)));
+    }
+
+    @Override
+    public void replace(String key, byte[] expected, byte[] value, Consumer<Boolean> reply) {
+      boolean matches = Arrays.equals(expected, stored);
+      stored = matches ? value : stored;
+      replies.add(() -> reply.accept(matches));
+    }
+
+    @Override
+    public void listMembers(Consumer<Set<Long>> reply) {
+      replies.add(() -> reply.accept(Set.copyOf(living)));
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package dev.leasehold.internal.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.feed.ScriptedFeed.Member;
+import dev.leasehold.store.FeedQuery;
+import dev.leasehold.store.Feeds;
+import dev.leasehold.store.HistorySetting;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class WorkerTest {
+  private final ScriptedFeed feed = new ScriptedFeed();
+  private final Member first = feed.start(1);
+
+  private void assertEachCameOnceAndInOrder() {
+    assertThat(feed.handled.stream().collect(Collectors.groupingBy(FeedQuery.Entry::key)))
+        .isEqualTo(feed.entries.stream().collect(Collectors.groupingBy(FeedQuery.Entry::key)));
+  }
+
+  @Test
+  void workersThatComeAndGoShareThePartsEvenlyAndRepeatNothing() {
+    List<Member> others = LongStream.rangeClosed(2, 20).mapToObj(this::startUnderLoad).toList();
+    feed.runSeconds(5);
+    assertThat(ConsumerState.of(feed.stored).workers()).hasSize(Feeds.PARTS);
+    for (Member leaving : others.subList(0, 17)) {
+      feed.publish(200);
+      leaving.worker.leave(false);
+      feed.runSeconds(2);
+      assertThat(leaving.worker.hasLeft()).isTrue();
+    }
+    feed.runSeconds(15);
+    ConsumerState state = ConsumerState.of(feed.stored);
+    assertThat(state.workers()).map(state::shareOf).containsExactlyInAnyOrder(5L, 5L, 6L);
+    assertEachCameOnceAndInOrder();
+  }
+
+  private Member startUnderLoad(long id) {
+    feed.publish(200);
+    feed.runSeconds(1);
+    return feed.start(id);
+  }
+
+  @Test
+  void aPartStaysWithASlowHandlerForAsLongAsItsLeaseHolds() {
+    first.hangs = true;
+    feed.publish(200);
+    feed.runSeconds(1);
+    Member second = feed.start(2);
+    feed.runSeconds(600);
+    assertThat(second.count).isZero();
+    assertThat(first.worker.lagMillis()).isGreaterThan(600_000);
+
+    first.hangs = false;
+    first.finish.run();
+    feed.runSeconds(2);
+    feed.publish(200);
+    feed.runSeconds(1);
+    assertThat(second.count).isPositive();
+    assertThat(first.worker.lagMillis()).isLessThan(500);
+    assertEachCameOnceAndInOrder();
+  }
+
+  @Test
+  void aWorkerWhosePartsWereTakenCannotMoveTheirCursors() {
+    first.hangs = true;
+    feed.publish(200);
+    feed.runSeconds(1);
+    first.runs = false;
+    feed.living.remove(first.id);
+    Member second = feed.start(2);
+    feed.publish(200);
+    feed.runSeconds(2);
+    second.worker.leave(false);
+    feed.runSeconds(1);
+    assertThat(second.count).isEqualTo(400);
+
+    first.runs = true;
+    first.worker.leave(false);
+    first.finish.run();
+    feed.runSeconds(1);
+    assertThat(first.worker.hasLeft()).isTrue();
+    Member third = feed.start(3);
+    feed.runSeconds(2);
+    assertThat(third.count).isZero();
+  }
+
+  @Test
+  void noBatchBeginsWithoutALease() {
+    feed.runSeconds(1);
+    first.leased = false;
+    feed.publish(200);
+    feed.runSeconds(5);
+    assertThat(feed.handled).isEmpty();
+    first.leased = true;
+    feed.runSeconds(1);
+    assertEachCameOnceAndInOrder();
+  }
+
+  @Test
+  void aBadItemHoldsUpOnlyItsPart() {
+    first.isPoison = entry -> entry.version() == 7;
+    feed.publish(1000);
+    feed.runSeconds(30);
+    int part = feed.entries.get(7).key().slot(Feeds.PARTS);
+    assertThat(feed.handled)
+        .containsExactlyInAnyOrderElementsOf(
+            feed.entries.stream().filter(entry -> entry.key().slot(Feeds.PARTS) != part).toList());
+    assertThat(first.worker.isFailing()).isTrue();
+
+    first.isPoison = entry -> false;
+    feed.runSeconds(11);
+    assertThat(first.worker.isFailing()).isFalse();
+    assertEachCameOnceAndInOrder();
+  }
+
+  @Test
+  void aStuckHandlerReadsLittleAheadAndItsRangesSplitWithTheShards() {
+    first.hangs = true;
+    feed.publish(200_000);
+    feed.runSeconds(5);
+    assertThat(first.read).isLessThanOrEqualTo(64_000);
+
+    feed.shardWidth = (1L << 32) / 37;
+    first.hangs = false;
+    first.finish.run();
+    feed.runSeconds(5);
+    assertEachCameOnceAndInOrder();
+  }
+
+  @Test
+  void aHandlerThatNeverFinishedItsFirstBatchIsToldOnceThatHasLeft() {
+    feed.setting = new HistorySetting(feed.setting.table(), 1, 1, 60_000, 0);
+    first.isPoison = entry -> true;
+    feed.publish(1);
+    feed.runSeconds(50);
+    assertThat(first.gaps).isZero();
+    first.runs = false;
+    feed.runSeconds(20);
+    feed.dropped = 1;
+    first.runs = true;
+    feed.runSeconds(20);
+    assertThat(first.gaps).isEqualTo(1);
+  }
+
+  @Test
+  void aFeedThatWasOffInBetweenHasAGapAndIsReadFromItsStart() {
+    feed.publish(200);
+    feed.runSeconds(1);
+    feed.entries.clear();
+    feed.handled.clear();
+    feed.setting = new HistorySetting(feed.setting.table(), 3, 3, 60_000, 0);
+    feed.publish(100);
+    feed.runSeconds(1);
+    assertThat(first.gaps).isPositive();
+    assertEachCameOnceAndInOrder();
+  }
+
+  @Test
+  void aHolderFromBeforeARestoreIsNotTakenForTheNewMemberWithItsId() {
+    feed.runSeconds(1);
+    first.runs = false;
+    feed.clusterId = "restored";
+    feed.start(2);
+    feed.publish(200);
+    feed.runSeconds(2);
+    assertEachCameOnceAndInOrder();
+  }
+
+  @Test
+  void theFirstStoredFormOpens() {
+    String part =
+        "01" + "00" + "64" + "01" + "0102abcd" + "e807" + "0701" + "0902" + "0000000000000004";
+    byte[] sample = HexFormat.of().parseHex("01" + "0000000000000005" + "026331" + part.repeat(16));
+    ConsumerState state = ConsumerState.of(sample);
+    assertThat(state.workers())
+        .containsExactly(new ConsumerState.Holder(7, 1), new ConsumerState.Holder(9, 2));
+    assertThat(state.upToMillis()).isEqualTo(1000);
+    assertThat(state.parts.get(3).cursors.get(0).after()).asHexString().isEqualTo("ABCD");
+    assertThat(state.toBytes()).isEqualTo(sample);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Feeds;
+import dev.leasehold.store.HistorySetting;
+import dev.leasehold.store.Key;
+import java.nio.ByteBuffer;
+
+/**
+ * The feeds' part of a shard's {@link Records}. They have eras and periods as history has.
+ *
+ * <pre>
+ * 6 feed era period part serial position key version   an entry's body
+ * 9 feed era period key version                        its serial, so that an erasure finds it
+ * </pre>
+ *
+ * The part and the position are the key's. For the serial, see {@link HistoryTables}.
+ */
+final class FeedLayout {
+  private static final int PERIOD_BYTES = 2 * Long.BYTES;
+  private static final int PLACE_BYTES = 1 + Long.BYTES + Integer.BYTES;
+
+  private FeedLayout() {}
+
+  /**
+   * An entry's place in its part of a feed. Two entries have one serial only if they were filed by
+   * different shards, and then their keys have different positions.
+   */
+  record Place(long serial, long position) implements Comparable<Place> {
+    static final Place FIRST = new Place(0, 0);
+
+    static Place of(byte[] entryKey) {
+      Buffer in = afterPeriod(entryKey).skipBytes(1);
+      return new Place(in.readLong(), Integer.toUnsignedLong(in.readInt()));
+    }
+
+    @Override
+    public int compareTo(Place other) {
+      int bySerial = Long.compare(serial, other.serial);
+      return bySerial != 0 ? bySerial : Long.compare(position, other.position);
+    }
+  }
+
+  static boolean holds(byte[] recordKey) {
+    return recordKey[0] == Records.FEED_ENTRIES[0] || recordKey[0] == Records.FEED_LOCATORS[0];
+  }
+
+  /** Returns the least key of any entry of this period and part that is at a place or after it. */
+  static byte[] entriesFrom(HistorySetting feed, long period, int part, Place place) {
+    return Records.written(at(feed, period, part, place));
+  }
+
+  static byte[] entryKey(HistorySetting feed, long period, long serial, Key key, long version) {
+    long position = key.position();
+    Buffer out = at(feed, period, Feeds.partOf(position), new Place(serial, position));
+    Encodings.putKey(out, key);
+    return Records.written(out.writeLong(version));
+  }
+
+  static byte[] locatorKey(HistorySetting feed, long period, Key key, long version) {
+    Buffer out = HistoryLayout.in(Records.FEED_LOCATORS, feed, period);
+    Encodings.putKey(out, key);
+    return Records.written(out.writeLong(version));
+  }
+
+  static Key keyOf(byte[] recordKey) {
+    boolean isEntry = recordKey[0] == Records.FEED_ENTRIES[0];
+    return Encodings.getKey(afterPeriod(recordKey).skipBytes(isEntry ? PLACE_BYTES : 0));
+  }
+
+  static long versionOf(byte[] recordKey) {
+    return ByteBuffer.wrap(recordKey).getLong(recordKey.length - Long.BYTES);
+  }
+
+  private static Buffer at(HistorySetting feed, long period, int part, Place place) {
+    Buffer out = HistoryLayout.in(Records.FEED_ENTRIES, feed, period).writeByte(part);
+    return out.writeLong(place.serial).writeInt((int) place.position);
+  }
+
+  private static Buffer afterPeriod(byte[] recordKey) {
+    Buffer in = new Buffer(recordKey).skipBytes(1);
+    return in.skipBytes(Wire.getCount(in) + PERIOD_BYTES);
+  }
+}

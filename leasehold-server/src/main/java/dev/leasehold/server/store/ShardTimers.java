@@ -1,0 +1,138 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.server.replication.Figure;
+import dev.leasehold.store.Attachment;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Timer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** How the steps of a shard's log change its timers. */
+final class ShardTimers {
+  final TimerGaps gaps = new TimerGaps();
+
+  private final Storage storage;
+  private final Summary summary;
+
+  /** What the last commit's check has read, so that removing those timers reads nothing again. */
+  private final Map<Name, TimerLayout.Named> checked = new HashMap<>();
+
+  private long puts;
+  private long removals;
+
+  private record Name(Key key, String name) {}
+
+  ShardTimers(Storage storage, Summary summary) {
+    this.storage = storage;
+    this.summary = summary;
+  }
+
+  List<Figure> figures() {
+    return List.of(
+        new Figure("store_timers_put_total", "Timers set, sent or put off", puts),
+        new Figure(
+            "store_timers_removed_total", "Timers run, cancelled, replaced or erased", removals),
+        new Figure(
+            "store_timers_disk_bytes",
+            "About how much of the database's files is timers",
+            storage.bytesIn(Records.TIMER_NAMES, Records.FEED_LOCATORS)));
+  }
+
+  /** Returns the key of a write that requires a timer which is not here, or null if none does. */
+  @Nullable Key lacking(Commit commit) {
+    if (!checked.isEmpty()) {
+      checked.clear();
+    }
+    for (int i = 0; i < commit.writes().size(); i++) {
+      Commit.Write write = commit.writes().get(i);
+      Attachment.Timers changes = write.timers();
+      if (changes != null && !changes.required().stream().allMatch(ref -> has(write.key(), ref))) {
+        return write.key();
+      }
+    }
+    return null;
+  }
+
+  private boolean has(Key key, Timer.Ref ref) {
+    TimerLayout.Named stored = stored(TimerLayout.nameKey(key, ref.name()));
+    if (stored == null) {
+      return false;
+    }
+    checked.put(new Name(key, ref.name()), stored);
+    return stored.token() == ref.token();
+  }
+
+  private TimerLayout.@Nullable Named stored(byte[] nameKey) {
+    byte[] bytes = storage.get(nameKey);
+    return bytes == null ? null : TimerLayout.Named.of(bytes);
+  }
+
+  /** Does the timers' part of a commit, with its deliveries. */
+  void write(Commit commit) {
+    for (int i = 0; i < commit.writes().size(); i++) {
+      Commit.Write write = commit.writes().get(i);
+      Attachment.Timers changes = write.timers();
+      if (changes != null) {
+        changes.removed().forEach(name -> remove(write.key(), name));
+        changes.put().forEach(this::put);
+      }
+    }
+    for (int i = 0; summary.hasTimers && i < commit.writes().size(); i++) {
+      if (commit.writes().get(i).erases()) {
+        erase(commit.writes().get(i).key());
+      }
+    }
+  }
+
+  private void erase(Key key) {
+    // This waits for at most one batch of pages. Erasures are too rare to be worth a mark.
+    storage
+        .readSorted(Storage.Index.TIMERS, records -> TimerSearch.namesOf(key, records))
+        .join()
+        .forEach(name -> remove(key, name));
+  }
+
+  private void remove(Key key, String name) {
+    byte[] nameKey = TimerLayout.nameKey(key, name);
+    if (unqueue(key, name, nameKey)) {
+      storage.delete(nameKey);
+    }
+  }
+
+  private void put(Timer timer) {
+    byte[] nameKey = TimerLayout.nameKey(timer.key(), timer.name());
+    unqueue(timer.key(), timer.name(), nameKey);
+    TimerLayout.Named named = TimerLayout.Named.of(timer);
+    byte[] queueKey = named.queueKey(timer.key(), timer.name());
+    storage.put(nameKey, named.toBytes());
+    storage.put(queueKey, TimerLayout.contentOf(timer));
+    gaps.put(queueKey);
+    summary.hasTimers = true;
+    puts++;
+  }
+
+  /** Takes the timer of a name out of its queue, and returns whether there was one. */
+  private boolean unqueue(Key key, String name, byte[] nameKey) {
+    TimerLayout.Named old = checked.remove(new Name(key, name));
+    old = old == null ? stored(nameKey) : old;
+    if (old != null) {
+      storage.delete(old.queueKey(key, name));
+      removals++;
+    }
+    return old != null;
+  }
+
+  /** Hears that a move or a restore has written or deleted a record. */
+  void replaced(byte[] recordKey) {
+    if (TimerLayout.holds(recordKey)) {
+      summary.hasTimers = true;
+      checked.clear();
+      if (TimerLayout.isQueued(recordKey)) {
+        gaps.put(recordKey);
+      }
+    }
+  }
+}

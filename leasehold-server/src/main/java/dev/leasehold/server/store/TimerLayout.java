@@ -1,0 +1,110 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.shard.TimerForm;
+import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Timer;
+import java.nio.ByteBuffer;
+
+/**
+ * The timers' part of a shard's {@link Records}. Each has two, which move with its key.
+ *
+ * <pre>
+ * 7 key name                 a {@link Named}
+ * 8 failing due key name     the rest of the timer, in one of two queues
+ * </pre>
+ */
+final class TimerLayout {
+  /** The length of what all keys of a queue start with. */
+  private static final int QUEUE_BYTES = 2;
+
+  private TimerLayout() {}
+
+  /** Which timer has a name, and where it is in the queues. */
+  record Named(long token, boolean failing, long dueMillis) {
+    static Named of(Timer timer) {
+      return new Named(timer.token(), timer.isFailing(), timer.dueMillis());
+    }
+
+    static Named of(byte[] bytes) {
+      Buffer in = new Buffer(bytes);
+      return new Named(in.readLong(), in.readBoolean(), Wire.getNumber(in));
+    }
+
+    byte[] toBytes() {
+      Buffer out = Records.scratch().writeLong(token).writeBoolean(failing);
+      Wire.putNumber(out, dueMillis);
+      return Records.written(out);
+    }
+
+    byte[] queueKey(Key key, String name) {
+      Buffer out = queue(failing);
+      TimerForm.putPlace(out, dueMillis, key, name);
+      return Records.written(out);
+    }
+  }
+
+  static boolean holds(byte[] recordKey) {
+    return Records.indexOf(recordKey) == Storage.Index.TIMERS;
+  }
+
+  static boolean isQueued(byte[] recordKey) {
+    return recordKey[0] == Records.TIMER_QUEUES[0];
+  }
+
+  /** Returns what the keys of a key's names start with. */
+  static byte[] namesOf(Key key) {
+    return Records.written(names(key));
+  }
+
+  static byte[] nameKey(Key key, String name) {
+    Buffer out = names(key);
+    Wire.putString(out, name);
+    return Records.written(out);
+  }
+
+  /** Returns what the keys of a queue start with. */
+  static byte[] queueOf(boolean failing) {
+    return Records.written(queue(failing));
+  }
+
+  /** Returns the least key of a queue's timers from a time on. The time is taken as unsigned. */
+  static byte[] queueFrom(boolean failing, long dueMillis) {
+    return Records.written(queue(failing).writeLong(dueMillis));
+  }
+
+  static boolean isFailing(byte[] queueKey) {
+    return queueKey[1] != 0;
+  }
+
+  static long dueMillisOf(byte[] queueKey) {
+    return ByteBuffer.wrap(queueKey).getLong(QUEUE_BYTES);
+  }
+
+  static Key keyOf(byte[] recordKey) {
+    int before = isQueued(recordKey) ? QUEUE_BYTES + Long.BYTES : 1;
+    return Encodings.getKey(new Buffer(recordKey).skipBytes(before));
+  }
+
+  static byte[] contentOf(Timer timer) {
+    Buffer out = Records.scratch();
+    TimerForm.putContent(out, timer);
+    return Records.written(out);
+  }
+
+  static Timer timerOf(byte[] queueKey, byte[] content) {
+    return TimerForm.get(new Buffer(queueKey).skipBytes(QUEUE_BYTES), new Buffer(content));
+  }
+
+  private static Buffer names(Key key) {
+    Buffer out = Records.scratch().writeBytes(Records.TIMER_NAMES);
+    Encodings.putKey(out, key);
+    return out;
+  }
+
+  private static Buffer queue(boolean failing) {
+    return Records.scratch().writeBytes(Records.TIMER_QUEUES).writeBoolean(failing);
+  }
+}

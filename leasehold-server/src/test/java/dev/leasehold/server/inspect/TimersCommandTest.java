@@ -1,0 +1,94 @@
+package dev.leasehold.server.inspect;
+
+import static dev.leasehold.server.inspect.TestCluster.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.Codecs;
+import dev.leasehold.Command;
+import dev.leasehold.Leasehold;
+import dev.leasehold.Table;
+import dev.leasehold.server.config.Protection;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class TimersCommandTest {
+  private static final Command<String, String, String> DELIVER =
+      new Command<>(
+          "deliver",
+          1,
+          Codecs.string(),
+          Codecs.string(),
+          (cell, item) -> {
+            cell.set(item);
+            return "";
+          });
+
+  private static final Command<String, String, String> SELL =
+      new Command<>(
+          "sell",
+          1,
+          Codecs.string(),
+          Codecs.string(),
+          (cell, item) -> {
+            cell.schedule("restock", Instant.parse("2999-01-01T00:00:00Z"), DELIVER, item);
+            cell.send("bag", "ada", DELIVER, item);
+            return "";
+          });
+
+  private TestCluster cluster;
+
+  /** No member has the command that is sent, so it fails. */
+  @BeforeEach
+  void sell(@TempDir Path folder) throws IOException {
+    cluster = new TestCluster(folder, 1, Protection.LOOPBACK);
+    Leasehold shop = cluster.member(builder -> builder.register(SELL));
+    shop.table("shop", Codecs.string()).apply("north", SELL, "sword");
+    until(() -> !shop.timers().failing(null, 1).items().isEmpty());
+  }
+
+  @AfterEach
+  void stopServers() {
+    cluster.close();
+  }
+
+  @Test
+  void itListsCountsAndCancels() {
+    assertThat(cluster.run("timers").out())
+        .containsSubsequence(
+            "bag/ada", "deliver v1 sword, from shop/north", "No member", "restock");
+    assertThat(cluster.run("timers", "--failing").out()).doesNotContain("restock");
+    assertThat(cluster.json("timers", "--limit", "1").get("more").asBoolean()).isTrue();
+    assertThat(cluster.run("timers", "--count").out())
+        .containsPattern("bag +deliver +1 +1 +1")
+        .containsPattern("shop +deliver +1 +1 +0");
+
+    assertThat(cluster.run("timers", "--cancel", "restock").err()).contains("TABLE/KEY");
+    assertThat(cluster.run("timers", "bag/ada", "--cancel", "restock").err())
+        .contains("has no timer");
+    assertThat(cluster.run("timers", "shop/north", "--cancel", "restock").status()).isZero();
+    assertThat(cluster.json("timers", "shop/north").get("timers")).isEmpty();
+    assertThat(cluster.json("timers", "bag/ada").get("timers")).hasSize(1);
+  }
+
+  @Test
+  void aRestoredTimerRunsThoughNobodySetsAnother(@TempDir Path folder) throws IOException {
+    String backup = folder.resolve("backup").toString();
+    assertThat(cluster.run("backup", backup).status()).isZero();
+
+    try (TestCluster restored = new TestCluster(folder, 1, Protection.LOOPBACK)) {
+      assertThat(restored.run("restore", backup).status()).isZero();
+      Leasehold game = restored.member(builder -> builder.register(DELIVER));
+      Table<String> bags = game.table("bag", Codecs.string());
+
+      until(() -> "sword".equals(bags.get("ada")));
+      assertThat(restored.json("timers").findValuesAsText("name")).containsExactly("restock");
+    }
+  }
+}

@@ -1,0 +1,254 @@
+package dev.leasehold.server.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.store.Attachment;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.FeedQuery;
+import dev.leasehold.store.Feeds;
+import dev.leasehold.store.HistorySetting;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Margins;
+import dev.leasehold.store.Row;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A feed's reader, through each change of a shard. */
+class ShardFeedTest extends ThreeShards {
+  static final String EVENTS = Feeds.eventsOf("sales");
+  private static final long KEEP_MILLIS = 32_000;
+
+  static Commit publishing(long millis, long version, String word, boolean erases, Key... keys) {
+    Row row = new Row(version, 0, new byte[0], new byte[1]);
+    List<Commit.Write> writes =
+        Stream.of(keys)
+            .map(key -> new Commit.Write(key, 1, row, List.of(), Margins.NONE, erases))
+            .map(
+                write -> write.with(new Attachment.Published(EVENTS, millis, word.getBytes(UTF_8))))
+            .toList();
+    return new Commit(8, 31L * keys[0].position() + version, 0, writes);
+  }
+
+  private static void publish(TestShards shards, long version, String word, Key... keys) {
+    long nowMillis = shards.env().clock().wallMillis();
+    assertThat(shards.commit(publishing(nowMillis, version, word, false, keys)).join()).isTrue();
+  }
+
+  /** Returns a claimed key of this shard, in the part of a feed that shards 0 and 1 share. */
+  private Key inSharedPart(int shard) {
+    Key key =
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> new Key("table", "k" + i))
+            .filter(k -> k.slot(3) == shard && k.slot(Feeds.PARTS) == Feeds.PARTS / 3)
+            .findFirst()
+            .orElseThrow();
+    cluster.claim(key, 1).join();
+    return key;
+  }
+
+  private void moveAll(int from, int to) {
+    HistoryCluster history = new HistoryCluster(cluster);
+    history.move(from, to);
+    cluster.pass(3000);
+    assertThat(history.hasMoved(from)).isTrue();
+  }
+
+  private static int stored(TestShards.Shard shard) {
+    return shard.count(Records.HISTORY, Records.ATTACHED_END);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1_000_000, 0, 1_000_000})
+  void cursorsOutliveAMoveWhicheverShardsSerialsAreAhead(long aheadMillis) {
+    new HistoryCluster(cluster).set(new HistorySetting(EVENTS, 1, 1, KEEP_MILLIS, 0)).join();
+    Key moving = inSharedPart(0);
+    Key staying = inSharedPart(1);
+    Reader behind = new Reader(moving);
+    for (int version = 1; version <= 3; version++) {
+      long nowMillis = cluster.env().clock().wallMillis();
+      cluster
+          .commit(publishing(nowMillis + aheadMillis, version, "m" + version, false, moving))
+          .join();
+      publish(cluster, version, "s" + version, staying);
+      cluster.pass(2500);
+    }
+    behind.poll(cluster, 1);
+    Reader current = new Reader(moving).drain(cluster);
+    moveAll(0, 1);
+    publish(cluster, 4, "both", moving, staying);
+    for (Reader reader : List.of(behind, current, new Reader(moving))) {
+      assertThat(reader.drain(cluster).wordsOf(moving)).containsExactly("m1", "m2", "m3", "both");
+      assertThat(reader.wordsOf(staying)).containsExactly("s1", "s2", "s3", "both");
+      assertThat(reader.misses).isZero();
+    }
+    assertThat(stored(home)).isZero();
+  }
+
+  @Test
+  void aPreparedEntryComesAfterACursorThatPassedItAndOutlivesASnapshot(@TempDir Path folder)
+      throws IOException {
+    publish(cluster, 1, "filed", a, b);
+    cluster.stop(SpanMessages.Finish.class::isInstance);
+    publish(cluster, 2, "prepared", a, b);
+    Reader reader = new Reader(b).drain(cluster);
+    assertThat(reader.wordsOf(b)).containsExactly("filed");
+    other.changeLeaderBySnapshot(folder);
+    new Reader(b).poll(cluster, 0);
+    assertThat(reader.drain(cluster).wordsOf(b)).containsExactly("filed", "prepared");
+  }
+
+  @Test
+  void aCursorGoesOnInARestoredClusterOfAnotherShape(@TempDir Path folder) throws IOException {
+    publish(cluster, 1, "read", a, b);
+    Reader reader = new Reader(b).drain(cluster);
+    publish(cluster, 2, "unread", b);
+    cluster.backups("old").write(folder.resolve("backup"));
+    try (TestShards restored = new TestShards(2)) {
+      restored.backups("new").restore(folder.resolve("backup"));
+      publish(restored, restored.claim(b, 1).join().row().version() + 1, "new", b);
+      assertThat(reader.drain(restored).wordsOf(b)).containsExactly("read", "unread", "new");
+      assertThat(reader.misses).isZero();
+    }
+  }
+
+  @Test
+  void aCursorFromBeforeALossOfDisksHidesNothingNew() {
+    publish(cluster, 1, "old", a);
+    publish(cluster, 2, "old", a);
+    Reader early = new Reader(a).drain(cluster);
+    Reader late = new Reader(a).drain(cluster);
+    home.loseAllDisks();
+    cluster.pass(100);
+    assertThat(early.drain(cluster).misses).isEqualTo(1);
+    cluster.claim(a, 1).join();
+    publish(cluster, 1, "new", a);
+    assertThat(List.of(early, late))
+        .allSatisfy(
+            reader ->
+                assertThat(reader.drain(cluster).wordsOf(a)).containsExactly("old", "old", "new"));
+  }
+
+  @Test
+  void aCursorThatAWrongClockPutAheadBeforeALossHidesNothingNew() {
+    long aheadMillis = TestShards.START_MILLIS + 60_000;
+    cluster.commit(publishing(aheadMillis, 1, "old", false, a)).join();
+    Reader reader = new Reader(a).drain(cluster);
+    home.loseAllDisks();
+    cluster.pass(100);
+    cluster.claim(a, 1).join();
+    for (Commit each :
+        List.of(
+            publishing(TestShards.START_MILLIS, 1, "behind the cursor", false, a),
+            publishing(aheadMillis + 1, 2, "past it", false, a))) {
+      // Every member was stopped for the loss, so a newer one writes.
+      cluster.commit(new Commit(each.member() + 1, each.sequence(), 0, each.writes())).join();
+    }
+    assertThat(reader.drain(cluster).wordsOf(a))
+        .containsExactly("old", "behind the cursor", "past it");
+    assertThat(reader.misses).isEqualTo(1);
+  }
+
+  @Test
+  void onlyAReaderThatHasMissedAnEntryIsToldAndOnlyOnce() {
+    new HistoryCluster(cluster).set(new HistorySetting(EVENTS, 1, 1, KEEP_MILLIS, 0)).join();
+    Reader behind = new Reader(a).drain(cluster);
+    publish(cluster, 1, "brief", a);
+    Reader current = new Reader(a).drain(cluster);
+    cluster.pass(KEEP_MILLIS * 5 / 4);
+    assertThat(stored(home)).isZero();
+    moveAll(0, 1);
+    publish(cluster, 2, "later", a);
+    assertThat(current.drain(cluster).misses).isZero();
+    assertThat(behind.drain(cluster).drain(cluster).misses).isEqualTo(1);
+    assertThat(behind.wordsOf(a)).containsExactly("later");
+  }
+
+  @Test
+  void anErasedKeysEntriesLeaveReadsAndBackupsAtOnceAndThenTheStorage(@TempDir Path folder)
+      throws IOException {
+    publish(cluster, 1, "secret", a);
+    cluster.pass(1000);
+    cluster.commit(publishing(TestShards.START_MILLIS, 2, "erased", true, a)).join();
+    assertThat(new Reader(a).drain(cluster).wordsOf(a)).containsExactly("erased");
+    cluster.backups("old").write(folder.resolve("backup"));
+    assertThat(stored(home)).isEqualTo(5);
+    assertThat(new String(Files.readAllBytes(folder.resolve("backup")), UTF_8))
+        .contains("erased")
+        .doesNotContain("secret");
+    cluster.pass(1000);
+    assertThat(stored(home)).isEqualTo(2);
+    assertThat(new Reader(a).drain(cluster).wordsOf(a)).containsExactly("erased");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V0_8", "V0_9"})
+  void anEventWaitsForItsShardsUpgradeWhileItsFeedReadsAsEmpty(Level leader) {
+    other.level = Level.V0_8;
+    other.leaderLevel = leader;
+    assertThat(cluster.commit(publishing(1, 1, "spanning", false, a, b)).join()).isFalse();
+    TestShards.Pending<Boolean> waiting = cluster.commit(publishing(1, 1, "event", false, b));
+    Reader reader = new Reader(b).drain(cluster);
+    assertThat(waiting.reply).isNull();
+    other.level = Level.CURRENT;
+    other.leaderLevel = Level.CURRENT;
+    assertThat(waiting.join()).isTrue();
+    assertThat(reader.drain(cluster).wordsOf(b)).containsExactly("event");
+    assertThat(reader.misses).isZero();
+  }
+
+  /** Reads the part of the feed that has a key, with a cursor for each shard's share of it. */
+  static final class Reader {
+    int misses;
+    private final List<FeedQuery.Entry> entries = new ArrayList<>();
+    private List<FeedQuery> ranges;
+
+    Reader(Key key) {
+      int part = key.slot(Feeds.PARTS);
+      ranges =
+          List.of(new FeedQuery(EVENTS, Feeds.startOf(part), Feeds.startOf(part + 1), null, 0));
+    }
+
+    Reader drain(TestShards shards) {
+      while (poll(shards, 1)) {}
+      return this;
+    }
+
+    boolean poll(TestShards shards, int limit) {
+      boolean more = false;
+      List<FeedQuery> next = new ArrayList<>();
+      for (FeedQuery range : ranges) {
+        for (long from = range.from(); from < range.to(); ) {
+          FeedQuery query = new FeedQuery(EVENTS, from, range.to(), range.after(), limit);
+          FeedQuery.Page page =
+              shards.<FeedQuery.Page>start(reply -> shards.store.readFeed(query, reply)).join();
+          entries.addAll(page.entries());
+          misses += page.missed() ? 1 : 0;
+          more |= page.more();
+          next.add(new FeedQuery(EVENTS, from, page.to(), page.next(), 0));
+          from = page.to();
+        }
+      }
+      ranges = next;
+      return more;
+    }
+
+    List<String> wordsOf(Key key) {
+      return entries.stream()
+          .filter(entry -> entry.key().equals(key))
+          .map(entry -> new String(entry.body(), UTF_8))
+          .toList();
+    }
+  }
+}

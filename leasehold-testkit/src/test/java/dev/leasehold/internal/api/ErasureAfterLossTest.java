@@ -1,0 +1,93 @@
+package dev.leasehold.internal.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.Codecs;
+import dev.leasehold.History;
+import dev.leasehold.History.ArgumentStatus;
+import dev.leasehold.Leasehold;
+import dev.leasehold.Table;
+import dev.leasehold.Transfer;
+import dev.leasehold.internal.runtime.Hooks;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Store;
+import dev.leasehold.testkit.EmbeddedCluster;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A shard has lost a key's writes, and their partners on other shards have kept their parts. */
+class ErasureAfterLossTest {
+  private static final Key ADA = new Key("accounts", "ada");
+  private static final Key LOST = new Key("lost", "ada");
+  private static final Transfer<String, String, String, Boolean> SHIP =
+      new Transfer<>(
+          "ship",
+          1,
+          Codecs.string(),
+          Codecs.bool(),
+          (account, shop, address) -> {
+            account.set("ordered");
+            shop.set("sold");
+            return true;
+          });
+
+  @Test
+  void anErasureTakesTheArgumentsOfLostTransactions() {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start()) {
+      try (Leasehold before = cluster.builder().hooks(new LosingAda()).start()) {
+        Table<String> accounts = before.table(ADA.table(), Codecs.string());
+        accounts.history().keepFor(Duration.ofDays(1));
+        for (int i = 0; i < 5; i++) {
+          before.transact(SHIP, accounts.key("ada"), accounts.key("shop"), "12 Main Street");
+        }
+      }
+      Table<String> accounts = cluster.member().table(ADA.table(), Codecs.string());
+      assertThat(accounts.get("ada")).isNull();
+      accounts.erase("ada");
+      assertThat(accounts.history().list("shop", null, 100).entries())
+          .map(History.Entry::argumentStatus)
+          .hasSize(5)
+          .containsOnly(ArgumentStatus.ERASED);
+    }
+  }
+
+  /** Stores one key where no other member looks for it. */
+  private static final class LosingAda implements Hooks {
+    @Override
+    public Store wrap(Store store) {
+      return (Store)
+          Proxy.newProxyInstance(
+              Store.class.getClassLoader(),
+              new Class<?>[] {Store.class},
+              (proxy, method, arguments) -> {
+                if (arguments != null && ADA.equals(arguments[0])) {
+                  arguments[0] = LOST;
+                } else if (arguments != null && arguments[0] instanceof Commit commit) {
+                  arguments[0] = astray(commit);
+                }
+                return method.invoke(store, arguments);
+              });
+    }
+
+    private static Commit astray(Commit commit) {
+      List<Commit.Write> writes =
+          commit.writes().stream()
+              .map(
+                  write ->
+                      new Commit.Write(
+                          write.key().equals(ADA) ? LOST : write.key(),
+                          write.epoch(),
+                          write.row(),
+                          write.archive(),
+                          write.margins(),
+                          write.erases(),
+                          write.claims(),
+                          write.attachments()))
+              .toList();
+      return new Commit(commit.member(), commit.sequence(), commit.showOldMillis(), writes);
+    }
+  }
+}

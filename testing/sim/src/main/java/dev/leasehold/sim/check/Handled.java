@@ -1,0 +1,155 @@
+package dev.leasehold.sim.check;
+
+import dev.leasehold.Codecs;
+import dev.leasehold.History;
+import dev.leasehold.History.Kind;
+import dev.leasehold.History.Partner;
+import dev.leasehold.internal.history.ChangeBody;
+import dev.leasehold.internal.history.ChangeBody.Change;
+import dev.leasehold.internal.history.EventBody;
+import dev.leasehold.internal.history.KeyPast;
+import dev.leasehold.sim.game.Trails;
+import dev.leasehold.sim.world.World;
+import dev.leasehold.store.FeedQuery;
+import dev.leasehold.store.HistoryRecord;
+import dev.leasehold.store.Key;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * What the feeds' handlers have finished, in any process. It checks that no item comes before its
+ * key's earlier ones, that a repeat is the same, and at the end that none is missing or made up.
+ */
+public final class Handled {
+  private final World world;
+  private final Map<Key, NavigableMap<History.Id, Change>> changes = new HashMap<>();
+  private final Map<String, List<String>> sales = new HashMap<>();
+  private long items;
+  private long repeats;
+
+  public Handled(World world) {
+    this.world = world;
+  }
+
+  public long items() {
+    return items;
+  }
+
+  public long repeats() {
+    return repeats;
+  }
+
+  public void changes(FeedQuery.Entry entry) {
+    ChangeBody.read(entry, change -> add(entry.key(), change));
+  }
+
+  private void add(Key key, Change change) {
+    NavigableMap<History.Id, Change> known = changesOf(key);
+    Map.Entry<History.Id, Change> last = known.lastEntry();
+    Change first = known.putIfAbsent(change.id(), change);
+    if (first != null) {
+      repeated(key, tell(first), tell(change));
+      return;
+    }
+    items++;
+    boolean follows =
+        last == null
+            || (last.getKey().compareTo(change.id()) < 0
+                && (change.kind() == Kind.ERASE
+                    || Arrays.equals(
+                        last.getValue().after().bytes(),
+                        Objects.requireNonNull(change.before()).bytes())));
+    // A handler that was paused may finish what its successor could no longer read.
+    boolean erased =
+        known.tailMap(change.id(), false).values().stream().anyMatch(c -> c.kind() == Kind.ERASE);
+    world.require(
+        follows || erased, "feed", () -> key + ": " + tell(change) + " does not follow " + last);
+  }
+
+  public void sales(FeedQuery.Entry entry) {
+    EventBody.read(entry, event -> add(entry.key(), event));
+  }
+
+  private void add(Key key, EventBody.Event event) {
+    List<String> known = salesOf(key.name());
+    int count = Math.toIntExact(Codecs.int64().decode(event.bytes()));
+    String told = event.id() + " " + event.timeMillis() + " " + event.request();
+    if (count <= known.size()) {
+      repeated(key, known.get(count - 1), told);
+      return;
+    }
+    items++;
+    known.add(told);
+    world.require(
+        count == known.size(), "feed", () -> key + ": sale " + count + " is no. " + known.size());
+  }
+
+  private void repeated(Key key, String first, String again) {
+    repeats++;
+    world.require(first.equals(again), "feed", () -> key + ": " + first + " is now " + again);
+  }
+
+  /** Checks that a key's events are as many as its value has counted. */
+  public void requireSales(String key, long count) {
+    int handled = salesOf(key).size();
+    world.require(
+        handled == count, "feed", () -> key + " has had " + count + " sales, not " + handled);
+  }
+
+  /** Compares a key's changes with its history, which began later and has been checked. */
+  public void requireChanges(Key key, List<KeyPast.Write> history) {
+    if (history.isEmpty()) {
+      return;
+    }
+    List<String> expected = history.stream().map(write -> tell(asChange(write))).toList();
+    List<String> handled =
+        changesOf(key).tailMap(history.get(0).record().id()).values().stream()
+            .map(Handled::tell)
+            .toList();
+    world.require(
+        handled.equals(expected), "feed", () -> key + " has had " + expected + ", not " + handled);
+  }
+
+  private NavigableMap<History.Id, Change> changesOf(Key key) {
+    return changes.computeIfAbsent(key, unused -> new TreeMap<>());
+  }
+
+  private List<String> salesOf(String key) {
+    return sales.computeIfAbsent(key, unused -> new ArrayList<>());
+  }
+
+  private static Change asChange(KeyPast.Write write) {
+    HistoryRecord record = write.record();
+    return new Change(
+        record.id(),
+        record.timeMillis(),
+        record.kind(),
+        record.request(),
+        record.procedure(),
+        record.partners().stream()
+            .map(other -> new Partner(other.key().table(), other.key().name(), other.version()))
+            .toList(),
+        write.before(),
+        write.after());
+  }
+
+  private static String tell(Change change) {
+    return Arrays.asList(
+            change.id(),
+            change.timeMillis(),
+            change.kind(),
+            change.request(),
+            change.procedure(),
+            change.partners(),
+            Trails.print(Trails.decode(Objects.requireNonNull(change.before()).bytes())),
+            Trails.print(Trails.decode(change.after().bytes())),
+            change.after().expiresMillis())
+        .toString();
+  }
+}

@@ -1,0 +1,148 @@
+package dev.leasehold.sim;
+
+import static dev.leasehold.sim.world.World.MILLISECOND;
+import static dev.leasehold.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.MovePolicy;
+import dev.leasehold.RefusedException;
+import dev.leasehold.RequestId;
+import dev.leasehold.Stats;
+import dev.leasehold.sim.game.Request;
+import dev.leasehold.sim.game.Request.Kind;
+import dev.leasehold.sim.game.Rules.Temper;
+import dev.leasehold.sim.world.World;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntBinaryOperator;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One thread of each member transfers between skewed keys, which start evenly spread. */
+class MarketTest {
+  /** Any more, and the requests that load them would write bulky values. */
+  private static final int KEYS = 9600;
+
+  private static final int CALLS_A_MEMBER = 1500;
+
+  private final World world = new World(1, null);
+  private final List<Long> tookNanos = new ArrayList<>();
+  private Cluster cluster;
+
+  private void start(int members) {
+    cluster = new Cluster(world, Mix.plain(members, KEYS, MovePolicy.ADAPTIVE, true));
+    cluster.maxInFlight = 32_768;
+    cluster.memoryBytes = 64 << 20;
+    for (Service member : List.copyOf(cluster.services)) {
+      member.crash();
+      assertThat(world.runUntil(cluster.replace(member, false)::up, 5 * SECOND)).isTrue();
+    }
+    for (Kind kind : List.of(Kind.PUT, Kind.PREFER)) {
+      for (int key = 0; key < KEYS; key++) {
+        Service member = cluster.services.get(key % members);
+        var unused = cluster.request(kind, Temper.WILLING, key).call(member.leasehold(), null);
+      }
+      world.runFor(5 * SECOND);
+    }
+  }
+
+  @AfterEach
+  void close() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"16, 1.5", "16, 1.1", "3, 1.5"})
+  void busyKeysGatherAndColdOnesStay(int members, double skew) {
+    start(members);
+    offer(skew, (call, rank) -> rank);
+    long commits = total(Stats::commits);
+    offer(skew, (call, rank) -> rank);
+
+    assertThat(total(Stats::commits) - commits).isLessThan(tookNanos.size() / 5);
+    assertThat(percentileMillis(50)).isLessThan(100);
+    assertThat(ownersOf(IntStream.range(0, 10))).hasSize(1);
+    assertThat(ownersOf(IntStream.range(KEYS / 2, KEYS))).hasSize(members);
+  }
+
+  @Test
+  void separateMarketsEachHaveAHome() {
+    start(16);
+    offer(1.5, (call, rank) -> (4 * rank + call % 4) % KEYS);
+    offer(1.5, (call, rank) -> (4 * rank + call % 4) % KEYS);
+
+    for (int market = 0; market < 4; market++) {
+      assertThat(ownersOf(IntStream.iterate(market, key -> key + 4).limit(10))).hasSize(1);
+    }
+    assertThat(ownersOf(IntStream.range(0, 4))).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void otherKeysGatherWhenTheyBecomeBusy() {
+    start(16);
+    offer(1.5, (call, rank) -> rank);
+    offer(1.5, (call, rank) -> KEYS - 1 - rank);
+
+    assertThat(ownersOf(IntStream.range(KEYS - 10, KEYS))).hasSize(1);
+  }
+
+  private List<Service> ownersOf(IntStream keys) {
+    return keys.mapToObj(cluster::ownerOf).distinct().toList();
+  }
+
+  private long total(ToLongFunction<Stats> counter) {
+    return cluster.services.stream().map(each -> each.leasehold().stats()).mapToLong(counter).sum();
+  }
+
+  private long percentileMillis(int percent) {
+    return tookNanos.stream().sorted().toList().get(tookNanos.size() * percent / 100) / MILLISECOND;
+  }
+
+  /** Runs a second of transfers, which commit refusals, so that the values do not grow. */
+  private void offer(double skew, IntBinaryOperator keyOfRank) {
+    double[] sums = IntStream.rangeClosed(1, KEYS).mapToDouble(n -> Math.pow(n, -skew)).toArray();
+    for (int rank = 1; rank < KEYS; rank++) {
+      sums[rank] += sums[rank - 1];
+    }
+    int calls = CALLS_A_MEMBER * cluster.services.size();
+    tookNanos.clear();
+    for (int call = 0; call < calls; call++) {
+      int from = keyOfRank.applyAsInt(call, drawRank(sums));
+      int to = from;
+      while (to == from) {
+        to = keyOfRank.applyAsInt(call, drawRank(sums));
+      }
+      transfer(world.pick(cluster.services), from, to);
+      world.runFor(SECOND / calls);
+    }
+    world.runUntil(() -> tookNanos.size() == calls, 3 * SECOND);
+    assertThat(tookNanos.size()).isEqualTo(calls);
+  }
+
+  private int drawRank(double[] sums) {
+    return -1 - Arrays.binarySearch(sums, world.random().nextDouble(sums[KEYS - 1]));
+  }
+
+  private void transfer(Service member, int from, int to) {
+    Request transfer = cluster.request(Kind.TRANSFER, Temper.REFUSING, from, to);
+    Instant now = Instant.ofEpochMilli(member.machine().peekWallMillis());
+    RequestId id = world.chance(0.05) ? RequestId.of(transfer.number(), now) : null;
+    long startNanos = world.now();
+    var unused =
+        transfer
+            .call(member.leasehold(), id)
+            .whenComplete(
+                (result, failure) -> {
+                  if (failure instanceof RefusedException
+                      || failure.getCause() instanceof RefusedException) {
+                    tookNanos.add(world.now() - startNanos);
+                  }
+                });
+  }
+}

@@ -1,0 +1,144 @@
+package dev.leasehold.sim;
+
+import static dev.leasehold.sim.world.World.MILLISECOND;
+import static dev.leasehold.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.AsyncTable;
+import dev.leasehold.Codecs;
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.Table;
+import dev.leasehold.Transfer;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.sim.game.TimerRules;
+import dev.leasehold.store.Commit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TimerScenarioTest extends Stage {
+  private static final List<String> MANY_KEYS =
+      IntStream.range(0, 40).mapToObj(i -> "many" + i).toList();
+
+  private final TimerRules rules = cluster.timerRules;
+
+  TimerScenarioTest() {
+    cluster.services.forEach(service -> TimerRules.open(service.leasehold()));
+  }
+
+  @Test
+  void aDeadOwnersTimersRunWithinFourSeconds() {
+    MANY_KEYS.forEach(key -> finished(table(a).prefer(key)).join());
+    setMany(a, 2100);
+    world.runFor(2 * SECOND);
+
+    a.crash();
+    world.runFor(4 * SECOND);
+
+    assertThat(runsCommitted()).isEqualTo(MANY_KEYS.size());
+  }
+
+  @Test
+  void aRunnerThatHasLostTheStoreIsReplaced() {
+    setMany(a, 2100);
+    world.runFor(2 * SECOND);
+
+    cutOff(c, cluster.servers.storeMachines, 60 * SECOND);
+    world.runFor(5 * SECOND);
+
+    assertThat(runsCommitted()).isEqualTo(MANY_KEYS.size());
+  }
+
+  @Test
+  void oneWrongClockMakesNoTimerEarlyOrLate() {
+    setMany(a, 8000);
+    world.runFor(2 * SECOND);
+
+    b.machine().jumpWallClock(3_600_000);
+    c.machine().jumpWallClock(-3_600_000);
+
+    world.runFor(5 * SECOND);
+    assertThat(runsCommitted()).isZero();
+    world.runFor(1500 * MILLISECOND);
+    assertThat(runsCommitted()).isEqualTo(MANY_KEYS.size());
+  }
+
+  /** The owner hears nothing of what a borrower does to timers, so only the store can tell. */
+  @Test
+  void aRunThatArrivesAfterABorrowerHasCancelledItsTimerChangesNothing() {
+    MANY_KEYS.forEach(key -> finished(table(a).prefer(key)).join());
+    setMany(a, 2000);
+    world.runFor(1500 * MILLISECOND);
+    List<String> heldUp = new ArrayList<>();
+    cluster.network.delay(
+        packet ->
+            packet.body() instanceof PeerMessage.Forward forward
+                && forward.ask() instanceof Ask.Run run
+                && run.stamp().timer() != null
+                && heldUp.add(forward.key().name()),
+        200 * MILLISECOND,
+        SECOND);
+    assertThat(world.runUntil(() -> !heldUp.isEmpty(), SECOND)).isTrue();
+    String key = heldUp.get(0);
+
+    Transfer<String, String, String, Void> unregistered =
+        new Transfer<>("other", 1, Codecs.string(), Codecs.none(), rules.two.body());
+    Table<String> atB = TimerRules.open(b.leasehold());
+    finished(
+            b.leasehold()
+                .transactAsync(unregistered, atB.key(key), atB.key("c0"), "cancel:x:n cancel:y:n"))
+        .join();
+    long claims = a.leasehold().stats().claims();
+    world.runFor(5 * SECOND);
+
+    assertThat(finished(table(b).get(key)).join()).endsWith("cancel:x:n").doesNotContain("ran");
+    assertThat(a.leasehold().stats().claims() - claims).isBetween(1L, (long) MANY_KEYS.size());
+    assertThat(runsCommitted()).isEqualTo(MANY_KEYS.size() - 1);
+  }
+
+  @Test
+  void noTimerIsSetAndNoValueChangedWhileAnOlderMemberRuns() {
+    c.crash();
+    cluster.oldReleases = 1;
+    Service old = cluster.replace(c, true);
+    world.runFor(4 * SECOND);
+    finished(table(old).prefer("c0")).join();
+    finished(table(a).prefer("c1")).join();
+
+    for (String key : List.of("c0", "c1")) {
+      assertThat(
+              finished(table(b).apply(key, rules.one, "set:p:n:0").handle((none, e) -> e)).join())
+          .isInstanceOf(NotAppliedException.class)
+          .hasMessageContaining("every server and member at 0.9.0");
+      assertThat(finished(table(b).get(key)).join()).isNull();
+    }
+
+    old.close(() -> {});
+    world.runFor(2 * SECOND);
+    finished(table(b).apply("c0", rules.one, "set:p:n:0")).join();
+    assertThat(world.runUntil(() -> runsCommitted() == 1, 2 * SECOND)).isTrue();
+  }
+
+  private void setMany(Service through, int millis) {
+    List<CompletableFuture<Void>> calls =
+        MANY_KEYS.stream()
+            .map(key -> table(through).apply(key, rules.one, "set:p:n:" + millis))
+            .toList();
+    calls.forEach(call -> finished(call).join());
+  }
+
+  private long runsCommitted() {
+    return cluster.servers.durable.decisions().stream()
+        .flatMap(commit -> commit.writes().stream())
+        .map(Commit.Write::timers)
+        .filter(timers -> timers != null && !timers.required().isEmpty() && timers.put().isEmpty())
+        .count();
+  }
+
+  private static AsyncTable<String> table(Service service) {
+    return TimerRules.open(service.leasehold()).async();
+  }
+}
