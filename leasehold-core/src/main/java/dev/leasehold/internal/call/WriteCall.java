@@ -118,6 +118,7 @@ public final class WriteCall extends PendingCall {
     Stamp stamp = change.stamp();
     boolean outlastsAHang = deadlineNanos - startNanos > Tuning.HUNG_NANOS;
     if (stamp.retriesUnknown()
+        || (stamp.timer() != null && stamp.timer().hasHung())
         || (outlastsAHang && silentCallee != 0 && silentCallee != owner.id())) {
       return true;
     } else if (!stamp.supplied()) {
@@ -265,7 +266,7 @@ public final class WriteCall extends PendingCall {
 
   private Invocation invocation() {
     String function = Objects.requireNonNull(change.logic()).function();
-    return new Invocation(function, keys, change.argument(), change.stamp().id());
+    return Invocation.of(function, keys, change.argument(), change.stamp());
   }
 
   /** See {@link SideThread#bars}. */

@@ -15,6 +15,7 @@ import dev.leasehold.internal.key.WrittenTables;
 import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Cause;
 import dev.leasehold.internal.peer.Signature;
@@ -92,12 +93,19 @@ final class TimerWrites {
             ended.run();
           } else if (failure instanceof UpdateFailedException
               || context.now() - startNanos > Tuning.TIMER_RUN_NANOS / 2) {
-            // A command that never returns shows only as a timeout.
-            postpone(timer, body, String.valueOf(failure.getMessage()), ended);
+            postpone(timer, body, problemOf(body, failure), ended);
           } else {
             ended.run();
           }
         });
+  }
+
+  /** A try that hangs only times out. The next one at that member fails, and says why. */
+  private static String problemOf(TimerBody body, RuntimeException failure) {
+    String message = String.valueOf(failure.getMessage());
+    boolean hangs =
+        failure instanceof UpdateFailedException ? SideThread.tellsOfHang(message) : body.hasHung();
+    return hangs ? TimerBody.HUNG : message;
   }
 
   /** Moves a timer to the queue of failing ones, for a pause that doubles with each failure. */
@@ -126,7 +134,10 @@ final class TimerWrites {
     RequestId id =
         new RequestId("", member, context.nextNumber(), context.env.clock().issueMillis());
     return new Stamp(
-        id, false, 0, new Stamp.DueTimer(timer.name(), timer.token(), body.setForMillis()));
+        id,
+        false,
+        0,
+        new Stamp.DueTimer(timer.name(), timer.token(), body.setForMillis(), body.hasHung()));
   }
 
   /** Hears the id from which requests' ids are made, also while the member is between leases. */
@@ -136,8 +147,11 @@ final class TimerWrites {
 
   private void write(Change change, Ending ending) {
     long nowNanos = context.now();
+    Stamp.DueTimer timer = change.stamp().timer();
+    // One that has hung may wait for a thread, and its key's other timers must not wait with it.
+    long thread = timer != null && timer.hasHung() ? THREAD - context.nextNumber() : THREAD;
     router.admit(
-        new WriteCall(router, change, THREAD, ending), nowNanos, nowNanos + Tuning.TIMER_RUN_NANOS);
+        new WriteCall(router, change, thread, ending), nowNanos, nowNanos + Tuning.TIMER_RUN_NANOS);
   }
 
   @FunctionalInterface

@@ -16,6 +16,9 @@ final class LeftBehind {
   /** The most threads that one function may keep, and the number that makes a member not live. */
   static final int MOST_THREADS = 8;
 
+  /** A timer that has hung before is tried only while its command has lost fewer than this. */
+  private static final int MOST_FOR_HUNG_TIMERS = 2;
+
   final List<Begun> runs = new ArrayList<>();
 
   @Nullable Begun of(Key key, RequestId id) {
@@ -41,7 +44,7 @@ final class LeftBehind {
         }
       }
     }
-    return same.size() >= MOST_THREADS;
+    return same.size() >= (next.hasHung() ? MOST_FOR_HUNG_TIMERS : MOST_THREADS);
   }
 
   /**

@@ -40,6 +40,8 @@ public final class SideThread {
 
   private static final long LOOK_NANOS = Tuning.HUNG_NANOS / LOOKS;
 
+  private static final String NO_RETURN = " does not return";
+
   /**
    * One run of a request's code.
    *
@@ -274,7 +276,12 @@ public final class SideThread {
   }
 
   private static String describe(Run run) {
-    return "The function " + run.invocation + " does not return";
+    return "The function " + run.invocation + NO_RETURN;
+  }
+
+  /** Whether a write that failed with this message did so because its earlier run hangs. */
+  public static boolean tellsOfHang(String message) {
+    return message.endsWith(NO_RETURN);
   }
 
   /** Whether so many runs hang that the process should be restarted. Any thread may ask. */

@@ -203,8 +203,7 @@ final class Writer {
       Logic logic =
           procedures.logic(
               run, context.isSelf(job.from), job.forward.fromMember(), context.env.level(job.from));
-      Invocation call =
-          new Invocation(logic.function(), run.keys(), run.argument(), run.stamp().id());
+      Invocation call = Invocation.of(logic.function(), run.keys(), run.argument(), run.stamp());
       if (sideThread.bars(call)) {
         jobs.answer(job, Result.Plain.FUNCTION_STUCK);
         return;
@@ -278,6 +277,7 @@ final class Writer {
       List<Draft> drafts,
       List<Value> inputs,
       Supplier<Effect> code) {
+    Stamp stamp = ((Ask.Write) job.ask()).stamp();
     List<KeyState> owned = new ArrayList<>(job.partners);
     if (state != null) {
       owned.add(0, state);
@@ -293,7 +293,7 @@ final class Writer {
         };
     for (KeyState held : owned) {
       held.compute();
-      held.computedFor = call.id();
+      held.computedFor = stamp.id();
       agenda.wake(held);
     }
     jobs.loans.reserveFor(job);
@@ -311,8 +311,9 @@ final class Writer {
       allowedNanos = job.forward.budgetMillis() * Timing.MILLISECOND_NANOS;
       jobs.loans.extendWhileComputing(job, () -> sideThread.hangs(call));
     }
+    boolean failsIfHung = job.forward.retry() || stamp.timer() != null;
     return new SideThread.Run(
-        call, job.forward.retry(), allowedNanos, inputs, code, () -> !job.isAnswered(), then);
+        call, failsIfHung, allowedNanos, inputs, code, () -> !job.isAnswered(), then);
   }
 
   private void swap(Job job, Ask.Swap swap, KeyState state) {

@@ -23,9 +23,18 @@ public record Stamp(
   private static final int SUPPLIED = 1;
   private static final int HAS_TIMER = 2;
   private static final int HAS_PROOF = 3;
+  private static final int HAS_HUNG_TIMER = 4;
 
-  /** A timer of the write's key. The write commits only while the store has it, with this token. */
-  public record DueTimer(String name, long token, long setForMillis) {}
+  /**
+   * A timer of the write's key. The write commits only while the store has it, with this token.
+   *
+   * @param hasHung whether an earlier try, on any member, did not return
+   */
+  public record DueTimer(String name, long token, long setForMillis, boolean hasHung) {
+    private int form() {
+      return hasHung ? HAS_HUNG_TIMER : HAS_TIMER;
+    }
+  }
 
   /** That of a caller's write. */
   public Stamp(RequestId id, boolean supplied, long fingerprint) {
@@ -67,7 +76,9 @@ public record Stamp(
     Encodings.putRequestId(out, stamp.id);
     DueTimer timer = stamp.timer;
     out.writeByte(
-        timer != null ? HAS_TIMER : stamp.proof != 0 ? HAS_PROOF : stamp.supplied ? SUPPLIED : 0);
+        timer != null
+            ? timer.form()
+            : stamp.proof != 0 ? HAS_PROOF : stamp.supplied ? SUPPLIED : 0);
     Wire.putNumber(out, stamp.fingerprint);
     if (timer != null) {
       Wire.putString(out, timer.name);
@@ -84,8 +95,9 @@ public record Stamp(
         id,
         form == SUPPLIED || form == HAS_PROOF,
         Wire.getNumber(in),
-        form == HAS_TIMER
-            ? new DueTimer(Wire.getString(in), in.readLong(), Wire.getNumber(in))
+        form == HAS_TIMER || form == HAS_HUNG_TIMER
+            ? new DueTimer(
+                Wire.getString(in), in.readLong(), Wire.getNumber(in), form == HAS_HUNG_TIMER)
             : null,
         form == HAS_PROOF ? in.readLong() : 0);
   }
