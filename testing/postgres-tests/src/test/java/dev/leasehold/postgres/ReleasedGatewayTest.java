@@ -3,6 +3,10 @@ package dev.leasehold.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.Codecs;
+import dev.leasehold.Command;
+import dev.leasehold.LeaseholdBuilder;
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.Table;
 import dev.leasehold.localpostgres.Launcher;
 import dev.leasehold.processes.Ports;
@@ -22,11 +26,36 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A member goes on writing while this build takes over from a released gateway's process. */
 @Timeout(400)
 class ReleasedGatewayTest {
   @RegisterExtension static final TestServer SERVER = new TestServer();
+
+  private static final Command<Long, Void, Void> ADD =
+      new Command<>(
+          "add",
+          1,
+          Codecs.none(),
+          Codecs.none(),
+          (cell, none) -> {
+            cell.set(cell.get() == null ? 1 : cell.get() + 1);
+            return null;
+          });
+
+  private static final Command<Long, String, Void> PAY =
+      new Command<>(
+          "pay",
+          1,
+          Codecs.string(),
+          Codecs.none(),
+          (cell, receiver) -> {
+            cell.send("gold", receiver, ADD, null);
+            cell.set(1L);
+            return null;
+          });
 
   @TempDir Path folder;
 
@@ -81,6 +110,43 @@ class ReleasedGatewayTest {
     expectEachDepositOnce();
   }
 
+  /** A member whose other calls that gateway answers stays with it, and so may set no timer. */
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void eachConfirmedSendArrivesOnceWhileOneOf080IsReplaced(boolean busy, boolean direct)
+      throws Exception {
+    depositThrough(Releases.classPath("0.8.0"));
+    stop.set(!busy);
+    servers.gateway(PostgresStore.at(SERVER.postgres.url()));
+    LeaseholdBuilder second = servers.builder().register(ADD, PAY);
+    Table<Long> other =
+        servers
+            .start(direct ? second.store(PostgresStore.at(SERVER.postgres.url())) : second)
+            .table("gold", Codecs.int64());
+
+    long sent = 0;
+    try {
+      (direct ? other : gold).withTimeout(Duration.ofSeconds(3)).apply("guild", PAY, "bob");
+      sent++;
+    } catch (NotAppliedException | OutcomeUnknownException e) {
+      released.destroyForcibly().onExit().join();
+      sent = e instanceof NotAppliedException ? 0 : settled("guild");
+    }
+    for (int i = 0; i < 20; i++, sent++) {
+      (i % 2 == 0 ? gold : other).apply("guild" + i % 3, PAY, "bob");
+    }
+
+    TestServer.await(() -> SERVER.sql("SELECT name FROM leasehold.timers").isEmpty());
+    assertThat(settled("bob")).isEqualTo(sent);
+    stop.set(true);
+    load.get();
+  }
+
+  /** SQL shows a commit before its owner has heard of it. Unlike a read, a write waits for that. */
+  private long settled(String key) {
+    return gold.update(key, coins -> coins == null ? 0 : coins);
+  }
+
   private void depositThrough(String classPath) throws Exception {
     String address = "127.0.0.1:" + Ports.reserve();
     String cluster = Files.readString(folder.resolve("cluster.properties"));
@@ -102,7 +168,7 @@ class ReleasedGatewayTest {
                     "--listen=" + address,
                     "--postgres=" + SERVER.postgres.url()));
     TestServer.await(() -> !released.isAlive() || servers.operate("status").contains(address));
-    gold = servers.start(servers.builder()).table("gold", Codecs.int64());
+    gold = servers.start(servers.builder().register(ADD, PAY)).table("gold", Codecs.int64());
     gold.put("ada", 0L);
     load =
         CompletableFuture.runAsync(
