@@ -23,6 +23,7 @@ Only a change by a borrower or an earlier owner reaches the store's check. A run
 At the sender's key, each run would be a transaction that borrows the sender, so a guild would be lent a thousand times. A relay between shards needs about four rounds to be safe against late copies.
 So the sender's commit files it at the receiver's shard, with no lock. Running is then a write of one key, and erasing the receiver removes it.
 The price is that the sender needs that shard. While it is down, a timer that sends there also delays its key's other timers. That is open.
+The owner could turn such a write away while it knows the shard to be down. A commit that was sent just before would still hold its key, so a whole fix must also take that back. Neither is built.
 
 ## Who looks
 
@@ -56,7 +57,28 @@ Two runs with 10 million waiting and a million at once were cut off at 220 s wit
 
 Each renewal of a time to live would have to replace an entry of the index, which makes heartbeats dearer. Keys of earlier releases would need the sweeper all the same. That is two mechanisms for one.
 
-## Open: commands that never return
+## Commands that never return
 
-Each try has a new request id, so a member does not know it for a retry of one that hangs, and loses two threads to each such timer. Four of them reach the limit at which the command is refused on its
-whole table, and a restart brings them back. A fix needs the hang to be stored with the timer, so that no member tries it again in that build.
+Each try had a new request id, so a member did not know it for a retry of one that hangs, and lost two threads to each such timer. Four of them reached the limit at which the command is refused on its
+whole table, and a restart brought them back.
+
+| Option | Why not, or why |
+|---|---|
+| A higher limit for timers | The threads may be spinning |
+| Never try a hung timer again | It may only have been slow, or the next build may mend it |
+| **Know a timer's tries by its name, time and argument, and store that it has hung** | Chosen. It takes one thread, and those that are known to hang take two in all, however many they are |
+
+`HungTimersTest` failed before that. The price is that a marked timer which would now return waits behind two that do not.
+Eight new ones on one member still stop the command there, since only a thread can find out. They are marked meanwhile, so a restart now helps.
+
+## The first timer beside a gateway of 0.8.0
+
+One run of a test, which was not kept, stalled for 22 s, and a read gave 5 for 7 just after SQL showed no timer left. The guess was a lost send. A new test showed both signs in its first four runs.
+
+| Sign | Cause |
+|---|---|
+| Both members read 19 for 20, and the `update` that followed found 20 | SQL shows a commit before its owner has heard of it. The test was wrong to read |
+| The first send ended as not applied after 30 s, on a member with other writes | `ExpectTimers` is not sent to an older gateway, and a member leaves only a gateway that is silent. An idle member moved on within 0.4 s |
+
+The second is the documented wait for all servers. Asking each gateway in turn would end it, but the first new gateway would then always shut out all the others.
+`ReleasedGatewayTest` counts the sends in each case. Nothing proves that the first run's stall was this one.
