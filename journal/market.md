@@ -76,3 +76,5 @@ In a small run of `market-flat`, three transfers in ten still needed a loan. `ma
 - Transfers between two cooler keys took about 2,000 commits a second of their own, at 12,000 transfers. They now join the market's open batch. That change's gain was not measured.
 - A commit that checks names went to its first key's shard, which could not look up a name on another shard, and redirected it for ever. With one owned key in a commit, the first key had always had the name.
 - The simulated market seemed to collapse, because its loading wrote the simulation's bulky values.
+- A retry was answered with the sent batch if that had its id. Once batches were shared, the id could be another key's write, while its own was still unsent. The open batch is now asked first.
+  Matching the key as well was not chosen: a try that left no receipt has the same id and key. The retry waits for one more commit at most. `SharedCommitTest` shows it.

@@ -325,14 +325,17 @@ public final class KeyState extends Timer {
     return newest() == null && entry.version == version;
   }
 
-  /** Returns the batch that must land before a receipt of this key's is durable, if any must. */
+  /**
+   * Returns the batch that must land before a receipt of this key's is durable, if any must. Both
+   * may have the id, as for a write to another key, and then only the later one is sure to do.
+   */
   public @Nullable Batch committing(RequestId id) {
     Batch sent = sent();
     Batch open = open();
-    if (sent != null && sent.answers(id)) {
-      return sent;
+    if (open != null && open.answers(id)) {
+      return open;
     }
-    return open != null && open.answers(id) ? open : null;
+    return sent != null && sent.answers(id) ? sent : null;
   }
 
   /** Whether nothing has been written since its claim. */
@@ -394,10 +397,14 @@ public final class KeyState extends Timer {
     List<Job> jobs = queue.all();
     for (Batch batch : new Batch[] {sent(), open()}) {
       if (batch != null) {
-        jobs.addAll(batch.jobs);
+        batch.jobs.stream().filter(this::isKeyOf).forEach(jobs::add);
       }
     }
     return jobs;
+  }
+
+  private boolean isKeyOf(Job job) {
+    return job.key().equals(key) || (job.ask() instanceof Ask.Run run && run.keys().contains(key));
   }
 
   @Override
