@@ -59,3 +59,8 @@ expired in line and kept their values there. That was found by reading, and they
 
 Two cases are still bounded only loosely. If a procedure's results jump from small to large while callbacks are stuck, the calls that have
 started all deliver theirs. And a lender keeps each lent key in memory, which is bounded for each borrower and not for all together.
+
+## Transactions on a table of unknown size
+
+A value of a table that a member has never seen counts as 1 MiB, so its transactions waited in line as large ones. Behind a store that took 2.5 s, one waited 1.3 s for that guess,
+and `SlowStoreTest` failed 3 of its 8 seeds. A trickle of such values, 100 a second for each table, now goes uncounted until the first arrives, as with results. A burst still waits. With that change alone, all 8 pass.

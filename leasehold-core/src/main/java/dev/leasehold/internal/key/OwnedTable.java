@@ -102,6 +102,11 @@ public final class OwnedTable {
     return size.bytes();
   }
 
+  /** Returns {@link #likelyBytes}, or 0 for a {@linkplain LikelySize#admitsProbe probe}. */
+  public int likelyBytesUnlessProbe(long nowNanos) {
+    return size.admitsProbe(nowNanos) ? 0 : size.bytes();
+  }
+
   /** Returns the size to expect of a procedure's results on this table. */
   public LikelySize resultSize(Signature procedure) {
     if (resultSizes.size() > MOST_PROCEDURES) {

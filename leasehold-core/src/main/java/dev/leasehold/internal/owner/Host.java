@@ -41,6 +41,7 @@ import dev.leasehold.internal.txn.Borrower;
 import dev.leasehold.internal.txn.Lender;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,7 +184,9 @@ public final class Host implements Directory.Listener {
       jobs.answer(job, result);
       return;
     }
-    if (job.isTransaction() && Budgets.isLarge(bytesToGather(job))) {
+    if (job.isTransaction()
+        && Budgets.isLarge(bytesToGather(job))
+        && Budgets.isLarge(bytesToGather(job, each -> each.likelyBytesUnlessProbe(nowNanos)))) {
       jobs.startWithRoom(job, this::bytesToGather, later -> start(later, later.entry()));
     } else {
       start(job, entry);
@@ -193,11 +196,15 @@ public final class Host implements Directory.Listener {
 
   /** Returns the likely size of the values that a transaction will add to those in use here. */
   private long bytesToGather(Job job) {
+    return bytesToGather(job, OwnedTable::likelyBytes);
+  }
+
+  private long bytesToGather(Job job, ToIntFunction<OwnedTable> valueBytes) {
     Entry entry = job.entry();
     boolean inUse = entry != null && entry.loaded() && entry.state() != null;
-    long bytes = inUse || job.borrowsAll() ? 0 : job.table.likelyBytes();
+    long bytes = inUse || job.borrowsAll() ? 0 : valueBytes.applyAsInt(job.table);
     for (Key key : job.missingLoans()) {
-      bytes += keys.table(key.table()).likelyBytes();
+      bytes += valueBytes.applyAsInt(keys.table(key.table()));
     }
     return bytes;
   }
