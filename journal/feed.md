@@ -45,7 +45,28 @@ A page is held back for 50 ms, as a scan's is. Otherwise a handler could read a 
 
 An item's id has its time besides its version. After `trust-disk` versions come again, and a receiver would drop a new purchase as a repeat.
 
+## A reader's first place
+
+A store reports a gap only after a cursor of its own. For a reader with none, the guess was that nothing can be missed until the feed's time has passed since its start.
+But items are already old when it starts: a new consumer whose handler threw, and a slow `forEach`, lost them untold.
+
+| Option | Why not |
+|---|---|
+| Compare the first item's date with the time | Rests on clocks, and on a setting that can change |
+| Read one entry of each part first | Serves a scan, but a consumer cannot save a cursor past what it has not handled |
+| A query for the oldest place | PostgreSQL purges all the time, so something would often leave between that and the first page |
+| **Each page has the cursor of its start** | Chosen. A consumer saves it before its first batch, which so comes up to 0.2 s later |
+
+A scan holds every range's first page, of about 1 MiB at most, before its action runs. Then the range that is furthest behind goes first, or the purge would overtake the last part's turn.
+
+A quiet shard's serials stood still, so after a merge its cursors lay before all that the other had dropped, and raised a false gap. Ageing now raises them with the time.
+That leaves a shard which does not age, since it has never had an event or a setting.
+
+After a loss of disks, a move still forgets where newer members first filed. Untried: keep those places for each former range, or make the newest member's id a serial's highest bits.
+
 ## Checks
+
+Two seeds that ended with "no history" suggested a stuck setting. In the one traced, the simulation's own keeper drew a stopped member for one name, try after try. It now asks the one that is up.
 
 `sim --feed` has subscriptions come and go, with handlers that are slow or throw. It compares the changes with each key's history, which it has checked against the callers, and the events with counters that commit with them.
 Of five mistakes that were put in on purpose, it missed one:

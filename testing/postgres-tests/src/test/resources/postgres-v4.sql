@@ -1111,6 +1111,7 @@ BEGIN
     SELECT leasehold.setting_bytes(t.revision, t.era, t.keep_millis, t.since_millis)
         || boolsend((t.dropped[parts[i]] > cursors[i] AND t.dropped[parts[i]] > present.era) IS TRUE)
         || boolsend(found.more)
+        || leasehold.sized(greatest(present.era, cursors[i], t.dropped[parts[i]]))
         || leasehold.sized(CASE WHEN found.more THEN found.places[found.count] ELSE present.era || int8send(bound) END)
         || int4send(found.count) || found.bytes
       INTO page

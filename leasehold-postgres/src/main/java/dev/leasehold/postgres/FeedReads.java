@@ -40,6 +40,7 @@ final class FeedReads {
     HistorySetting setting = HistorySettings.get(in, query.feed());
     boolean missed = in.readBoolean();
     boolean more = in.readBoolean();
+    byte[] start = Columns.getBytes(in);
     byte[] next = Columns.getBytes(in);
     List<FeedQuery.Entry> entries = new ArrayList<>();
     for (int count = in.readInt(); entries.size() < count; ) {
@@ -50,7 +51,7 @@ final class FeedReads {
     // The database knows only whole parts.
     entries.removeIf(
         entry -> entry.key().position() < query.from() || entry.key().position() >= query.to());
-    return new FeedQuery.Page(setting, query.to(), entries, next, more, missed);
+    return new FeedQuery.Page(setting, query.to(), entries, start, next, more, missed);
   }
 
   /** A page that is wanted. */

@@ -109,8 +109,8 @@ BEGIN
 END $$;
 
 -- Answers one page for each part of a feed, until it holds max_bytes; the caller asks for the rest again. A
--- page is the setting, whether entries were missed, whether there are more, the cursor, the count, and the
--- entries. One statement reads all of it, so no purge comes in between.
+-- page is the setting, whether entries were missed, whether there are more, the cursors before and after
+-- it, the count, and the entries. One statement reads all of it, so no purge comes in between.
 CREATE OR REPLACE PROCEDURE leasehold.read_feed(
   ticket bigint[], known_lineage uuid, declared text, max_bytes bigint, page_bytes bigint,
   feeds bytea[], first_eras bigint[], parts bigint[], cursors bytea[], limits bigint[],
@@ -129,6 +129,7 @@ BEGIN
     SELECT leasehold.setting_bytes(t.revision, t.era, t.keep_millis, t.since_millis)
         || boolsend((t.dropped[parts[i]] > cursors[i] AND t.dropped[parts[i]] > present.era) IS TRUE)
         || boolsend(found.more)
+        || leasehold.sized(greatest(present.era, cursors[i], t.dropped[parts[i]]))
         || leasehold.sized(CASE WHEN found.more THEN found.places[found.count] ELSE present.era || int8send(bound) END)
         || int4send(found.count) || found.bytes
       INTO page

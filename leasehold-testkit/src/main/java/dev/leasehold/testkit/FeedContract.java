@@ -179,6 +179,27 @@ abstract class FeedContract extends HistoryContract {
     assertThat(slow.missed).isTrue();
   }
 
+  @Test
+  void aPagesStartLeadsBackToItsEntriesAndIsToldOnlyOfWhatLeavesLater() throws Exception {
+    StoreClient store = publisher();
+    store.setHistory(changesOn);
+    assertThat(store.commit(commit(publishing(firstWrite(store, ada, "sword"), changes, "brief"))))
+        .isTrue();
+    long from = ada.position();
+    FeedQuery oldest = new FeedQuery(changes, from, from + 1, null, 100);
+    FeedQuery again = new FeedQuery(changes, from, from + 1, store.readFeed(oldest).start(), 100);
+    assertThat(store.readFeed(again).entries()).hasSize(1);
+    assertThat(store.readFeed(again).missed()).isFalse();
+
+    store.setHistory(new HistorySetting(changes, 2, 1, SHORT.toMillis(), 0));
+    while (!store.readFeed(oldest).entries().isEmpty()) {
+      Thread.sleep(50);
+    }
+    assertThat(store.readFeed(again).missed()).isTrue();
+    FeedQuery later = new FeedQuery(changes, from, from + 1, store.readFeed(oldest).start(), 100);
+    assertThat(store.readFeed(later).missed()).isFalse();
+  }
+
   private StoreClient publisher() throws Exception {
     StoreClient store = connect(LONG);
     assumeTrue(store.store().keepsFeeds());

@@ -25,6 +25,11 @@ public record Cursor(long from, long to, long era, byte @Nullable [] after, long
     return new FeedQuery(feed, from, to, after, limit);
   }
 
+  /** Whether it is at a place of the store's. Only after one can a store tell what has left. */
+  boolean isPinned() {
+    return after != null && after.length > 0;
+  }
+
   Cursor within(long start, long end) {
     return new Cursor(start, end, era, after, upToMillis);
   }
@@ -33,25 +38,32 @@ public record Cursor(long from, long to, long era, byte @Nullable [] after, long
    * What a page adds.
    *
    * @param missed whether entries before these may have left the store unread
+   * @param start from where to read these entries again, and to be told again what was missed
    */
-  record Step(boolean missed, List<FeedQuery.Entry> entries, Cursor next, boolean more) {}
+  record Step(
+      boolean missed, Cursor start, List<FeedQuery.Entry> entries, Cursor next, boolean more) {}
 
   /** Takes a page of a feed that is on. The page covers this very range. */
   Step step(FeedQuery.Page page, long askedMillis) {
     long present = page.setting().era();
     if (era != 0 && era != present) {
-      return new Step(true, List.of(), new Cursor(from, to, present, null, askedMillis), true);
+      return new Step(
+          true, this, List.of(), new Cursor(from, to, present, null, askedMillis), true);
     }
-    // The store cannot tell what a reader has missed who has yet to finish its first page.
+    // The store cannot tell what a reader has missed before its first page.
     boolean missed =
-        after == null ? askedMillis - upToMillis >= page.setting().keepMillis() : page.missed();
+        isPinned() ? page.missed() : askedMillis - upToMillis >= page.setting().keepMillis();
     List<FeedQuery.Entry> entries = page.entries();
+    Cursor start = this;
+    if (!isPinned() && !missed && !entries.isEmpty()) {
+      start = new Cursor(from, to, present, page.start(), FeedBody.millisOf(entries.get(0)));
+    }
     long millis = askedMillis;
     if (page.more()) {
       millis = entries.isEmpty() ? upToMillis : FeedBody.millisOf(entries.get(entries.size() - 1));
     }
     return new Step(
-        missed, entries, new Cursor(from, to, present, page.next(), millis), page.more());
+        missed, start, entries, new Cursor(from, to, present, page.next(), millis), page.more());
   }
 
   static void put(Buffer out, Cursor cursor) {

@@ -85,6 +85,22 @@ final class Delivery {
     return batches;
   }
 
+  /** Whether a range's first batch waits for its cursor to be saved. */
+  boolean awaitsSave() {
+    return readers.stream().anyMatch(reader -> reader.awaitsSave);
+  }
+
+  /** Whether one does so, or will once the store has answered. */
+  boolean isStarting() {
+    return awaitsSave() || (!off && readers.stream().anyMatch(reader -> !reader.read.isPinned()));
+  }
+
+  /** Returns what to run once the present {@link #cursors} have been saved. */
+  Runnable beginSave() {
+    List<RangeReader> waiting = readers.stream().filter(reader -> reader.awaitsSave).toList();
+    return () -> waiting.forEach(reader -> reader.awaitsSave = false);
+  }
+
   boolean isOff() {
     return off && !readers.isEmpty();
   }
@@ -170,7 +186,7 @@ final class Delivery {
     for (RangeReader reader : readers) {
       // One that has failed goes alone, so that a bad item holds up no other range.
       boolean alone = reader.pauseNanos > 0;
-      if (reader.leaving || (alone && !from.isEmpty())) {
+      if (reader.leaving || reader.awaitsSave || (alone && !from.isEmpty())) {
         continue;
       }
       for (Waiting page : reader.pages) {

@@ -4,7 +4,12 @@ import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.Feeds;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -34,36 +39,62 @@ public final class FeedScan {
 
   /** Passes over all that has been committed so far. */
   public void skip() {
-    read(0, entries -> {});
+    for (int i = 0; i < cursors.size(); i++) {
+      cursors.set(i, ask(i, 0).next());
+    }
   }
 
   /** Reads each range to its end. After a failure, the next call goes on where this one was. */
   public void read(Consumer<List<FeedQuery.Entry>> action) {
-    read(FeedQuery.MOST_ENTRIES, action);
-  }
-
-  private void read(int limit, Consumer<List<FeedQuery.Entry>> action) {
-    for (int i = 0; i < cursors.size(); ) {
-      Cursor cursor = cursors.get(i);
-      long askedMillis = nowMillis.getAsLong();
-      FeedQuery.Page page = store.apply(cursor.query(feed, limit));
-      if (!page.setting().isOn()) {
-        throw off(feed);
+    // A store reports a gap only after a cursor of its own, so every range gets one before the
+    // action can take any time.
+    Map<Integer, Cursor.Step> firstSteps = new HashMap<>();
+    // The oldest entries are the next to leave, so the range that is furthest behind goes first.
+    Queue<Integer> unfinished =
+        new PriorityQueue<>(Comparator.comparingLong(i -> cursors.get(i).upToMillis()));
+    for (int i = 0; i < cursors.size(); i++) {
+      if (!cursors.get(i).isPinned()) {
+        Cursor.Step step = ask(i, FeedQuery.MOST_ENTRIES);
+        cursors.set(i, step.start());
+        firstSteps.put(i, step);
       }
-      if (page.to() < cursor.to()) {
-        cursors.add(cursor.within(page.to(), cursor.to()));
-        cursor = cursor.within(cursor.from(), page.to());
-        cursors.set(i, cursor);
-      }
-      Cursor.Step step = cursor.step(page, askedMillis);
-      if (step.missed() && cursor.after() != null) {
-        throw new IllegalStateException(
-            "Items from %s on may have left the store before they were read"
-                .formatted(Instant.ofEpochMilli(cursor.upToMillis())));
-      }
+      unfinished.add(i);
+    }
+    while (!unfinished.isEmpty()) {
+      int i = unfinished.remove();
+      int known = cursors.size();
+      Cursor.Step first = firstSteps.remove(i);
+      Cursor.Step step = first != null ? first : ask(i, FeedQuery.MOST_ENTRIES);
       action.accept(step.entries());
       cursors.set(i, step.next());
-      i += step.more() && limit > 0 ? 0 : 1;
+      if (step.more()) {
+        unfinished.add(i);
+      }
+      if (cursors.size() > known) {
+        unfinished.add(known);
+      }
     }
+  }
+
+  /** Reads a range's next page. What that does not cover becomes a new range, the last. */
+  private Cursor.Step ask(int range, int limit) {
+    Cursor cursor = cursors.get(range);
+    long askedMillis = nowMillis.getAsLong();
+    FeedQuery.Page page = store.apply(cursor.query(feed, limit));
+    if (!page.setting().isOn()) {
+      throw off(feed);
+    }
+    if (page.to() < cursor.to()) {
+      cursors.add(cursor.within(page.to(), cursor.to()));
+      cursor = cursor.within(cursor.from(), page.to());
+      cursors.set(range, cursor);
+    }
+    Cursor.Step step = cursor.step(page, askedMillis);
+    if (step.missed() && cursor.after() != null) {
+      throw new IllegalStateException(
+          "Items from %s on may have left the store before they were read"
+              .formatted(Instant.ofEpochMilli(cursor.upToMillis())));
+    }
+    return step;
   }
 }

@@ -34,6 +34,12 @@ final class RangeReader {
   /** Whether another worker has asked for its part, so that no further batch may begin. */
   boolean leaving;
 
+  /**
+   * Whether {@link #handled} has been pinned since it was last saved. No batch begins meanwhile, or
+   * a successor would not be told if that batch left the store.
+   */
+  boolean awaitsSave;
+
   /** How many of its first pages the handler has now. */
   int taken;
 
@@ -54,7 +60,9 @@ final class RangeReader {
   /** Keeps the keys below a position, and returns a reader of the rest. No page may be waiting. */
   RangeReader splitAt(long position) {
     RangeReader rest = new RangeReader(read.within(position, read.to()));
+    moveTo(read);
     rest.leaving = leaving;
+    rest.awaitsSave = awaitsSave;
     read = read.within(read.from(), position);
     handled = read;
     return rest;
@@ -66,8 +74,9 @@ final class RangeReader {
     if (step.missed() || !step.entries().isEmpty()) {
       long bytes = step.entries().stream().mapToLong(entry -> entry.body().length).sum();
       pages.add(new Waiting(step, bytes, readyNanos));
+      pin();
     } else if (pages.isEmpty()) {
-      handled = read;
+      moveTo(read);
       // What the handler failed on has been erased.
       pauseNanos = more ? pauseNanos : 0;
     }
@@ -77,7 +86,19 @@ final class RangeReader {
     for (; taken > 0; taken--) {
       handled = pages.remove().step().next();
     }
+    pin();
     pauseNanos = 0;
+  }
+
+  private void pin() {
+    if (!handled.isPinned() && !pages.isEmpty()) {
+      moveTo(pages.element().step().start());
+    }
+  }
+
+  private void moveTo(Cursor cursor) {
+    awaitsSave |= cursor.isPinned() && !handled.isPinned();
+    handled = cursor;
   }
 
   /** Its pages are read anew after a pause, so that they take no room and show no erased key. */

@@ -21,7 +21,7 @@ final class Sharing {
   /** A crash repeats the work of about this long. */
   private static final long ROUND_NANOS = Timing.SECOND_NANOS;
 
-  /** The gap while a part changes hands, and the longest after a lost race. */
+  /** The gap while a part starts or changes hands, and the longest after a lost race. */
   private static final long QUICK_ROUND_NANOS = 200 * Timing.MILLISECOND_NANOS;
 
   /** A whole fleet may stand by. Those that work take over from the dead meanwhile. */
@@ -161,6 +161,7 @@ final class Sharing {
     long batches = delivery.batches();
     boolean hasNews =
         batches != savedBatches
+            || delivery.awaitsSave()
             || (!held.isEmpty() && calls.clock().nanos() - savedNanos > IDLE_SAVE_NANOS);
     // One that leaves always writes, so that no earlier claim of its own can land afterwards.
     if (!leaves && !hasNews && Arrays.equals(state.toBytes(), stored.value())) {
@@ -168,6 +169,7 @@ final class Sharing {
       return;
     }
     held.keySet().forEach(i -> state.parts.get(i).cursors = delivery.cursors(i));
+    Runnable saved = delivery.beginSave();
     calls.replace(
         key,
         stored.value(),
@@ -178,6 +180,7 @@ final class Sharing {
                 againAfter(random.nextLong(held.isEmpty() ? ROUND_NANOS : QUICK_ROUND_NANOS));
                 return;
               }
+              saved.run();
               savedBatches = batches;
               savedNanos = calls.clock().nanos();
               stage = leaves ? Stage.LEFT : stage;
@@ -194,7 +197,9 @@ final class Sharing {
                     part.heir.equals(self)
                         || (part.holder.equals(self) && !part.heir.equals(Holder.NOBODY)));
     long nanos =
-        changesHands ? QUICK_ROUND_NANOS : held.isEmpty() ? STANDBY_ROUND_NANOS : ROUND_NANOS;
+        changesHands || delivery.isStarting()
+            ? QUICK_ROUND_NANOS
+            : held.isEmpty() ? STANDBY_ROUND_NANOS : ROUND_NANOS;
     // Workers that began together would otherwise race in every round.
     againAfter(random.nextLong(nanos / 2, nanos));
   }

@@ -30,7 +30,7 @@ public final class FeedMessages {
       long to = map.groups().isEmpty() ? query.to() : Math.min(query.to(), map.endAt(query.from()));
       byte[] next = Objects.requireNonNullElse(query.after(), new byte[0]);
       return new FeedQuery.Page(
-          Feeds.firstSetting(query.feed()), to, List.of(), next, false, false);
+          Feeds.firstSetting(query.feed()), to, List.of(), next, next, false, false);
     }
   }
 

@@ -74,7 +74,7 @@ final class ScriptedFeed implements Clock {
     return members.get(members.size() - 1);
   }
 
-  private FeedQuery.Page page(FeedQuery query) {
+  FeedQuery.Page page(FeedQuery query) {
     long to = Math.min(query.to(), (query.from() / shardWidth + 1) * shardWidth);
     int after = query.after() == null ? dropped : new Buffer(query.after()).readInt();
     List<FeedQuery.Entry> page = new ArrayList<>();
@@ -86,7 +86,9 @@ final class ScriptedFeed implements Clock {
       }
     }
     byte[] cursor = new Buffer(4).writeInt(next).toArray();
-    return new FeedQuery.Page(setting, to, page, cursor, next < entries.size(), after < dropped);
+    byte[] start = new Buffer(4).writeInt(Math.max(after, dropped)).toArray();
+    return new FeedQuery.Page(
+        setting, to, page, start, cursor, next < entries.size(), after < dropped);
   }
 
   /** A process with one subscription. */

@@ -147,6 +147,32 @@ class WorkerTest {
   }
 
   @Test
+  void aNewConsumerIsToldIfItemsThatWereOldAtItsStartLeave() {
+    first.isPoison = entry -> true;
+    feed.publish(1);
+    feed.runSeconds(2);
+    feed.dropped = 1;
+    feed.runSeconds(11);
+    assertThat(first.gaps).isEqualTo(1);
+  }
+
+  @Test
+  void theSuccessorOfOneThatDiedInItsFirstBatchIsToldIfThatHasLeft() {
+    first.isPoison =
+        entry -> {
+          first.runs = false;
+          return true;
+        };
+    feed.publish(1);
+    feed.runSeconds(2);
+    feed.living.remove(first.id);
+    feed.dropped = 1;
+    Member second = feed.start(2);
+    feed.runSeconds(2);
+    assertThat(second.gaps).isEqualTo(1);
+  }
+
+  @Test
   void aFeedThatWasOffInBetweenHasAGapAndIsReadFromItsStart() {
     feed.publish(200);
     feed.runSeconds(1);

@@ -158,7 +158,9 @@ final class FeedSearch {
       }
     }
     byte[] next = new Cursor(end, drops, newestMember).toBytes();
-    return new FeedQuery.Page(setting, to, entries, next, !end.equals(present), missed);
+    byte[] first =
+        entries.isEmpty() ? next : new Cursor(found.get(0).place, drops, newestMember).toBytes();
+    return new FeedQuery.Page(setting, to, entries, first, next, !end.equals(present), missed);
   }
 
   /** What a page has used of its bounds. */

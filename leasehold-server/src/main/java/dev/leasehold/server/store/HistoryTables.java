@@ -103,6 +103,9 @@ final class HistoryTables {
   void age(Age step, long shardMillis) {
     long elapsedMillis = hasMerged ? 0 : step.elapsedMillis();
     hasMerged = false;
+    // Or a quiet shard's cursors would lie before what a busy one has dropped, should they merge.
+    long nowMillis = Math.min(step.wallMillis(), shardMillis + Upkeep.LONGEST_TICK_MILLIS);
+    lastSerial = Math.max(lastSerial, firstSerialAt(nowMillis) - 1);
     allKept().forEach(table -> table.age(elapsedMillis, step.wallMillis(), shardMillis));
   }
 
@@ -119,10 +122,13 @@ final class HistoryTables {
    * protects a reader whose {@link Arrivals} are no longer kept.
    */
   long nextSerial(long member, long timeMillis) {
-    long least = Math.max(0, Math.min(timeMillis, LATEST_MILLIS)) << SERIAL_BITS_IN_MILLISECOND;
-    lastSerial = Math.max(lastSerial + 1, least);
+    lastSerial = Math.max(lastSerial + 1, firstSerialAt(timeMillis));
     arrivals.filed(member, lastSerial);
     return lastSerial;
+  }
+
+  private static long firstSerialAt(long timeMillis) {
+    return Math.max(0, Math.min(timeMillis, LATEST_MILLIS)) << SERIAL_BITS_IN_MILLISECOND;
   }
 
   void merge(HistoryTables other) {

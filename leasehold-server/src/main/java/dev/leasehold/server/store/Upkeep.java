@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's background work: it advances the horizon, and sweeps the keys for idle ones. */
 final class Upkeep {
-  private static final long LONGEST_TICK_MILLIS = 10_000;
+  static final long LONGEST_TICK_MILLIS = 10_000;
 
   /** A sweep that purges one record in this many, or more, does not pause before its next page. */
   private static final int WORTH_HURRYING = 20;

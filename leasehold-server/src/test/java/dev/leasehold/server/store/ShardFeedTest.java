@@ -175,6 +175,19 @@ class ShardFeedTest extends ThreeShards {
     assertThat(behind.wordsOf(a)).containsExactly("later");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aQuietShardsReaderIsNotToldOfWhatTheOtherDroppedBeforeAMove(int busy) {
+    new HistoryCluster(cluster).set(new HistorySetting(EVENTS, 1, 1, KEEP_MILLIS, 0)).join();
+    Key key = inSharedPart(busy);
+    publish(cluster, 1, "brief", key);
+    Reader current = new Reader(key).drain(cluster);
+    cluster.pass(KEEP_MILLIS * 5 / 4);
+    current.drain(cluster);
+    moveAll(0, 1);
+    assertThat(current.drain(cluster).misses).isZero();
+  }
+
   @Test
   void anErasedKeysEntriesLeaveReadsAndBackupsAtOnceAndThenTheStorage(@TempDir Path folder)
       throws IOException {

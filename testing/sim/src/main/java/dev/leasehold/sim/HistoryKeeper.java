@@ -30,6 +30,9 @@ final class HistoryKeeper {
   private final Set<String> unconfirmed = new TreeSet<>();
   private long keptFrom = Long.MAX_VALUE;
 
+  /** The only member that is up once the run has ended. */
+  private @Nullable Service survivor;
+
   /** If there are consumers, their feeds are turned on first, and so hold all of the history. */
   HistoryKeeper(Cluster cluster, @Nullable Consumers consumers) {
     this.consumers = consumers;
@@ -66,8 +69,7 @@ final class HistoryKeeper {
               then.run();
             }
           };
-      world
-          .pick(cluster.services)
+      (survivor != null ? survivor : world.pick(cluster.services))
           .withStore(store -> store.setHistory(on, newest -> world.after(0, confirmed)));
     }
     if (!names.isEmpty()) {
@@ -82,6 +84,7 @@ final class HistoryKeeper {
 
   /** Reads every key's history through a member, in pages of any size, and checks it. */
   void check(Service reader) {
+    survivor = reader;
     // A short run can end between a try that found its member down and the next.
     world.require(
         world.runUntil(unconfirmed::isEmpty, PATIENCE_NANOS),
