@@ -33,6 +33,18 @@ The first five were rejected on paper.
 This replaced the list of enums that a closed leaf's type declares, which went by both path and simple name in the hope that a deploy would keep one.
 A default that has no JSON now has a digest of its fields in the entry. Before, two such defaults were equal in being unknown.
 
+## What the first form skipped
+
+It took only scalars from a serializer's fields, followed a call only to the class that it names, and sampled one day in winter. Thirteen changed builds of a tester's were admitted and misread.
+
+| Gap | Rejected, on paper | Chosen |
+|---|---|---|
+| A setting that is no scalar | Refusing the codec locks out classes that 0.8.0 took. A digest of all that the serializer holds differs once a cache has an entry, so the same build would be refused | The fields that its code reads and does not change, at any depth (`HeldSettings`, `WorkingFields`). What stays closed is named in the form |
+| A call through a parent type | The class of the object in a static field depends on when one looks | The overriding methods of each class that the code makes or holds, until no more turn up. Writing code also gets those that reading code makes. The limit of 500 methods, past which nothing counted, is gone |
+| A transient field | Whole constructors change with each added field | The statements that set it up (`Initialisers`), and whole constructors only if those use a variable |
+| A zone | More samples: two zones can differ for one week | The zone's name, from the format. Three more samples only decide whether the text is the standard one |
+| An id that spells a class's name | Never taking that for a rename refuses the documented way to rename | It is no rename while the former class has another id |
+
 ## Accepting a change
 
 `@Retired` already excused a field, but for good, with its read checks, and never for a whole value. An annotation with a code would travel with the build, but needs a class to stand on.
@@ -40,11 +52,12 @@ A default that has no JSON now has a digest of its fields in the entry. Before, 
 
 ## Tests
 
-`FormsTest` compiles 35 pairs of builds that must be refused and 15 that must be admitted. Each refused one is also compiled into another package, which must change nothing.
+`FormsTest` compiles pairs of builds that must be refused and pairs that must be admitted. Each refused one is also compiled into another package, which must change nothing.
 One sample of each sort of fact is fixed in `stored.txt`. It came out the same when compiled and run on JDK 17 and on 25, and with Jackson 2.16.
 
 ## What is left
 
 - [What an earlier release never recorded](bugs/unrecorded-by-earlier-release.md).
 - A setting that the application's code fetches from outside as it runs. A unit from a file and a cipher's key from a file are the same code, and the key must be free to change.
+- An implementation that neither the writing nor the reading code makes or holds, and a `toString` that only the JDK calls.
 - A change in the meaning of a plain number, which is in no class that the codec sees.

@@ -170,6 +170,11 @@ public final class Structure {
     return Arrays.stream(fields).filter(field -> !field.isSynthetic()).toList();
   }
 
+  /** Returns all fields that can be read, also those that a compiler has added. */
+  public List<Field> readable() {
+    return List.of(fields);
+  }
+
   /** Returns the fields that must read back. */
   public List<Field> compared() {
     return List.of(compared);

@@ -197,13 +197,30 @@ record Names(SchemaEntry entry, SchemaEntry build, Pair pair) {
   void requireSameClass(Line known, Line own, String path) {
     requireNoSwap(known, own, path);
     Line subtype = build.find(pair.own(), Step.SUBTYPE, own.name());
-    if (subtype != null
-        && !known.kinds().containsAll(own.kinds())
-        && !declaresNewName(known, own.withAliases(subtype.aliases()))) {
+    if (subtype == null || known.kinds().containsAll(own.kinds())) {
+      return;
+    }
+    if (Collections.disjoint(subtype.aliases(), known.kinds())) {
+      requireNoNewId(known, own, path);
+    }
+    if (!declaresNewName(known, own.withAliases(subtype.aliases()))) {
       throw EntryMerge.refusal(
           "%s is %s in this build, and %s in an earlier one. Give a new subtype a new id. If its class only has"
               + " a new name, say names = {\"%s\", \"%3$s\"} in @JsonSubTypes.Type",
           path, String.join("", own.kinds()), Collections.min(known.kinds()), own.name());
+    }
+  }
+
+  /** However an id is spelled, its class has not been renamed if that now has a new id. */
+  private void requireNoNewId(Line known, Line own, String path) {
+    for (Line other : others(build.at(pair.own()), own).toList()) {
+      Line listed = listed(other);
+      if (known.kinds().containsAll(other.kinds())
+          && (listed == null || listed.kinds().equals(other.kinds()))) {
+        throw EntryMerge.refusal(
+            "%s is %s in this build, and in an earlier one %s, which is now <%s>. Give a new subtype a new id",
+            path, String.join("", own.kinds()), String.join("", other.kinds()), other.name());
+      }
     }
   }
 

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each case is the source of two builds of a class V, which differ where it has {@code «old¦new»}.
@@ -106,6 +107,22 @@ class FormsTest {
       Codec<?> codec = compile(side(both, side));
       assertThat(catchThrowable(() -> builds.open(codec))).as(both).isNull();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sword", "weapon"})
+  void aSubtypeNeverTakesTheIdOfOneThatIsStillThere(String id) throws Exception {
+    String both =
+        """
+        sealed interface Item {}
+        @JsonTypeName("«%1$s¦blade»") record Sword(int level) implements Item {}
+        «¦@JsonTypeName("%1$s") record Weapon(int level) implements Item {}»
+        record V(Item item) {}
+        """
+            .formatted(id);
+    builds.open(compile(side(both, 1)));
+    Codec<?> newer = compile(side(both, 2));
+    assertThatThrownBy(() -> builds.open(newer)).hasMessageContainingAll("<blade>", "a new id");
   }
 
   @Test

@@ -1,21 +1,20 @@
 package dev.leasehold.internal.codec.code;
 
 import dev.leasehold.internal.codec.Digest;
-import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.code.ClassFiles.Body;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.text.SimpleDateFormat;
-import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -36,7 +35,17 @@ import org.objectweb.asm.tree.MethodInsnNode;
  * Tables' entries hold these digests, which makes this part of a stored format.
  */
 public final class ConversionCode {
-  private static final int MAX_METHODS = 500;
+  /** A call whose code depends on the class of its object. */
+  private record VirtualCall(Class<?> owner, String name, String descriptor) {}
+
+  /** Deeper calls are followed afterwards, to spare the stack. */
+  private static final int MAX_DEPTH = 50;
+
+  /** Logs, metrics and caches decide nothing about what is stored, and are full of state. */
+  private static final Pattern BYSTANDERS =
+      Pattern.compile(
+          "(org\\.apache\\.(commons\\.logging|logging|log4j)|ch\\.qos|com\\.github\\.benmanes"
+              + "|io\\.(micrometer|prometheus|opentelemetry)|com\\.codahale)\\.");
 
   /** These are known by the names of their methods, so that an upgrade of one changes nothing. */
   private static final Pattern FRAMEWORKS =
@@ -57,14 +66,22 @@ public final class ConversionCode {
   private final Map<Body, Integer> entered = new HashMap<>();
 
   /** The classes of the objects that it is known to run on. */
-  private final List<Class<?>> receivers = new ArrayList<>();
+  private final Set<Class<?>> receivers = new LinkedHashSet<>();
+
+  /** The classes of further objects that it makes or holds. */
+  private final Set<Class<?>> made = new LinkedHashSet<>();
+
+  private final Set<VirtualCall> virtualCalls = new LinkedHashSet<>();
+  private final Set<Field> initialised = new HashSet<>();
+  private final Deque<Body> postponed = new ArrayDeque<>();
 
   private final Set<Class<?>> classes = new LinkedHashSet<>();
   private final Set<Field> fields = new LinkedHashSet<>();
 
-  /** What a handler assigns as it runs is a cache or a counter, and no setting. */
-  private final Set<Field> assigned = new HashSet<>();
+  private final WorkingFields working;
 
+  private List<Object> held = List.of();
+  private int depth;
   private long digest;
   private boolean usesMapper;
   private boolean usesPositions;
@@ -72,48 +89,167 @@ public final class ConversionCode {
 
   private ConversionCode(ClassFiles files) {
     this.files = files;
+    working = new WorkingFields(files);
   }
 
   /** Takes a getter, a setter or a creator of a class. */
   public static ConversionCode of(ClassFiles files, Class<?> type, Executable method) {
+    return of(files, type, method, List.of());
+  }
+
+  /** Takes a getter, which may be given any object that the code which reads has made. */
+  public static ConversionCode of(
+      ClassFiles files, Class<?> type, Executable method, List<ConversionCode> reading) {
     ConversionCode code = new ConversionCode(files);
+    reading.forEach(each -> code.made.addAll(each.made));
     code.receivers.add(type);
     code.enter(files.find(type, method));
+    code.followIndirect();
     return code;
   }
 
   /** Takes a serializer or the like, with the settings that it was made with. */
   public static ConversionCode ofHandler(ClassFiles files, Object handler) {
+    return ofHandler(files, handler, List.of());
+  }
+
+  /** Takes a serializer, which may be given any object that the code which reads has made. */
+  public static ConversionCode ofHandler(
+      ClassFiles files, Object handler, List<ConversionCode> reading) {
     ConversionCode code = new ConversionCode(files);
+    reading.forEach(each -> code.made.addAll(each.made));
     Class<?> type = handler instanceof Class<?> named ? named : handler.getClass();
     code.receivers.add(type);
-    heldBy(handler, field -> Modifier.isFinal(field.getModifiers()))
-        .forEach(held -> code.receivers.add(held.getClass()));
     Stream.of(type.getDeclaredConstructors())
         .filter(constructor -> constructor.getParameterCount() == 0)
         .forEach(constructor -> code.enter(files.find(type, constructor)));
-    code.assigned.clear();
-    List<Method> methods = overridingMethods(type);
+    code.working.forget(); // So far it has only been set up.
+    List<Method> methods = overridingMethods(type, ConversionCode::isFramework);
     methods.forEach(method -> code.enter(files.find(type, method)));
     // Otherwise it leaves the work to the class of Jackson's that it extends.
     code.usesMapper |=
         methods.stream().noneMatch(each -> each.getName().matches("(de)?serialize(Key)?|convert"));
-    if (!code.encrypts) { // A cipher's key may be rotated.
-      heldBy(handler, f -> Modifier.isFinal(f.getModifiers()) || !code.assigned.contains(f))
-          .forEach(code::addSetting);
-    }
+    code.addSettings(handler instanceof Class ? null : handler);
     return code;
   }
 
-  private static Stream<Object> heldBy(Object handler, Predicate<Field> wanted) {
-    return Structure.of(handler.getClass()).compared().stream()
-        .filter(wanted)
-        .flatMap(field -> Stream.ofNullable(Structure.read(field, handler)));
+  /** Returns a text for what an enum's constant holds in one of the fields that this code reads. */
+  public String describe(Object setting) {
+    String text = SettingTexts.of(setting);
+    if (text != null) {
+      return text;
+    }
+    ConversionCode behind = new ConversionCode(files);
+    behind.virtualCalls.addAll(virtualCalls);
+    behind.fields.addAll(fields);
+    behind.initialised.addAll(fields);
+    entered.keySet().forEach(behind::searchForChanges);
+    behind.addSettings(setting);
+    return behind.digest();
+  }
+
+  /** Whether it puts something into a field's collection or array as it runs. */
+  public boolean fills(Field field) {
+    return working.isFilled(field);
+  }
+
+  /** Held objects bring code, which reads further fields, which hold further objects. */
+  private void addSettings(@Nullable Object holder) {
+    HeldSettings.Found found;
+    int known;
+    do {
+      followIndirect();
+      known = made.size();
+      found = new HeldSettings(fields, working).in(holder);
+      for (Object each : found.objects()) {
+        Class<?> type = each.getClass();
+        if (!isLibrary(type) && !receivers.contains(type) && made.add(type) && type.isHidden()) {
+          enterLambda(each);
+        }
+      }
+    } while (made.size() > known);
+    held = found.objects();
+    if (found.digest() != 0 && !encrypts) { // A cipher's key may be rotated.
+      add("settings " + found.digest());
+    }
+  }
+
+  private void enterLambda(Object lambda) {
+    Lambdas origin = Lambdas.around(lambda);
+    if (origin != null) {
+      origin.candidates(files).forEach(each -> visit(origin.host(), each));
+    }
+  }
+
+  /** Adds the code that no call names: overriding methods, and what sets up the fields. */
+  private void followIndirect() {
+    long before;
+    do {
+      before = digest;
+      while (!postponed.isEmpty()) {
+        walk(postponed.remove());
+      }
+      List.copyOf(fields).forEach(this::enterInitialisers);
+      for (Class<?> type : List.copyOf(made)) {
+        callbacksOf(type).forEach(method -> enterOnce(files.find(type, method)));
+        for (VirtualCall call : List.copyOf(virtualCalls)) {
+          if (call.owner.isAssignableFrom(type)) {
+            enterOnce(files.find(type, call.name, call.descriptor));
+          }
+        }
+      }
+    } while (digest != before);
+  }
+
+  private void enterInitialisers(Field field) {
+    Class<?> owner = field.getDeclaringClass();
+    if (Modifier.isStatic(field.getModifiers()) || isLibrary(owner) || !initialised.add(field)) {
+      return;
+    }
+    Initialisers found = new Initialisers(files, field);
+    Set<Long> distinct = new HashSet<>();
+    for (List<AbstractInsnNode> statement : found.statements) {
+      // A compiler copies a field's initialiser into each constructor.
+      ConversionCode alone = new ConversionCode(files);
+      alone.walk(owner, statement);
+      if (distinct.add(alone.digest)) {
+        walk(owner, statement);
+      }
+    }
+    if (found.needsConstructors) {
+      Stream.concat(Stream.of(owner), receivers.stream().flatMap(ConversionCode::withParents))
+          .filter(owner::isAssignableFrom)
+          .flatMap(type -> files.methodsOf(type).stream())
+          .filter(body -> body.code() != null && body.code().name.equals("<init>"))
+          .forEach(this::enterOnce);
+    }
+  }
+
+  /** Returns the methods through which a library may call an object, as it does a comparator. */
+  private static List<Method> callbacksOf(Class<?> type) {
+    return type.isHidden()
+        ? List.of()
+        : overridingMethods(
+            type,
+            parent ->
+                isLibrary(parent)
+                    && !List.of(Object.class, Record.class, Enum.class).contains(parent));
+  }
+
+  /** Returns the libraries' objects among its settings whose state the digest does not cover. */
+  public List<Object> undescribed() {
+    return held.stream().filter(each -> isLibrary(each.getClass())).toList();
   }
 
   /** Whether a class is the JDK's, Jackson's or another whose code is not read. */
   public static boolean isLibrary(Class<?> type) {
-    return KnownCalls.covers(type) || FRAMEWORKS.matcher(type.getName()).lookingAt();
+    return KnownCalls.covers(type)
+        || isFramework(type)
+        || BYSTANDERS.matcher(type.getName()).lookingAt();
+  }
+
+  private static boolean isFramework(Class<?> type) {
+    return FRAMEWORKS.matcher(type.getName()).lookingAt();
   }
 
   public String digest() {
@@ -139,11 +275,14 @@ public final class ConversionCode {
     return fields;
   }
 
-  private static List<Method> overridingMethods(Class<?> type) {
+  private static List<Method> overridingMethods(Class<?> type, Predicate<Class<?>> isCaller) {
+    if (withParents(type).noneMatch(isCaller)) {
+      return List.of();
+    }
     List<Method> all = withParents(type).flatMap(c -> Stream.of(c.getDeclaredMethods())).toList();
     List<String> called =
         all.stream()
-            .filter(method -> FRAMEWORKS.matcher(method.getDeclaringClass().getName()).lookingAt())
+            .filter(method -> isCaller.test(method.getDeclaringClass()))
             .map(Method::getName)
             .toList();
     return all.stream()
@@ -163,32 +302,45 @@ public final class ConversionCode {
             .flatMap(ConversionCode::withParents));
   }
 
-  private void addSetting(Object setting) {
-    if (setting instanceof DateTimeFormatter format) {
-      add(format + " " + format.getZone());
-    } else if (setting instanceof SimpleDateFormat format) {
-      add(format.toPattern() + " " + format.getTimeZone().getID());
-    } else if (Structure.of(setting.getClass()).kind == Structure.Kind.SCALAR) {
-      add(setting.toString());
-    }
-  }
-
   private void add(String word) {
     digest = Digest.mix(digest, Digest.ofText(word));
   }
 
+  private void enterOnce(@Nullable Body body) {
+    if (body != null && !entered.containsKey(body)) {
+      enter(body);
+    }
+  }
+
   private void enter(@Nullable Body body) {
-    if (body == null || entered.size() > MAX_METHODS) {
+    if (body == null) {
       usesMapper = true;
       usesPositions = true;
     } else if (body.code() != null) {
       Integer earlier = entered.putIfAbsent(body, entered.size());
       if (earlier != null) {
         add("again " + earlier);
+      } else if (depth < MAX_DEPTH) {
+        walk(body);
       } else {
-        Instructions.walk(body.owner(), body.code(), this::add, each -> visit(body.owner(), each));
+        postponed.add(body);
       }
     }
+  }
+
+  private void searchForChanges(Body body) {
+    working.search(body.owner(), Objects.requireNonNull(body.code()));
+  }
+
+  private void walk(Body body) {
+    searchForChanges(body);
+    walk(body.owner(), Objects.requireNonNull(body.code()).instructions);
+  }
+
+  private void walk(Class<?> owner, Iterable<AbstractInsnNode> code) {
+    depth++;
+    Instructions.walk(owner, code, this::add, each -> visit(owner, each));
+    depth--;
   }
 
   private void visit(Class<?> user, AbstractInsnNode instruction) {
@@ -203,9 +355,7 @@ public final class ConversionCode {
     } else if (instruction instanceof FieldInsnNode access) {
       add(access.name);
       Field field = ClassFiles.field(user, access);
-      if (field != null && access.getOpcode() == Opcodes.PUTFIELD) {
-        assigned.add(field);
-      } else if (field != null) {
+      if (field != null && access.getOpcode() != Opcodes.PUTFIELD) {
         access(field);
       }
     }
@@ -220,11 +370,7 @@ public final class ConversionCode {
     } else if (constant instanceof Type type && type.getSort() == Type.OBJECT) {
       Stream.ofNullable(ClassFiles.load(user, type.getInternalName())).forEach(classes::add);
     } else if (constant instanceof String || constant instanceof Number) {
-      // JDKs print some fractions with different digits.
-      add(
-          constant instanceof Double || constant instanceof Float
-              ? Double.toHexString(((Number) constant).doubleValue())
-              : constant.toString());
+      add(Objects.requireNonNull(SettingTexts.of(constant)));
     }
   }
 
@@ -247,6 +393,13 @@ public final class ConversionCode {
     if (!isVirtual || owner.isEnum()) {
       classes.add(owner);
     }
+    if (isVirtual) {
+      virtualCalls.add(new VirtualCall(owner, name, descriptor));
+    } else if (name.equals("<init>")
+        && !isLibrary(owner)
+        && receivers.stream().noneMatch(owner::isAssignableFrom)) {
+      made.add(owner);
+    }
     Body body = files.find(owner, name, descriptor);
     Class<?> declaring = body == null ? owner : body.owner();
     if (isLibrary(declaring) || (owner.isEnum() && name.matches("values|valueOf|getEntries"))) {
@@ -254,7 +407,7 @@ public final class ConversionCode {
       usesPositions |= BY_POSITION.matcher(name).matches();
       encrypts |= declaring.getName().startsWith("javax.crypto.");
       usesMapper |=
-          FRAMEWORKS.matcher(declaring.getName()).lookingAt()
+          isFramework(declaring)
               && !TOKENS_ONLY.matcher(declaring.getSimpleName() + "#" + name).matches();
     } else if (isVirtual) {
       targetsOf(owner).forEach(target -> enter(files.find(target, name, descriptor)));

@@ -21,7 +21,6 @@ import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.LookupSwitchInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
-import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TableSwitchInsnNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
@@ -47,11 +46,11 @@ final class Instructions {
   /** Passes on in order those that refer to something, and each of the others as a word. */
   static void walk(
       Class<?> owner,
-      MethodNode method,
+      Iterable<AbstractInsnNode> code,
       Consumer<String> words,
       Consumer<AbstractInsnNode> references) {
     Instructions all = new Instructions(owner);
-    method.instructions.forEach(all::take);
+    code.forEach(all::take);
     for (AbstractInsnNode each : all.kept) {
       if (each instanceof LabelNode label) {
         all.labels.getOrDefault(label, Set.of()).forEach(words);

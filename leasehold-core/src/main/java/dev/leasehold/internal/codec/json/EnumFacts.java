@@ -55,8 +55,10 @@ final class EnumFacts {
                     && field.trySetAccessible()
                 ? Structure.read(field, constants[i])
                 : null;
-        if (held != null && Structure.of(held.getClass()).kind == Structure.Kind.SCALAR) {
-          facts.put(part + " (" + field.getName() + " of " + name + ")", held.toString());
+        if (held != null
+            && (Structure.of(held.getClass()).kind == Structure.Kind.SCALAR
+                || !code.fills(field))) {
+          facts.put(part + " (" + field.getName() + " of " + name + ")", code.describe(held));
         }
       }
     }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
@@ -26,6 +27,7 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -35,6 +37,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds one {@link Form}. It follows a declared type through all that it can hold, and stops only
@@ -136,12 +139,14 @@ final class FormSurvey {
     Method getter = property.getter;
     if (getter != null) {
       Class<?> holder = property.holder;
-      ConversionCode writing = ConversionCode.of(files, holder, getter);
+      List<ConversionCode> reading =
+          Stream.ofNullable(property.setterMethod)
+              .map(setter -> ConversionCode.of(files, holder, setter))
+              .toList();
+      ConversionCode writing = ConversionCode.of(files, holder, getter, reading);
       code("getter", writing, at);
       enums(writing, property.backing.stream().map(this::typeOf).toList(), at);
-      if (property.setterMethod != null) {
-        code("setter", ConversionCode.of(files, holder, property.setterMethod), at);
-      }
+      reading.forEach(setter -> code("setter", setter, at));
     }
     BeanProperty read = property.site.read();
     if (read != null && property.placement == Property.Placement.NAMED) {
@@ -259,9 +264,14 @@ final class FormSurvey {
 
   /** Notes the application's handlers of a type. Returns where that type stands behind them. */
   private At handlers(Handlers handlers, JavaType type, Site site, At at) throws IOException {
+    List<ConversionCode> reading =
+        handlers.own().stream()
+            .filter(handlers.reading()::contains)
+            .map(handler -> ConversionCode.ofHandler(files, handler))
+            .toList();
     for (Object handler : handlers.own()) {
-      ConversionCode code = ConversionCode.ofHandler(files, handler);
       boolean writes = handlers.writing().contains(handler);
+      ConversionCode code = ConversionCode.ofHandler(files, handler, writes ? reading : List.of());
       code(writes ? "serializer" : "deserializer", code, at);
       if (writes) {
         enums(code, List.of(type), at);
@@ -284,6 +294,13 @@ final class FormSurvey {
 
   private void code(String role, ConversionCode code, At at) {
     open(at.part).add(role + " " + code.digest());
+    for (Object held : code.undescribed()) {
+      if (held instanceof ObjectMapper own) {
+        Declarations.settingsOf(own).forEach(each -> open(at.part).add("own mapper's " + each));
+      } else {
+        open(at.part).add("unchecked state in its " + role);
+      }
+    }
     if (!code.usesMapper() || !met.add(code.digest())) {
       return;
     }
@@ -362,12 +379,15 @@ final class FormSurvey {
 
   /** Takes a method whose result is stored for its whole object, and the creators that undo it. */
   private void converting(JavaType type, Method method, String role, At at) {
-    ConversionCode writing = ConversionCode.of(files, type.getRawClass(), method);
+    List<ConversionCode> reading =
+        Handlers.creatorsOf(shapes(at), type, method.getReturnType()).stream()
+            .map(creator -> ConversionCode.of(files, type.getRawClass(), creator))
+            .sorted(Comparator.comparing(ConversionCode::digest))
+            .toList();
+    ConversionCode writing = ConversionCode.of(files, type.getRawClass(), method, reading);
     code(role, writing, at);
     enums(writing, List.of(type), at);
-    for (Executable creator : Handlers.creatorsOf(shapes(at), type, method.getReturnType())) {
-      code("creator", ConversionCode.of(files, type.getRawClass(), creator), at);
-    }
+    reading.forEach(creator -> code("creator", creator, at));
   }
 
   private void object(JavaType type, Site site, BeanSerializerBase bean, At at) throws IOException {

@@ -11,6 +11,7 @@ import dev.leasehold.internal.codec.json.MapperShapes.Site;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.text.SimpleDateFormat;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,6 +21,7 @@ import java.time.Period;
 import java.time.Year;
 import java.time.YearMonth;
 import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Calendar;
@@ -27,6 +29,8 @@ import java.util.Date;
 import java.util.GregorianCalendar;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TimeZone;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +41,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeafSamples {
   private static final ZonedDateTime TIME = ZonedDateTime.parse("2001-02-03T16:05:06.789Z");
+
+  /** A zone may agree with UTC only in winter, or only in some years. */
+  private static final List<ZonedDateTime> OTHER_TIMES =
+      List.of(TIME.plusMonths(5), TIME.plusYears(20), TIME.plusYears(20).plusMonths(5));
 
   private LeafSamples() {}
 
@@ -51,26 +59,30 @@ final class LeafSamples {
   }
 
   private static @Nullable Object sampleOf(Class<?> type) {
+    return sampleOf(type, TIME);
+  }
+
+  private static @Nullable Object sampleOf(Class<?> type, ZonedDateTime time) {
     // Jackson prints a java.sql.Time in each JVM's own zone, and reads it there too.
     if (Date.class.isAssignableFrom(type) && !type.getName().equals("java.sql.Time")) {
       try {
-        return type.getConstructor(long.class).newInstance(TIME.toInstant().toEpochMilli());
+        return type.getConstructor(long.class).newInstance(time.toInstant().toEpochMilli());
       } catch (ReflectiveOperationException isAnotherSubclass) {
         return null;
       }
     }
     return Stream.of(
-            TIME,
-            TIME.toInstant(),
-            TIME.toOffsetDateTime(),
-            TIME.toOffsetDateTime().toOffsetTime(),
-            TIME.toLocalDateTime(),
-            TIME.toLocalDate(),
-            TIME.toLocalTime(),
-            Year.from(TIME),
-            YearMonth.from(TIME),
-            MonthDay.from(TIME),
-            GregorianCalendar.from(TIME),
+            time,
+            time.toInstant(),
+            time.toOffsetDateTime(),
+            time.toOffsetDateTime().toOffsetTime(),
+            time.toLocalDateTime(),
+            time.toLocalDate(),
+            time.toLocalTime(),
+            Year.from(time),
+            YearMonth.from(time),
+            MonthDay.from(time),
+            GregorianCalendar.from(time),
             Duration.parse("PT49H2M3.456S"),
             Period.of(1, 2, 3),
             (byte) 100,
@@ -106,12 +118,18 @@ final class LeafSamples {
             ? Conversions.of(shapes.binding, new OpenedWriter(output), null, site)
             : Conversions.of(shapes.binding, type, site);
     Node written = shapes.binding.trace(leaf, sample, Map.of());
-    if (spells(written.text, sample)) {
+    boolean isStandard = spells(written.text, sample, TIME);
+    for (ZonedDateTime time : OTHER_TIMES) {
+      Object other = Objects.requireNonNull(sampleOf(raw, time));
+      isStandard &= spells(shapes.binding.trace(leaf, other, Map.of()).text, other, time);
+    }
+    if (isStandard) {
       return List.of();
     }
     JsonFormat.Value format = Conversions.formatOf(mapper, type, site);
     if (isInstant(raw) && written.kind == Node.Kind.TEXT && !format.hasTimeZone()) {
       facts.addAll(Declarations.zone(mapper.getSerializationConfig().getTimeZone()));
+      facts.addAll(zonesOfFormats(mapper, raw, shapes.serializerOf(type, site)));
     }
     facts.add("like " + steady(written.isScalar() ? written.text : written.toJson(), sample));
     return facts;
@@ -122,9 +140,46 @@ final class LeafSamples {
     if (sample == null) {
       return List.of();
     }
-    Shape map = shapes.mapKeyedBy(type.getRawClass());
-    String text = shapes.binding.trace(map, Map.of(sample, "a"), Map.of()).children.get(0).name;
-    return spells(text, sample) ? List.of() : List.of("keys like " + steady(text, sample));
+    Class<?> raw = type.getRawClass();
+    String text = keyOf(shapes, raw, sample);
+    boolean isStandard = spells(text, sample, TIME);
+    for (ZonedDateTime time : OTHER_TIMES) {
+      Object other = Objects.requireNonNull(sampleOf(raw, time));
+      isStandard &= spells(keyOf(shapes, raw, other), other, time);
+    }
+    if (isStandard) {
+      return List.of();
+    }
+    List<String> facts = new ArrayList<>(List.of("keys like " + steady(text, sample)));
+    Object writer = shapes.provider.findKeySerializer(type, null);
+    facts.addAll(zonesOfFormats(shapes.binding.mapper, raw, writer));
+    return facts;
+  }
+
+  private static String keyOf(MapperShapes shapes, Class<?> type, Object key) throws IOException {
+    Shape map = shapes.mapKeyedBy(type);
+    return shapes.binding.trace(map, Map.of(key, "a"), Map.of()).children.get(0).name;
+  }
+
+  /** A format has a zone of its own, which no number of samples would tell from all others. */
+  private static List<String> zonesOfFormats(ObjectMapper mapper, Class<?> type, Object writer) {
+    List<Object> formats = new ArrayList<>();
+    Structure.of(writer.getClass()).declared().stream()
+        .flatMap(field -> Stream.ofNullable(Structure.read(field, writer)))
+        .forEach(formats::add);
+    if ((Date.class.isAssignableFrom(type) || Calendar.class.isAssignableFrom(type))
+        && formats.stream().noneMatch(SimpleDateFormat.class::isInstance)) {
+      formats.add(mapper.getSerializationConfig().getDateFormat());
+    }
+    List<String> facts = new ArrayList<>();
+    for (Object each : formats) {
+      if (each instanceof SimpleDateFormat format) {
+        facts.addAll(Declarations.zone(format.getTimeZone()));
+      } else if (each instanceof DateTimeFormatter format && format.getZone() != null) {
+        facts.addAll(Declarations.zone(TimeZone.getTimeZone(format.getZone())));
+      }
+    }
+    return facts;
   }
 
   /** Returns where the classes that numbers and arrays read as are not the library's choice. */
@@ -140,13 +195,13 @@ final class LeafSamples {
   }
 
   /** Whether a text is the standard one, which means the same to every reader. */
-  private static boolean spells(String text, Object sample) {
+  private static boolean spells(String text, Object sample, ZonedDateTime time) {
     if (sample instanceof byte[] bytes) {
       return text.equals(Base64.getEncoder().encodeToString(bytes));
     }
     try {
       return isInstant(sample.getClass())
-          ? ZonedDateTime.parse(text).isEqual(TIME)
+          ? ZonedDateTime.parse(text).isEqual(time)
           : text.equals(sample.toString());
     } catch (DateTimeException hasAnotherFormat) {
       return false;
