@@ -35,7 +35,7 @@ A default that has no JSON now has a digest of its fields in the entry. Before, 
 
 ## What the first form skipped
 
-It took only scalars from a serializer's fields, followed a call only to the class that it names, and sampled one day in winter. Thirteen changed builds of a tester's were admitted and misread.
+It took only scalars from a serializer's fields, followed a call only to the class that it names, and sampled one day in winter. Fifteen changed builds of a tester's were admitted and misread.
 
 | Gap | Rejected, on paper | Chosen |
 |---|---|---|
@@ -44,6 +44,8 @@ It took only scalars from a serializer's fields, followed a call only to the cla
 | A transient field | Whole constructors change with each added field | The statements that set it up (`Initialisers`), and whole constructors only if those use a variable |
 | A zone | More samples: two zones can differ for one week | The zone's name, from the format. Three more samples only decide whether the text is the standard one |
 | An id that spells a class's name | Never taking that for a rename refuses the documented way to rename | It is no rename while the former class has another id |
+
+A `@JsonFormat` on a list gave its elements a shape that the entry knew but `LeafCheck` did not. So new code could change what a missing field stood for, and an unset new field counted as unknown. It now knows those shapes too.
 
 ## Accepting a change
 

@@ -30,6 +30,7 @@ import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.Value;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,13 @@ class FieldsInLeavesTest {
 
   record Chain<T>(@JsonSerialize(as = List.class) List<T> held) {}
 
+  record Formatted<T>(
+      @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY) List<T> held) {}
+
+  static final class Merged<T> {
+    @JsonMerge public List<T> held = new ArrayList<>();
+  }
+
   record Typed<T>(
       @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
           List<T> held) {}
@@ -94,6 +102,8 @@ class FieldsInLeavesTest {
         Arguments.of(Beside.class, "{'held':%s,'kind':'Item'}", "$.held<Item>.wear"),
         Arguments.of(Hand.class, "{'held':%s}", "$.held.wear"),
         Arguments.of(Chain.class, "{'held':[%s]}", "$.held[].wear"),
+        Arguments.of(Formatted.class, "{'held':[%s]}", "$.held[].wear"),
+        Arguments.of(Merged.class, "{'held':[%s]}", "$.held[].wear"),
         Arguments.of(Typed.class, "{'held':[{'Item':%s}]}", "$.held[]<Item>.wear"));
   }
 
@@ -117,6 +127,60 @@ class FieldsInLeavesTest {
     assertThat(text(new StoredFields(builds.entry, set).without(path))).isEqualTo(without);
     assertThatThrownBy(() -> builds.open(codecOf(holder, Battered.class)))
         .hasMessageContaining(path);
+  }
+
+  interface Sparse {
+    @JsonTypeName("Item")
+    @JsonInclude(NON_DEFAULT)
+    record Item(String name, long wear) {}
+  }
+
+  interface Weathered {
+    @JsonTypeName("Item")
+    record Item(String name, long wear) {
+      public Item {
+        if (wear == 0 && "axe".equals(name)) {
+          wear = 9;
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("holders")
+  void newCodeNeverChangesWhatAMissingFieldStoodForThere(
+      Class<?> holder, String form, String path) {
+    Builds builds = Builds.of();
+    builds.open(codecOf(holder, Sparse.Item.class));
+    Codec<Object> newer = builds.open(codecOf(holder, Weathered.Item.class));
+    Value stored = Value.of(json(form.formatted("{'name':'axe'}")));
+    assertThatThrownBy(() -> stored.decodeWhole(newer), path).hasMessageContaining("wear");
+  }
+
+  static class Same<T> extends StdConverter<List<T>, List<T>> {
+    @Override
+    public List<T> convert(List<T> items) {
+      return items;
+    }
+  }
+
+  static final class SameItems extends Same<Item> {}
+
+  static final class SameWorn extends Same<Worn> {}
+
+  record ConvertedItems(
+      @JsonSerialize(converter = SameItems.class) @JsonDeserialize(converter = SameItems.class)
+          List<Item> held) {}
+
+  record ConvertedWorn(
+      @JsonSerialize(converter = SameWorn.class) @JsonDeserialize(converter = SameWorn.class)
+          List<Worn> held) {}
+
+  @Test
+  void aFieldIsAddedInAConvertedList() {
+    Builds builds = Builds.of(ConvertedItems.class, ConvertedWorn.class);
+    assertThat(builds.rewrite(ConvertedItems.class, "{'held':[{'name':'axe','wear':0}]}"))
+        .isEqualTo("{'held':[{'name':'axe'}]}");
   }
 
   /** Only Jackson's reading of the whole class can skip a null. */

@@ -47,7 +47,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +128,7 @@ final class BeanShapes {
     shape.isOnlyOutline = true;
     shapes.rules.apply(shape);
     shapes.later.addAll(later);
-    shapes.binding.outlined.computeIfAbsent(raw, unused -> new CopyOnWriteArrayList<>()).add(shape);
+    shapes.binding.addOutline(shape);
     return shape;
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,10 @@ abstract class Binding {
   private volatile @Nullable Set<FieldDefault> listed;
 
   abstract Shape root();
+
+  void addOutline(ObjectShape shape) {
+    outlined.computeIfAbsent(shape.type, unused -> new CopyOnWriteArrayList<>()).add(shape);
+  }
 
   /** Returns that of the whole value. */
   Form form() {

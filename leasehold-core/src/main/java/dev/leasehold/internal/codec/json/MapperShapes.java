@@ -393,6 +393,9 @@ final class MapperShapes {
       objects.put(key, known);
       if (!variant) {
         known.ifPresent(shape -> binding.objects.put(shape.type, shape));
+      } else {
+        // Jackson reads such an object by itself if its list is a leaf.
+        known.ifPresent(binding::addOutline);
       }
     }
     return known.orElse(null);
