@@ -18,11 +18,12 @@ If a deploy can change the form, the receipt also has a *proof* of 8 bytes: 32 b
 | Another time, procedure or key | Reused |
 | The same form | Reused. If the application's code writes any part, the state must differ too |
 | This form less up to three neighbouring fields of one class | Reused if the other fields differ, and otherwise a retry |
-| Any other form | A retry |
+| Any other form | A retry if the state is the same. Otherwise as in the next row |
 | No form, or no proof where one is needed, since an earlier release had a hand in it | A retry if one of its sums is this argument's without some fields, or under its aliases. Otherwise it hears the first outcome with no result, as after `erase` |
 
 The form (`ArgumentForm`) is a digest of a JSON type's names, order, kinds, constants and defaults, and of its mapper's settings. It has the JDK's and Jackson's versions if the type has a fraction, a map or a converted leaf.
-Where the application's code writes a part, it has the class files that this code reaches. The plain codecs and Protocol Buffers have one form for ever.
+Where the application's code writes a part, it has the class files that this code reaches. It also has each constructor, setter and factory of the class that does more with a field than store what it is given (`FillingCode`).
+The plain codecs and Protocol Buffers have one form for ever.
 A fact too many in the form costs only the detection of a reused id across that deploy. In a lasting form, a mistake either way was a wrong answer.
 
 Some bytes differ within one build: a cipher's, a hashed order that a getter shows, or whatever follows a setting, such as a key that has been changed. The state covers all of those.
@@ -38,13 +39,19 @@ Some bytes differ within one build: a cipher's, a hashed order that a getter sho
 | The proof as a second receipt, under a derived id | No store changes, but PostgreSQL would insert two rows for one |
 | A sum of the texts and numbers alone, with no names | One more guess: a removed or a derived field changes it. |
 | Withhold the result whenever the forms differ | No request passes for another, but a correct program loses its result to a renamed field, which 0.7.2 gave it |
+| Take any call in another form for the retry | Built first. An order for 5 got the result of one for 1, after a deploy that only added two fields |
+| Leave constructors out of the form | Built first. A constructor that began to put a name in lower case made a true retry "reused" |
+| The whole class file in the form | Every added field would hide a reuse |
 | Give the result of any earlier release's receipt | It records no procedure, so a refund could return what a charge had |
 | **The form's digest, and the narrower forms tried by the caller** | Chosen |
 
 ## What it costs
 
-- Another request of the same procedure, on the same keys, under the same name and time, passes for the retry if a deploy between them has changed the form other than by adding fields. It does not run.
-  0.7.2 noticed more of these. With a changed default no design can: the true retry and the other request are the same object (`ReuseAfterChangedClassPassesAsRetry`).
+- A true retry hears "already applied", with no result, if neither its state nor a narrower form matches: after a renamed constant, a changed default or constructor, or some added fields whose default is not null or 0.
+  0.8.0 gave some of these their result. With a changed default no design can tell: the true retry and another request are the same object.
+- What a call puts into a field that the first build lacked is not compared.
+- Code outside the argument's class, such as a builder, counts as the caller's. If it makes another argument, that is another request.
+- Each write of a JSON argument under an id decodes it once, for the state's digest. That has not been measured.
 - Two canonical sums have 28 bits, where plain arguments had 32.
 - An argument with a part that reflection cannot read has no digest of its state, and goes by its bytes.
 

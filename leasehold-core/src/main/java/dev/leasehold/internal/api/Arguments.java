@@ -1,6 +1,7 @@
 package dev.leasehold.internal.api;
 
 import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
 import dev.leasehold.internal.call.EarlierReceipt.Verdict;
 import dev.leasehold.internal.codec.ArgumentForm;
 import dev.leasehold.internal.codec.Digest;
@@ -44,8 +45,8 @@ record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values
 
   /**
    * Returns the rest of what a receipt keeps, or 0 if the fingerprint will do. The high half is a
-   * digest of the call. The low half is one of the arguments' Java state, if the application's code
-   * writes their bytes: those may follow a hashed order, the time or a setting.
+   * digest of the call. The low half is one of the arguments' Java state, which outlasts many
+   * changes of form, and bytes that follow a hashed order, the time or a setting.
    */
   long proof() {
     return hadOtherForms()
@@ -66,7 +67,7 @@ record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values
       List<List<Value>> shared = earlierBytes(form -> markOf(form) == first.digest(), false);
       if (!shared.contains(List.of())) {
         return anyMatches(stored, shared, List.of()) ? Verdict.RETRY : inSameForm(proof);
-      } else if (proof != 0) {
+      } else if (proof != 0 && (int) proof == stateDigest()) {
         return Verdict.RETRY;
       }
     }
@@ -99,15 +100,19 @@ record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values
 
   private int stateDigest() {
     long state = 0;
-    for (Value value : form().runsCode() ? values : List.<Value>of()) {
-      state =
-          Digest.mix(
-              state,
-              value
-                  .digestOfState(codec)
-                  .orElseGet(() -> checksum(List.of(value.canonical(codec)))));
+    for (Value value : values) {
+      state = Digest.mix(state, stateOf(value));
     }
     return (int) state;
+  }
+
+  private long stateOf(Value value) {
+    try {
+      return value.digestOfState(codec).orElseGet(() -> checksum(List.of(value.canonical(codec))));
+    } catch (CodecException unreadable) {
+      // Whoever needs the argument reports that.
+      return checksum(List.of(value));
+    }
   }
 
   /** Covers what no form changes, and is never 0. */

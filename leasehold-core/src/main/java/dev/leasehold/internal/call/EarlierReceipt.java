@@ -24,9 +24,9 @@ public final class EarlierReceipt {
   public enum Verdict {
     /** It is another request. */
     OTHER,
-    /** It is the same call on the same keys, and nothing shows that its arguments are others. */
+    /** It is the same call on the same keys, and a digest of its arguments matches. */
     RETRY,
-    /** Nothing, since an earlier release made the receipt, or stored it without its proof. */
+    /** Nothing, since another build or an earlier release made the receipt in another form. */
     UNCOMPARED
   }
 

@@ -40,6 +40,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -325,7 +326,9 @@ class ArgumentsTest {
   void neitherTheOrderOfFieldsNorAStoredGetterMakesAnotherRequest() {
     Arguments before = of(new CountFirst(2, "axe", List.of(new ItemFirst(null, "bow", 1))));
     List<CountFirst> extras = List.of(new CountFirst(1, "bow", null));
-    assertThat(isRetry(before, of(new ItemFirst(extras, "axe", 2)))).isTrue();
+    List<ItemFirst> same = List.of(new ItemFirst(null, "bow", 1));
+    assertThat(isRetry(before, of(new Later.CountFirst(same, "axe", 2)))).isTrue();
+    requireUncompared(before, of(new ItemFirst(extras, "axe", 2)));
     requireAllDiffer(
         of(new ItemFirst(extras, "axe", 2)),
         of(new ItemFirst(extras, "axe", 1)),
@@ -421,7 +424,7 @@ class ArgumentsTest {
   void aFieldThatTellsSubtypesApartCountsThoughItIsUnset() {
     Codec<Deal> deals = Codecs.json(Deal.class);
     requireAllDiffer(of(deals, new Buy()), of(deals, new Sell()));
-    assertThat(isRetry(of(deals, new Buy()), of(new Typed("buy")))).isTrue();
+    requireUncompared(of(deals, new Buy()), of(new Typed("buy")));
   }
 
   static class Gem {
@@ -462,7 +465,7 @@ class ArgumentsTest {
   @Test
   void theElementsOfAMapThatIsShownAsAListMayGainAField() {
     Arguments before = filled(new OldPouch(), Gem::new, "Aa", "BB");
-    assertThat(isRetry(before, filled(new NewPouch(), CutGem::new, "BB", "Aa"))).isTrue();
+    requireUncompared(before, filled(new NewPouch(), CutGem::new, "BB", "Aa"));
     requireAllDiffer(
         filled(new NewPouch(), CutGem::new, "BB", "Aa"),
         filled(new NewPouch(), CutGem::new, "BB", "C"));
@@ -509,7 +512,7 @@ class ArgumentsTest {
 
   @Test
   void aClassThatIsStoredAsAnArrayMayGainALastField() {
-    assertThat(isRetry(of(new Flat(1, 0)), of(new Solid(1, 0, 0)))).isTrue();
+    assertThat(isRetry(of(new Flat(1, 0)), of(new Later.Flat(1, 0, 0)))).isTrue();
     requireAllDiffer(of(new Solid(1, 0, 0)), of(new Solid(0, 1, 0)), of(new Solid(1, 0, 1)));
   }
 
@@ -524,7 +527,7 @@ class ArgumentsTest {
   void thatLastFieldMayDefaultToAnObject() {
     Marked marked = new Marked();
     marked.x = 1;
-    assertThat(isRetry(of(new Flat(1, 0)), of(marked))).isTrue();
+    requireUncompared(of(new Flat(1, 0)), of(marked));
   }
 
   static final class TaggedGem extends Gem {
@@ -538,20 +541,36 @@ class ArgumentsTest {
 
   record Odds(double value) {}
 
-  record Digits(@JsonSerialize(using = AsNumber.class) String value) {}
+  /** The same classes in another build. */
+  static final class Later {
+    record CountFirst(List<ItemFirst> extras, String item, int count) {
+      @JsonProperty
+      String getLabel() {
+        return count + " " + item;
+      }
+    }
 
-  static final class AsNumber extends JsonSerializer<String> {
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    record Flat(int x, int y, int z) {}
+
+    record Odds(@JsonSerialize(using = AsNumber.class) double value) {}
+  }
+
+  static final class AsNumber extends JsonSerializer<Double> {
     @Override
-    public void serialize(String digits, JsonGenerator out, SerializerProvider unused)
+    public void serialize(Double number, JsonGenerator out, SerializerProvider unused)
         throws IOException {
-      out.writeNumber(digits);
+      out.writeNumber(String.format(Locale.ROOT, "%.1E", number));
     }
   }
 
   /** JDK 17 prints this number as 1.9999999999999998E23, and later ones as 2.0E23. */
   @Test
   void aFractionIsTheSameOnEveryJdk() {
-    assertThat(isRetry(of(new Odds(Double.parseDouble("2e23"))), of(new Digits("2.0E23"))))
+    assertThat(
+            isRetry(
+                of(new Odds(Double.parseDouble("2e23"))),
+                of(new Later.Odds(Double.parseDouble("2e23")))))
         .isTrue();
     requireAllDiffer(
         of(new Odds(Double.parseDouble("2e23"))),
@@ -610,8 +629,11 @@ class ArgumentsTest {
             of(new Charge(NewMoney.GOLD, 5, "only this build has a note")),
             of(new CheckedPrice(NewMoney.GOLD, 5, null)));
     for (Arguments first : builds) {
-      assertThat(builds).allMatch(retry -> isRetry(first, retry));
+      assertThat(builds)
+          .noneMatch(retry -> verdict(first.fingerprint(), first.proof(), retry) == Verdict.OTHER);
     }
+    requireUncompared(builds.get(0), builds.get(1));
+    assertThat(builds.subList(3, 5)).allMatch(retry -> isRetry(builds.get(1), retry));
   }
 
   @Test
@@ -620,6 +642,68 @@ class ArgumentsTest {
     requireAllDiffer(first, of(new Charge(NewMoney.GOLD, 6, null)));
     requireAllDiffer(first, of(new Charge(NewMoney.GEM, 5, "note")));
     requireAllDiffer(first, of(new CheckedPrice(NewMoney.GOLD, 6, null)));
+  }
+
+  static final class Plain {
+    record Sale(int count, String buyer) {}
+
+    static final class Ticket {
+      public String buyer;
+
+      public void setBuyer(String given) {
+        buyer = given;
+      }
+    }
+  }
+
+  static final class Included {
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Sale(int count, String buyer, String note) {}
+  }
+
+  static final class Apart {
+    record Sale(String note, int count, String buyer, int tip) {}
+  }
+
+  static final class Lowered {
+    record Sale(int count, String buyer) {
+      Sale {
+        buyer = buyer == null ? null : buyer.toLowerCase(Locale.ROOT);
+      }
+    }
+
+    static final class Ticket {
+      public String buyer;
+
+      public void setBuyer(String given) {
+        buyer = given == null ? null : given.toLowerCase(Locale.ROOT);
+      }
+    }
+  }
+
+  @Test
+  void inAnotherFormOnlyEqualArgumentsPassForTheRetry() {
+    Arguments first = of(new Plain.Sale(1, "Ada"));
+    assertThat(isRetry(first, of(new Included.Sale(1, "Ada", null)))).isTrue();
+    assertThat(isRetry(first, of(new Apart.Sale(null, 1, "Ada", 0)))).isTrue();
+    assertThat(isRetry(of(new Apart.Sale(null, 1, "Ada", 0)), first)).isTrue();
+    requireUncompared(first, of(new Included.Sale(5, "Ada", null)));
+    requireUncompared(first, of(new Apart.Sale(null, 5, "Ada", 0)));
+    requireUncompared(of(new Apart.Sale(null, 5, "Ada", 0)), first);
+  }
+
+  @Test
+  void aChangedConstructorOrSetterProvesNoReuse() {
+    requireUncompared(of(new Plain.Sale(1, "Ada")), of(new Lowered.Sale(1, "Ada")));
+    requireUncompared(of(new Lowered.Sale(1, "Ada")), of(new Plain.Sale(1, "Ada")));
+    assertThat(isRetry(of(new Plain.Sale(1, "ada")), of(new Lowered.Sale(1, "ada")))).isTrue();
+    requireAllDiffer(of(new Lowered.Sale(1, "Ada")), of(new Lowered.Sale(5, "Ada")));
+
+    Plain.Ticket before = new Plain.Ticket();
+    Lowered.Ticket after = new Lowered.Ticket();
+    before.setBuyer("Ada");
+    after.setBuyer("Ada");
+    requireUncompared(of(before), of(after));
   }
 
   @Test
@@ -711,6 +795,10 @@ class ArgumentsTest {
 
   private static boolean isRetry(Arguments first, Arguments later) {
     return verdict(first.fingerprint(), first.proof(), later) == Verdict.RETRY;
+  }
+
+  private static void requireUncompared(Arguments first, Arguments later) {
+    assertThat(verdict(first.fingerprint(), first.proof(), later)).isEqualTo(Verdict.UNCOMPARED);
   }
 
   private static void requireAllDiffer(Arguments... requests) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.json.PackageVersion;
 import dev.leasehold.internal.codec.ArgumentForm;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Structure;
+import dev.leasehold.internal.codec.code.FillingCode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -166,6 +167,10 @@ public final class JsonArgumentForms {
       note(missing.initialJson() + " " + missing.code());
       note(Structure.isOfJdk(property.type) ? property.type.getName() : "");
       hasGetter = property.field == null;
+      if (holder != null) {
+        // The same call makes another argument once a constructor or a setter treats it otherwise.
+        digest += property.backing.stream().mapToLong(f -> FillingCode.digestFor(holder, f)).sum();
+      }
     }
     if (hasGetter && holder != null) {
       code.noteGetterOf(holder);
