@@ -1,6 +1,7 @@
 # Where a cold fleet's calls fail
 
-**The causes are found, but the cure is not in the product.** It is [a patch](cold-fleet-traced.patch) on 7ac5135c, which has not had the tests listed at the end.
+**The causes are found, but the cure is not in the product.** It is [a patch](cold-fleet-traced.patch) on ba4dca7c, which fails one test.
+The figures are of its first form, on 7ac5135c. [A review](#the-review) has changed it since.
 
 ## The problem
 
@@ -60,7 +61,7 @@ In `FullMachineTest.callersThatFillTheCoresByThemselves`, no write is answered w
 ## What else showed
 
 - **A server whose turn outlasts the timeout does not recover, in the simulation.** Give a shard's three replicas one core at 2 ms a message, and offer 600 cold reads a second: none is answered, with or without the patch.
-  Calls that time out tell their lane of no queue. The patch cuts `rpc/Window` on a late reply's queue and then stops sending, but the leader still stayed silent for over 10 s. Why was not found.
+  Calls that time out tell their lane of no queue. The first form cut `rpc/Window` on a late reply's queue and then stopped sending, but the leader still stayed silent for over 10 s. Why was not found.
 - **An overrun owner's long turn passes for silence.** `itsKeysAreReadAtTheStoreSoThatItsWritesGoOn` failed on 672ff7b3. The patch reads at the store once an owner has owed any answer for 100 ms, and waits longer for one that has reported a queue. Four seeds then passed.
 - **`SlowStoreTest.aStoreThatSuddenlyTakesMostOfTheTimeoutFailsAFewCallsAtFirst` depends on its seeds.** Four of seeds 1 to 30 failed with the old probes, and four with the new. Each lost writes that began
   just after the test's 9 s, on keys used in the first 0.3 s of slowness. We infer that a fenced key's claim and then one commit for each lap hold up its fourth write.
@@ -81,10 +82,30 @@ Six members made 750 calls a second each, on four cores that also ran tests. The
 | Admitting and routing a call | 7.1% |
 | The kernel, within all of these | 35.4% |
 
+## The review
+
+- The first form left up to 4 s between probes of a lease group that had been slow. A member's sightings go with those probes, to coordinators that listen for one second after a restart.
+  It also held back a lost call to that group for twice the reported queue. Both are mended, each with a test that the first form fails.
+- The cut of `rpc/Window` and the stop on sending are gone. They had not cured the case that they were for, and a call made during the stop set no timer.
+
+Each part was then taken out by itself:
+
+| Without | What fails |
+|---|---|
+| The pace of probes and resends | Four tests in `RpcTest`. In one, 100 calls send 300 requests |
+| The wait before a guess | 1,086 guesses are sent, in place of none |
+| Yielding to the directory's queue | 2,500 keys are asked for, where 1,250 are allowed |
+| The growing share of reads | 8,969 reads of 15,000 are answered |
+| No turn for a waiting call | 926 writes are answered, where over 2,800 are required |
+| The patience with an overrun owner, in `Peers` | Nothing in `FullMachineTest` |
+
 ## Before the patch is used
 
-An earlier base passed 1,000 seeds of the plain simulation with it, and the tests of `rpc`, `call` and `cluster`. Six tests of the simulation failed. Five of those failed without it too.
-The sixth was seed 13 with `--feed`, which ended with "no history of [t0]", and was not traced.
+- **It fails `MarketTest.separateMarketsEachHaveAHome`:** all four markets gather on one member, for 2 of seeds 1 to 12. None fails without the patch.
+  Seed 1 passes once a waiting call has its turn again and `Lane` its former timer. Why was not traced, and so few seeds do not rule out chance.
+- `Gate` goes by the shard's usual lane. By the code, a large call or a write for an owner's lane can then wait up to 134 ms for no reason.
+- `ShardOutage.isCrowded` goes by the last read's queue, however old. If the shard then pauses, a read may ask for the owner a second late.
+- The change to `Peers` needs a test, or should go.
 
-It has not had the lint, the servers' tests, `FullMachineStarvesServers`, or any lab run with faults. Its cost in failover times, in a shard's restart with two compilers, and in the rates of 16 busy members is unknown.
-The tests of the queue's cut of `rpc/Window` were not seen to fail without it.
+The first form passed the lint and the simulation's other 456 tests. The present one has run only `RpcTest`, `FullMachineTest` and `MarketTest` of the JUnit tests.
+Neither has had the servers' tests, `FullMachineStarvesServers`, or any lab run with faults. The cost in failover times, in a shard's restart with two compilers, and in the rates of 16 busy members is unknown.
