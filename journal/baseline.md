@@ -135,3 +135,115 @@ so some of the gain may be the lab's and may hold for the peer too.
 
 One pair then ran back to back on the development machine, with the new lab. Neither side held the tight limits there. Leasehold's read and write p99 were 5.7 and 18.8 at 500,000, 3.6 and 14.3 at 750,000, 2.3 and 9.2 at 1,000,000,
 and 3.3 and 14.5 at 1,250,000. PostgreSQL's were 2.8 and 11.6 at 200,000, 3.1 and 78 at 250,000, and 3.5 and 241 at 300,000; its record was not checked. So the new groups did not visibly help the peer.
+
+## 0.9.0 against 0.7.2
+
+c6fe5092 and 01d7f8f4 ran in turn, three times, with [the manual's commands](../docs/performance.md). Each used its own lab, except that 0.7.2 ran `market` under the newer one, with `--build`.
+All 24 records were checked, with no violation. Columns are in the order of the runs, and times are in ms.
+
+| | 0.7.2 | 0.9.0 | 0.7.2 | 0.9.0 | 0.7.2 | 0.9.0 |
+|---|---|---|---|---|---|---|
+| Seconds that the CPUs waited for the host | 186 | 667 | 657 | 61 | 9 | 28 |
+| `tidewater` at 300,000: read / write p99 | 8.7 / 17 | 3.9 / 11 | 25 / 63 | 7.1 / 23 | 2.8 / 8.5 | 3.1 / 9.1 |
+| At 750,000 | 177 / 446 | 8.6 / 31 | 56 / 113 | 11 / 37 | 4.0 / 14 | 4.1 / 19 |
+| At 1,500,000 | Failed | 385 / failed | 139 / 737 | 253 / 1,794 | 9.7 / 54 | 6.9 / 26 |
+| Calls that failed there | 3,073,218 | 82,861 | 620 | 14,302 | 0 | 0 |
+| `trades`: read / write p99 | 2.0 / 8.8 | 2.6 / 10 | 1.7 / 7.4 | 3.2 / 14 | 1.5 / 7.2 | 6.0 / 32 |
+| Its cores | 15.1 | 15.9 | 14.0 | 17.6 | 14.1 | 21.0 |
+| `hotbank`: p50 / p99 | 7.2 / 115 | 249 / 557 | 6.7 / 23 | 8.5 / 23 | 7.7 / 22 | 152 / 371 |
+| `market` at 1,000: p99 | 24 | 14 | 19 | 14 | 21 | 13 |
+| At 5,000 | Did 4,055 | 107 | Did 4,360 | 21 | Did 3,916 | 17 |
+| At 20,000 | | 360 | | 87 | | 109 |
+| At 40,000 | | 19 | | 21 | | 20 |
+
+**`trades` was slower in every run, and `hotbank` in two of three,** the quietest among them. Neither was profiled. The warm-ups were short, so these runs cannot tell slower code from code that takes longer to compile.
+The first version, PostgreSQL, the fleet shape and 400 or 1,000 members were not run.
+
+## The manual's figures of 0.5.0 and 0.6.0
+
+Members, servers and load share one 32-core AMD EPYC virtual machine with one disk, on OpenJDK 17. Leasehold has 2 shards of 3 replicas, and syncs every write
+on a majority. The peer is PostgreSQL 18 alone, with no replica. The checker found no violation in any run. Times are in milliseconds.
+
+Unless a section says otherwise, each side ran three times, in turn with the other, and a cell gives the range. A sweep climbs from its lowest rate
+in steps of 30 s, so its keys get warmer along the way. Only the first table is of 0.6.0. The others are of 0.5.0, whose lab did not yet start members
+with `setsid`.
+
+### Sixteen busy members
+
+    ./leasehold lab sweep tidewater --members 16 --keys 2000000 --rate 500000 --rates 500000,750000,2000000
+
+| | Calls a second | Median read | Read p99 | Median write | Write p99 | Cores |
+|---|---|---|---|---|---|---|
+| Leasehold, two runs | 500,000 | 0.18 to 0.19 | 1.4 to 1.5 | 2.5 | 5.4 to 5.9 | 19 |
+| | 750,000 | 0.19 to 0.20 | 1.1 | 2.5 | 5.6 | 22 |
+| | 2,000,000 | 0.27 to 0.28 | 3.9 to 4.6 | 4.8 to 5.4 | 17 to 22 | 26 |
+| The third, whose host withheld two cores | 500,000 | 0.23 | 3.9 | 4.4 | 14 | 20 |
+| | 750,000 | 0.25 | 3.4 | 4.6 | 15 | 22 |
+| | 2,000,000 | 0.34 | 19 | 9.1 | 79 | 25 |
+| `--backend postgres` | 200,000 | 0.67 to 0.75 | 2.01 to 2.51 | 1.7 to 2.0 | 4.2 to 5.4 | 19 |
+| | 250,000 | 0.72 to 0.78 | 2.40 to 2.75 | 1.8 to 2.0 | 5.3 to 6.0 | 20 |
+| | 300,000 | 0.79 to 0.88 | 2.45 to 3.54 | 2.0 to 2.3 | 11 to 69 | 20 to 21 |
+
+PostgreSQL's rows are from other hours on the same kind of machine. No call failed. The host matters: on a noisier one, in one run of each,
+Leasehold's read and write p99 were 3.6 and 14 at 750,000 and 3.3 and 15 at 1,250,000, and PostgreSQL's were 2.8 and 12 at 200,000.
+A member's engine is one thread. Once it is over half busy it polls for messages, and so keeps a whole core.
+
+### The fleet shape
+
+Each of 128 members makes 750 calls a second, so hardly any message shares a batch or a wake-up.
+
+    ./leasehold lab sweep tidewater --members 128 --keys 640000 --rate 96000 --cold --warm-up 120 --rates 96000
+
+| Once warm | Cores | Median read | Read p99 | Median write | Write p99 |
+|---|---|---|---|---|---|
+| Leasehold | 15.8 to 16.3 | 0.15 to 0.16 | 1.1 | 2.1 | 3.9 to 4.2 |
+| `--backend postgres` | 22.8 to 23.4 | 0.61 to 0.66 | 2.9 to 3.2 | 1.8 | 4.4 to 4.7 |
+
+About 3 of the cores are the load's own. Leasehold's servers take 3, and PostgreSQL 12.
+The same command first offers the full rate to 128 new JVMs, whose compilers fill the machine:
+
+| From cold | Calls that failed | No error after | Both p99s within 25 ms from |
+|---|---|---|---|
+| Leasehold | 250,000 to 370,000 | 28 to 31 s | 53 to 55 s |
+| PostgreSQL | None | | 23 to 27 s |
+
+So when a whole fleet starts on busy machines, [let its players in gradually](../docs/deploying.md#starting-a-whole-fleet).
+
+### Other workloads
+
+In `trades` half of the writes are transfers. In `hotbank`, all calls are transfers into one key; it had 200,000 keys, and steps of 10 s.
+
+    ./leasehold lab sweep trades --members 16 --keys 2000000 --rate 175000 --rates 175000,450000,700000
+
+| | Calls a second | Read p99 | Write p99 | Calls that failed |
+|---|---|---|---|---|
+| `trades` | 175,000 | 2.4 to 2.6 | 9.0 | None |
+| | 450,000 | 3.4 to 5.3 | 16 to 27 | None |
+| | 700,000 | 4.4 to 5.3 | 16 to 32 | None |
+| `trades --backend postgres` | 175,000 and 200,000 | 2.3 to 4.1 | 5.0 to 6.3 in two runs | A tenth, in the other run |
+| `hotbank` | 50,000 | | 15 to 21 | None |
+| | 75,000 | | 59 or more | None to 9% |
+
+These next are single sweeps of 16 members on 2 million keys, from before the last changes of 0.6.0.
+
+| Workload | Calls a second | Leasehold: read / write p99 | PostgreSQL |
+|---|---|---|---|
+| `logins` | 250,000 | 2.7 / 7.7 | 1.9 / 4.3 at 200,000, and 2.7 / 14 at 275,000 |
+| | 750,000, the highest tried | 4.8 / 13 | |
+| `unsticky` | 150,000 | 4.3 / 9.5 | Not run |
+| | 450,000, the highest tried | 9.9 / 19 | |
+
+### Ways to call
+
+These are 4 members at 20,000 calls a second on 200,000 keys, with one shard and 5 cores in all.
+
+| | Option of the lab | The members' cores | Median read | Median write |
+|---|---|---|---|---|
+| Futures | | 1.1 | 0.18 | 2.2 to 2.5 |
+| With TLS | `--tls` | 1.1 to 1.2 | 0.17 to 0.18 | 2.0 to 2.2 |
+| With JSON records | `--values json` | 1.2 | 0.18 to 0.19 | 2.2 to 2.5 |
+| On JDK 25 | | 1.1 to 1.2 | 0.18 to 0.19 | 2.2 to 2.5 |
+| Blocking, from platform threads | `--calls platform` | 1.9 to 2.0 | 0.32 to 0.35 | 2.5 to 2.8 |
+| Blocking, from virtual threads on JDK 25 | `--calls virtual` | 2.1 | 0.27 to 0.28 | 2.5 to 2.8 |
+
+The blocking rows include handing each call to another thread.
