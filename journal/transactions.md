@@ -68,3 +68,17 @@ transactions on it went through. A retry's id is old, so it leaves the queue for
 returned row replaced the ledger that the look-up was valid for, and the write had to look again, for ever. Only
 transactions held their key while they were away; now a look-up does too. `RequestIdTest` has the case, and times out
 without the hold.
+
+## A request for a loan that is lost
+
+A request for a loan is not sent again while its lender answers pings, and later transactions that wait for the key share it. So when a cut of 200 ms lost
+one answer, and neither side saw a connection fail, two transfers of `UnregisteredTransfersTest` timed out. A third had borrowed the same key meanwhile, and given it back.
+The fault is old. It showed once a trickle of transactions [no longer waited for their table's size](large-values.md), which changed the order of their requests.
+
+| Option | Result |
+|---|---|
+| Send the request again after a second, as other calls are | Not built. A request may rightly wait longer. Its copy would then queue behind its own loan, and the lender would void a slow run for it |
+| End the wait when a later try gets the key, and mark that by emptying the list of those that wait | Dropped on reading. A request that was answered first left its list full, so its jobs were resumed twice, and a newer request was forgotten |
+| **The same, but only whoever removes that very line ends its wait** | Chosen. The jobs share the try's loan or ask anew. If the old request's loan still comes, it goes back unused |
+
+With no later try, a lost request still costs its transactions their timeout. To mend that, the borrower must be able to ask the lender whether it still has the request.

@@ -52,11 +52,16 @@ public final class Borrower {
   /** A key that transactions are waiting for, with one request for all that may share its loan. */
   private record Wanted(@Nullable Key soleLead, boolean leadIsBorrowed, Key key) {}
 
+  /** The transactions that share one request. */
+  private static final class Line {
+    final List<Job> sharers = new ArrayList<>();
+  }
+
   private static final int UNHELD_WAITS = 3;
 
   private final Jobs jobs;
   private final Requests requests;
-  private final Map<Wanted, List<Job>> waiting = new HashMap<>();
+  private final Map<Wanted, Line> waiting = new HashMap<>();
 
   public Borrower(Jobs jobs, Requests requests) {
     this.jobs = jobs;
@@ -117,6 +122,8 @@ public final class Borrower {
     job.triesOut = missing.size();
     jobs.waitOutside(job);
     for (Key key : missing) {
+      Wanted wanted = wanted(job, key);
+      Line earlier = waiting.get(wanted);
       requests.borrow(
           key,
           job.caller(),
@@ -127,8 +134,22 @@ public final class Borrower {
             if (--job.triesOut == 0) {
               jobs.resume(job);
             }
+            // This try has passed an earlier request, which may be lost and is never sent again.
+            // The key is here now, so those that wait for it share this loan, or ask anew.
+            if (loan != null && earlier != null && endWait(wanted, earlier)) {
+              resumeInOrder(earlier.sharers);
+            }
           });
     }
+  }
+
+  private static Wanted wanted(Job job, Key key) {
+    return new Wanted(job.soleLead(), job.borrowsAll(), key);
+  }
+
+  /** Returns false if the line's wait has ended before. A newer line may have its place by then. */
+  private boolean endWait(Wanted wanted, Line line) {
+    return waiting.remove(wanted, line);
   }
 
   /** The key that the job runs on goes on working meanwhile. */
@@ -136,27 +157,35 @@ public final class Borrower {
     jobs.giveBackAfter(job, key);
     jobs.waitOutside(job);
     job.metConflict = false;
-    Wanted wanted = new Wanted(job.soleLead(), job.borrowsAll(), key);
-    List<Job> others = waiting.get(wanted);
+    Wanted wanted = wanted(job, key);
+    Line others = waiting.get(wanted);
     if (others != null) {
-      others.add(job);
+      others.sharers.add(job);
       return;
     }
-    List<Job> sharers = new ArrayList<>(List.of(job));
-    waiting.put(wanted, sharers);
+    Line line = new Line();
+    line.sharers.add(job);
+    waiting.put(wanted, line);
     requests.borrow(
         key,
         job.caller(),
         Ask.Plain.BORROW,
         deadline(job),
         (lender, loan) -> {
-          waiting.remove(wanted);
-          if (shareOut(lender, loan, sharers)) {
-            resumeInOrder(sharers);
+          if (!endWait(wanted, line)) {
+            giveBackUnused(lender, loan, job);
+          } else if (shareOut(lender, loan, line.sharers)) {
+            resumeInOrder(line.sharers);
           } else {
-            sharers.forEach(sharer -> jobs.answer(sharer, Result.Plain.OVERLOADED));
+            line.sharers.forEach(sharer -> jobs.answer(sharer, Result.Plain.OVERLOADED));
           }
         });
+  }
+
+  private void giveBackUnused(@Nullable Address lender, @Nullable Loan loan, Job job) {
+    if (lender != null && loan != null) {
+      jobs.loans.release(jobs.loans.receive(lender, loan, job));
+    }
   }
 
   /** Those that hold their key return to the front of its queue, so the last must go first. */

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.MovePolicy;
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.PeerMessage.Forward;
+import dev.leasehold.internal.peer.PeerMessage.LoanEnd;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
@@ -102,6 +105,47 @@ class UnregisteredTransfersTest {
 
     world.runFor(SECOND);
     assertThat(answers).hasSize(2).allMatch(Answer::settled);
+  }
+
+  @Test
+  void aTransferWhoseRequestIsLostSharesTheLoanOfALaterOne() {
+    passARequestThatIsLateBy(60 * SECOND);
+
+    assertThat(answers).hasSize(3).allMatch(Answer::settled);
+  }
+
+  @Test
+  void theLoanForARequestThatWasPassedGoesBackUnused() {
+    passARequestThatIsLateBy(SECOND);
+    List<LoanEnd> ends = new ArrayList<>();
+    cluster.network.watch(
+        packet -> {
+          if (packet.body() instanceof LoanEnd end) {
+            ends.add(end);
+          }
+        },
+        SECOND);
+    world.runFor(SECOND);
+
+    assertThat(ends).singleElement().matches(end -> !end.inDoubt() && end.committed() == null);
+  }
+
+  /** B asks to wait for a key that a third member has, and tries for it again once it is free. */
+  private void passARequestThatIsLateBy(long lateNanos) {
+    Service c = cluster.services.get(2);
+    holdBackCommitsOf(c);
+    c.call(transfer(1), null, answers::add);
+    world.runFor(10 * MILLISECOND);
+    cluster.network.delay(
+        packet -> packet.body() instanceof Forward forward && forward.ask() == Ask.Plain.BORROW,
+        lateNanos,
+        100 * MILLISECOND);
+    b.onThread(1).call(transfer(2), null, answers::add);
+    world.runFor(500 * MILLISECOND);
+    assertThat(answers).hasSize(1);
+
+    b.onThread(2).call(transfer(3), null, answers::add);
+    world.runFor(100 * MILLISECOND);
   }
 
   private void holdBackCommitsOf(Service member) {
