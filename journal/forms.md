@@ -47,6 +47,19 @@ It took only scalars from a serializer's fields, followed a call only to the cla
 
 A `@JsonFormat` on a list gave its elements a shape that the entry knew but `LeafCheck` did not. So new code could change what a missing field stood for, and an unset new field counted as unknown. It now knows those shapes too.
 
+## What that still got wrong
+
+Of 26 further pairs of builds, each in its own process, six were admitted and misread, and three were refused with no change at all.
+
+| Find | Now |
+|---|---|
+| A `LinkedHashMap` copy of `Map.of` refused its own build at a restart. The order of a sorted or wrapped set went unnoticed | The class's name no longer decides. Order counts if the spliterator reports one, and the code goes through a set or a map |
+| A `@JsonIgnore` field behind a converting getter brought in whole constructors, so an added field was refused | Not if a method assigns the field |
+| `setTimeZone` at each use made a format a cache | Its pattern counts unless the code applies patterns |
+| An enum's constant behind an interface, and an enum's `Class` in a field | The constant counts as made, and the class as named |
+| A map of settings with the instance's name refuses a restart, as does an id that is only logged | Open. It needs to know which entries reach the output |
+| One helper that fills a parameter hides every collection that is passed on | Open. It needs to follow each parameter |
+
 ## Accepting a change
 
 `@Retired` already excused a field, but for good, with its read checks, and never for a whole value. An annotation with a code would travel with the build, but needs a class to stand on.

@@ -62,6 +62,13 @@ public final class ConversionCode {
   private static final Pattern BY_POSITION =
       Pattern.compile("ordinal|values|getEnumConstants|getEntries|allOf|compareTo");
 
+  private static final Pattern IN_ANY_ORDER =
+      Pattern.compile(
+          "get(OrDefault|Value)?|(contains|put|compute|unmodifiable)\\w*|add|size|isEmpty");
+
+  private static final Pattern TAKES_ELEMENTS =
+      Pattern.compile("Ljava/\\w+/\\w*(Iterable|Collection|Set|Map);.*\\)");
+
   private final ClassFiles files;
   private final Map<Body, Integer> entered = new HashMap<>();
 
@@ -85,6 +92,7 @@ public final class ConversionCode {
   private long digest;
   private boolean usesMapper;
   private boolean usesPositions;
+  private boolean seesOrder;
   private boolean encrypts;
 
   private ConversionCode(ClassFiles files) {
@@ -142,6 +150,7 @@ public final class ConversionCode {
     ConversionCode behind = new ConversionCode(files);
     behind.virtualCalls.addAll(virtualCalls);
     behind.fields.addAll(fields);
+    behind.seesOrder = seesOrder;
     behind.initialised.addAll(fields);
     entered.keySet().forEach(behind::searchForChanges);
     behind.addSettings(setting);
@@ -160,15 +169,20 @@ public final class ConversionCode {
     do {
       followIndirect();
       known = made.size();
-      found = new HeldSettings(fields, working).in(holder);
+      found = new HeldSettings(fields, working, seesOrder).in(holder);
       for (Object each : found.objects()) {
         Class<?> type = each.getClass();
-        if (!isLibrary(type) && !receivers.contains(type) && made.add(type) && type.isHidden()) {
+        if (each instanceof Class<?> named) {
+          classes.add(named);
+        } else if (!isLibrary(type)
+            && !receivers.contains(type)
+            && made.add(type)
+            && type.isHidden()) {
           enterLambda(each);
         }
       }
     } while (made.size() > known);
-    held = found.objects();
+    held = found.objects().stream().filter(each -> !(each instanceof Class)).toList();
     if (found.digest() != 0 && !encrypts) { // A cipher's key may be rotated.
       add("settings " + found.digest());
     }
@@ -380,6 +394,12 @@ public final class ConversionCode {
     if (owner.isEnum()) {
       classes.add(owner);
     }
+    if (field.isEnumConstant() && !isLibrary(owner) && owner.getInterfaces().length > 0) {
+      // The code may call it through one of those.
+      Stream.of(owner.getEnumConstants())
+          .filter(constant -> ((Enum<?>) constant).name().equals(field.getName()))
+          .forEach(constant -> made.add(constant.getClass()));
+    }
     if (Modifier.isStatic(field.getModifiers()) && !field.isEnumConstant() && !isLibrary(owner)) {
       enter(files.find(owner, "<clinit>", "()V"));
     }
@@ -405,6 +425,7 @@ public final class ConversionCode {
     if (isLibrary(declaring) || (owner.isEnum() && name.matches("values|valueOf|getEntries"))) {
       add(isVirtual || owner.isEnum() ? name : declaring.getSimpleName() + name);
       usesPositions |= BY_POSITION.matcher(name).matches();
+      seesOrder |= mayShowOrder(owner, name, descriptor, isVirtual);
       encrypts |= declaring.getName().startsWith("javax.crypto.");
       usesMapper |=
           isFramework(declaring)
@@ -419,6 +440,19 @@ public final class ConversionCode {
     if (body == null) {
       add(name);
     }
+  }
+
+  /** Whether a library's method may go through a set or a map, other than to copy or wrap it. */
+  private static boolean mayShowOrder(
+      Class<?> owner, String name, String descriptor, boolean isVirtual) {
+    if (IN_ANY_ORDER.matcher(name).matches()) {
+      return false;
+    }
+    boolean mayBeOne =
+        Set.class.isAssignableFrom(owner)
+            || Map.class.isAssignableFrom(owner)
+            || (owner.isInterface() && owner.isAssignableFrom(LinkedHashSet.class));
+    return mayBeOne ? isVirtual : TAKES_ELEMENTS.matcher(descriptor).find();
   }
 
   private List<Class<?>> targetsOf(Class<?> owner) {

@@ -5,6 +5,7 @@ import dev.leasehold.internal.codec.Structure;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.text.Format;
+import java.text.SimpleDateFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.Spliterator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,8 @@ final class HeldSettings {
   /**
    * The settings behind one object.
    *
-   * @param objects those that have code, or whose state cannot be read, in a steady order
+   * @param objects those that have code or whose state cannot be read, and the classes of enums, in
+   *     a steady order
    */
   record Found(long digest, List<Object> objects) {}
 
@@ -38,9 +41,14 @@ final class HeldSettings {
 
   private final Set<Field> read;
   private final WorkingFields working;
+
+  /** Whether the code goes through any set or map. Otherwise it only looks things up. */
+  private final boolean seesOrder;
+
   private final Set<Object> above = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  HeldSettings(Set<Field> read, WorkingFields working) {
+  HeldSettings(Set<Field> read, WorkingFields working, boolean seesOrder) {
+    this.seesOrder = seesOrder;
     this.read = read;
     this.working = working;
   }
@@ -59,14 +67,15 @@ final class HeldSettings {
     String text = SettingTexts.of(value);
     List<Found> parts = new ArrayList<>();
     if (text != null) {
-      parts.add(new Found(Digest.ofText(text), List.of()));
+      boolean namesEnum = value instanceof Class<?> named && named.isEnum();
+      parts.add(new Found(Digest.ofText(text), namesEnum ? List.of(value) : List.of()));
     } else if (value instanceof ThreadLocal<?> local && local.get() instanceof Format format) {
       return in(format);
     } else if (!SHARED_STATE.matcher(type.getName()).lookingAt()) {
       Collection<?> elements = elementsOf(value);
       if (elements != null) {
         elements.forEach(each -> parts.add(in(each)));
-        if (hasNoOrder(value)) {
+        if (!countsInOrder(value)) {
           parts.sort(
               Comparator.comparingLong(Found::digest).thenComparing(HeldSettings::classesOf));
         }
@@ -79,9 +88,11 @@ final class HeldSettings {
     return parts.isEmpty() ? new Found(0, List.of(value)) : joined(parts);
   }
 
-  private static boolean hasNoOrder(Object value) {
-    return (value instanceof Set || value instanceof Map)
-        && !value.getClass().getSimpleName().startsWith("LinkedHash");
+  /** A linked copy of {@code Map.of} has an order, but another in each JVM. */
+  private boolean countsInOrder(Object value) {
+    Object keys = value instanceof Map<?, ?> map ? map.keySet() : value;
+    return !(keys instanceof Set<?> set)
+        || (seesOrder && set.spliterator().hasCharacteristics(Spliterator.ORDERED));
   }
 
   private static String classesOf(Found found) {
@@ -117,6 +128,10 @@ final class HeldSettings {
       if (held != null && isSetting(field, held)) {
         parts.add(new Found(Digest.ofText(field.getName()), List.of()));
         parts.add(in(held));
+      } else if (held instanceof SimpleDateFormat format
+          && isReadAndKept(field)
+          && !working.appliesPatterns()) {
+        parts.add(in(format.toPattern()));
       }
     }
     return joined(parts);
@@ -135,9 +150,12 @@ final class HeldSettings {
             || held instanceof ThreadLocal
             || held instanceof BitSet
             || held.getClass().isArray();
+    return isReadAndKept(field) && !(canBeFilled && working.isFilled(field));
+  }
+
+  private boolean isReadAndKept(Field field) {
     return (read.contains(field) || field.getDeclaringClass().isHidden())
-        && !working.isAssigned(field)
-        && !(canBeFilled && working.isFilled(field));
+        && !working.isAssigned(field);
   }
 
   private static Found joined(List<Found> parts) {

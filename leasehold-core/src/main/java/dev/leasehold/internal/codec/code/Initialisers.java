@@ -41,6 +41,8 @@ final class Initialisers {
     if (isNeverStored() || isOnlyConstructed(methods)) {
       methods.stream().filter(method -> method.name.equals("<init>")).forEach(this::search);
     }
+    // What a setter assigns holds what was read, however the field is marked.
+    needsConstructors = needsConstructors && !isAssignedLater(methods);
   }
 
   /** Whether the field starts as a blank array of bytes or letters. */
@@ -60,11 +62,14 @@ final class Initialisers {
 
   private boolean isOnlyConstructed(List<MethodNode> methods) {
     return Modifier.isFinal(field.getModifiers())
-        || (!Modifier.isPublic(field.getModifiers())
-            && methods.stream()
-                .filter(method -> !method.name.equals("<init>"))
-                .flatMap(method -> Stream.of(method.instructions.toArray()))
-                .noneMatch(each -> each.getOpcode() == Opcodes.PUTFIELD && usesField(each)));
+        || (!Modifier.isPublic(field.getModifiers()) && !isAssignedLater(methods));
+  }
+
+  private boolean isAssignedLater(List<MethodNode> methods) {
+    return methods.stream()
+        .filter(method -> !method.name.equals("<init>"))
+        .flatMap(method -> Stream.of(method.instructions.toArray()))
+        .anyMatch(each -> each.getOpcode() == Opcodes.PUTFIELD && usesField(each));
   }
 
   private boolean usesField(AbstractInsnNode instruction) {

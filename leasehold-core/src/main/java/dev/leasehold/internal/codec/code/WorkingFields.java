@@ -34,6 +34,7 @@ final class WorkingFields {
   private final Set<Field> filled = new HashSet<>();
   private final Set<Field> passedOn = new HashSet<>();
   private boolean fillsAParameter;
+  private boolean appliesPatterns;
 
   WorkingFields(ClassFiles files) {
     this.files = files;
@@ -50,7 +51,13 @@ final class WorkingFields {
         || new Initialisers(files, field).makeABuffer();
   }
 
+  /** Whether the code can change a format's pattern, and not only its zone or the like. */
+  boolean appliesPatterns() {
+    return appliesPatterns;
+  }
+
   void forget() {
+    appliesPatterns = false;
     assigned.clear();
     filled.clear();
     passedOn.clear();
@@ -111,6 +118,7 @@ final class WorkingFields {
       for (MethodInsnNode call : callsOf(step)) {
         Class<?> owner = ClassFiles.load(user, call.owner);
         boolean isKnown = owner != null && ConversionCode.isLibrary(owner);
+        appliesPatterns |= call.name.matches("apply(Localized)?Pattern");
         for (int i = 0; i < values.size(); i++) {
           if (!isKnown) {
             passedOn.addAll(fieldsBehind(values.get(i)));
