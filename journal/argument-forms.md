@@ -19,7 +19,7 @@ If a deploy can change the form, the receipt also has a *proof* of 8 bytes: 32 b
 | The same form | Reused. If the application's code writes any part, the state must differ too |
 | This form less up to three neighbouring fields of one class | Reused if the other fields differ, and otherwise a retry |
 | Any other form | A retry if the state is the same. Otherwise as in the next row |
-| No form, or no proof where one is needed, since an earlier release had a hand in it | A retry if one of its sums is this argument's without some fields, or under its aliases. Otherwise it hears the first outcome with no result, as after `erase` |
+| No form, or no proof where one is needed, since an earlier release had a hand in it | A retry if one of its sums is this argument's without some unset fields, or under its aliases. Otherwise it hears the first outcome with no result, as after `erase` |
 
 The form (`ArgumentForm`) is a digest of a JSON type's names, order, kinds, constants and defaults, and of its mapper's settings. It has the JDK's and Jackson's versions if the type has a fraction, a map or a converted leaf.
 Where the application's code writes a part, it has the class files that this code reaches. It also has each constructor, setter and factory of the class that does more with a field than store what it is given (`FillingCode`).
@@ -41,6 +41,9 @@ Some bytes differ within one build: a cipher's, a hashed order that a getter sho
 | Withhold the result whenever the forms differ | No request passes for another, but a correct program loses its result to a renamed field, which 0.7.2 gave it |
 | Take any call in another form for the retry | Built first. An order for 5 got the result of one for 1, after a deploy that only added two fields |
 | Leave constructors out of the form | Built first. A constructor that began to put a name in lower case made a true retry "reused" |
+| Digest only the fields that must read back | Built first. With no deploy, a call that differed in a `@JsonIgnore` map behind a `@JsonAnyGetter` got the first result. Fields that a getter stores now count |
+| Those fields in a cipher's canonical sum too | Built, and taken out: `ReleasedCodecTest` showed that retries no longer matched 0.7.2's. So that case is open |
+| In an unknown form, try the sums without any few fields | Built first. 0.8.0's second sum and `@JsonInclude` leave out unset fields, so a call that set one got the first result |
 | The whole class file in the form | Every added field would hide a reuse |
 | Give the result of any earlier release's receipt | It records no procedure, so a refund could return what a charge had |
 | **The form's digest, and the narrower forms tried by the caller** | Chosen |

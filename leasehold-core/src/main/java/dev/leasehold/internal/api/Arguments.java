@@ -127,8 +127,13 @@ record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values
     return (int) digest | 1;
   }
 
-  /** Returns, for each value, what builds with fewer fields or other names may have summed. */
-  private List<List<Value>> earlierBytes(LongPredicate isWantedForm, boolean underAliases) {
+  /**
+   * Returns, for each value, what builds with fewer fields or other names may have summed.
+   *
+   * @param isUnknownForm the first build may have had other names. It may also have had every
+   *     field, and left out those that were unset
+   */
+  private List<List<Value>> earlierBytes(LongPredicate isWantedForm, boolean isUnknownForm) {
     List<List<Value>> all = new ArrayList<>();
     for (Value value : values) {
       List<Value> found = new ArrayList<>();
@@ -138,9 +143,9 @@ record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values
       } else if (codec instanceof JsonCodec<?> json
           && value.contentsIfEncodingVaries(json) == null) {
         Object object = Objects.requireNonNull(value.decode(json));
-        JsonArgumentForms.narrower(json, object, bytes, isWantedForm)
+        JsonArgumentForms.narrower(json, object, bytes, isWantedForm, isUnknownForm)
             .forEach(each -> found.add(Value.of(each)));
-        if (underAliases) {
+        if (isUnknownForm) {
           JsonArgumentForms.underAliases(json, object).forEach(each -> found.add(Value.of(each)));
         }
       }

@@ -319,14 +319,19 @@ public final class Value {
     if (Arrays.equals(again, bytes) || Arrays.equals(again, codec.encode(value))) {
       return null;
     }
-    OptionalLong digest = digestOfState(codec);
+    // Earlier releases sum this too, so it has no more fields than theirs.
+    OptionalLong digest =
+        Digest.ofFieldsInUse(
+            of(bytes).decode(codec), Sameness.keptBy(codec), codec instanceof JsonCodec);
     return digest.isEmpty() ? null : ofDigest(digest.getAsLong());
   }
 
   /** Returns a digest of the objects that it decodes to, unless one of them cannot be read. */
   public OptionalLong digestOfState(Codec<?> codec) {
-    return Digest.ofFieldsInUse(
-        of(bytes).decode(codec), Sameness.keptBy(codec), codec instanceof JsonCodec);
+    Object value = of(bytes).decode(codec);
+    return codec instanceof JsonCodec<?> json
+        ? Digest.ofFieldsInUse(value, json::storedFields, true)
+        : Digest.ofFieldsInUse(value, Sameness.keptBy(codec), false);
   }
 
   private static Value ofDigest(long digest) {

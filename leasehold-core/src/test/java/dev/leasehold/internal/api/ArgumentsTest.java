@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -38,6 +41,7 @@ import java.util.Collections;
 import java.util.Currency;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -704,6 +708,53 @@ class ArgumentsTest {
     before.setBuyer("Ada");
     after.setBuyer("Ada");
     requireUncompared(of(before), of(after));
+  }
+
+  static final class Extras {
+    @JsonIgnore private final Map<String, Object> more = new LinkedHashMap<>();
+    @JsonIgnore private long gold;
+    private transient long gems;
+    @JsonIgnore final UUID trace = UUID.randomUUID();
+
+    @JsonAnyGetter
+    public Map<String, Object> getMore() {
+      return more;
+    }
+
+    @JsonAnySetter
+    public void set(String name, Object value) {
+      more.put(name, value);
+    }
+
+    public String getPrice() {
+      return gold + "/" + gems;
+    }
+
+    public void setPrice(String text) {
+      gold = Long.parseLong(text.split("/", -1)[0]);
+      gems = Long.parseLong(text.split("/", -1)[1]);
+    }
+  }
+
+  private static Arguments extras(String price, int count) {
+    Extras extras = new Extras();
+    extras.setPrice(price);
+    extras.set("count", count);
+    return of(extras);
+  }
+
+  @Test
+  void aFieldThatAGetterStoresCountsHoweverItIsMarked() {
+    requireAllDiffer(extras("1/1", 1), extras("5/1", 1), extras("1/5", 1), extras("1/1", 5));
+    assertThat(extras("1/1", 1).proof()).isEqualTo(extras("01/1", 1).proof());
+  }
+
+  @Test
+  void aFieldThatTheFirstCallMayHaveLeftOutCountsIfItIsSet() {
+    record Sale(int count, String buyer, String note) {}
+    Arguments first = of(new Included.Sale(1, "Ada", null));
+    assertThat(isRetry(first, of(new Sale(1, "Ada", null)))).isTrue();
+    requireUncompared(first, of(new Sale(1, "Ada", "for Bob")));
   }
 
   @Test

@@ -40,6 +40,10 @@ class ReleasedReceiptsTest {
       A order = type.getDeclaredConstructor().newInstance();
       order.item = "axe";
       order.count = count;
+      return buy(member, type, order, id);
+    }
+
+    static <A extends Order> long buy(Leasehold member, Class<A> type, A order, String id) {
       Command<Long, A, Long> buy =
           new Command<>(
               "buy",
@@ -87,6 +91,12 @@ class ReleasedReceiptsTest {
       assertThatThrownBy(() -> Shop.buy(member, NotedOrder.class, 3, id))
           .isInstanceOf(AlreadyAppliedException.class)
           .hasMessageContaining("earlier release");
+      Order other = new Order();
+      other.item = "axe";
+      other.count = 2;
+      other.coupon = "half";
+      assertThatThrownBy(() -> Shop.buy(member, Order.class, other, id))
+          .isInstanceOf(AlreadyAppliedException.class);
       assertThat(member.table("gold", Codecs.int64()).get("ada")).isEqualTo(70);
 
       // The other way round, the release must know its retry by this build's receipt.

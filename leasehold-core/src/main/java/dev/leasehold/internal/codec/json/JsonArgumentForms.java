@@ -5,6 +5,7 @@ import dev.leasehold.internal.codec.ArgumentForm;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.code.FillingCode;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -61,9 +62,14 @@ public final class JsonArgumentForms {
    * Returns what a value's canonical bytes may be in the likeliest builds that lack some fields.
    *
    * @param isWantedForm chooses among those builds, by the digests of their forms
+   * @param onlyUnset whether they may lack only fields that the value leaves unset
    */
   public static List<byte[]> narrower(
-      JsonCodec<?> codec, Object value, byte[] bytes, LongPredicate isWantedForm) {
+      JsonCodec<?> codec,
+      Object value,
+      byte[] bytes,
+      LongPredicate isWantedForm,
+      boolean onlyUnset) {
     if (!canBeCut(codec, value, bytes)) {
       return List.of();
     }
@@ -85,7 +91,7 @@ public final class JsonArgumentForms {
     return gaps.stream()
         .limit(MOST_NARROWER)
         .filter(gap -> isWantedForm.test(new JsonArgumentForms(codec, code, PLATFORM, gap).digest))
-        .flatMap(gap -> without(gap, codec, value).stream())
+        .flatMap(gap -> without(gap, codec, value, onlyUnset).stream())
         .toList();
   }
 
@@ -98,12 +104,33 @@ public final class JsonArgumentForms {
             .allMatch(object -> codec.binding.objects.containsKey(object.type()));
   }
 
-  private static List<byte[]> without(Gap gap, JsonCodec<?> codec, Object value) {
+  private static List<byte[]> without(
+      Gap gap, JsonCodec<?> codec, Object value, boolean onlyUnset) {
     Node tree = codec.trace(value);
     for (Node object : tree.all().filter(node -> node.type() == gap.type).toList()) {
+      if (onlyUnset && gap.names.stream().anyMatch(name -> isSet(codec, object, name))) {
+        return List.of();
+      }
       object.children.removeIf(field -> gap.names.contains(field.name));
     }
     return asItIsAndSorted(codec, tree);
+  }
+
+  private static boolean isSet(JsonCodec<?> codec, Node object, String name) {
+    ObjectShape shape = codec.binding.objects.get(object.type());
+    if (shape == null || object.source == null) {
+      return true;
+    }
+    if (!(shape.byName.get(name) instanceof Property property)) {
+      return false; // It is computed from the others.
+    }
+    try {
+      Object held = property.valueIn(object.source);
+      DefaultValue unset = property.missing.initialValue();
+      return unset == null ? !FieldDefault.isEmpty(held) : !unset.is(held);
+    } catch (IOException getterFailed) {
+      return true;
+    }
   }
 
   /** Returns what a build may have written in which each field with an alias had that name. */

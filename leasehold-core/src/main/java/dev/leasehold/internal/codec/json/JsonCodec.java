@@ -11,6 +11,7 @@ import dev.leasehold.internal.codec.Contents;
 import dev.leasehold.internal.codec.Immutability;
 import dev.leasehold.internal.codec.PerClass;
 import dev.leasehold.internal.codec.Schema;
+import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Type;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One type as JSON. */
@@ -47,6 +49,23 @@ public final class JsonCodec<V> implements Schema<V> {
     this.binding = binding;
     this.view = view;
     keptFields = of -> binding.bound(of).kept;
+  }
+
+  /**
+   * Returns a class's kept fields, and those that are marked as left out but that a getter stores.
+   */
+  public Field[] storedFields(Class<?> of) {
+    Field[] kept = keptFields.apply(of);
+    if (kept.length == Structure.of(of).readable().size()) {
+      return kept;
+    }
+    Stream<Field> backing =
+        Stream.concat(
+                Stream.ofNullable(binding.objects.get(of)),
+                binding.outlined.getOrDefault(of, List.of()).stream())
+            .flatMap(shape -> Stream.of(shape.properties))
+            .flatMap(property -> property.backing.stream());
+    return Stream.concat(Stream.of(kept), backing).distinct().toArray(Field[]::new);
   }
 
   private static Binding bind(@Nullable ObjectMapper given, Type type) {
