@@ -62,7 +62,12 @@ A scan holds every range's first page, of about 1 MiB at most, before its action
 A quiet shard's serials stood still, so after a merge its cursors lay before all that the other had dropped, and raised a false gap. Ageing now raises them with the time.
 That leaves a shard which does not age, since it has never had an event or a setting.
 
-After a loss of disks, a move still forgets where newer members first filed. Untried: keep those places for each former range, or make the newest member's id a serial's highest bits.
+After a loss of disks, a move forgot where newer members had first filed, so a cursor that a wrong clock had put ahead skipped new entries untold.
+Now those places are kept for each range of keys that came in one move, at 16 KiB each at most, and move with it.
+On real processes, with the coordinator 30 minutes ahead, a consumer had skipped 674 of 1,785 changes untold after `remove-shard`, and 602 of 3,977 after `add-shard`. It now skips none.
+
+The first try kept them by shard, and had a cursor name its shard. It still skipped what was filed between two moves, which is how `add-shard` fills a new shard: those places went under the
+new shard's number, and the cursor named the old one. The newest member's id as a serial's highest bits would need no such list, but a restored cluster gives ids out again.
 
 ## Checks
 

@@ -27,7 +27,7 @@ The log is cut too soon, and does not move with keys. So a feed is a log of its 
   That alone was a guess: one time in the future before the loss left cursors ahead, and once the serials had passed them, readers skipped new entries untold.
   The fact is that a loss needs all members stopped. So the shard notes where each newer member first filed, and a cursor names the newest that it has seen.
   A newer one before the cursor shows both the loss and where to go on. The group's own history would serve too, but a role does not know it.
-  Only the times are left if keys move into that shard, or those keys out of it, before the reader comes.
+  [Moves carry those notes](feed.md#a-readers-first-place).
 - After a move one shard has two shards' serials, which may tie or interleave across periods. The key's position breaks ties, and a page merges the periods.
 - "Told if the cursor is below the highest serial dropped" would repeat for ever after a merge with a shard whose serials are ahead. Moving the cursor up to there would skip
   live entries. So the cursor also holds the number of drops that it has seen.

@@ -3,6 +3,7 @@ package dev.leasehold.server.coordinator;
 import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.coordinator.RosterMessages.Roster;
@@ -68,7 +69,7 @@ final class DirectoryCargo implements Cargo {
   }
 
   @Override
-  public void adopt(byte[] floors) {
+  public void adopt(byte[] floors, RangeMap before) {
     Buffer in = new Buffer(floors);
     table.raise(Wire.getNumber(in), Roster.get(in));
   }

@@ -1,5 +1,6 @@
 package dev.leasehold.server.reshape;
 
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.store.Key;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,8 +18,12 @@ public interface Cargo {
   /** Returns the state that belongs to no one key, and that must not go back for any. */
   byte[] floors();
 
-  /** Takes up another group's {@link #floors}, as part of the step that adopts its keys. */
-  void adopt(byte[] floors);
+  /**
+   * Takes up another group's {@link #floors}, as part of the step that adopts its keys.
+   *
+   * @param before the map up to that step
+   */
+  void adopt(byte[] floors, RangeMap before);
 
   /**
    * Whether its records or floors may hold history, feeds or timers, which a target before 0.9.0

@@ -108,8 +108,9 @@ public final class Holdings {
     } else if (step instanceof Adopt adopt) {
       if (take(adopt.session(), adopt.number(), adopt.items(), cargo)) {
         open = false;
+        RangeMap before = map;
         map = adopt.next();
-        cargo.adopt(adopt.floors());
+        cargo.adopt(adopt.floors(), before);
       }
     } else if (step instanceof Abandon abandon && abandon.session() == sessions) {
       close();

@@ -1,56 +1,128 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * The serials at which ever newer members first filed an entry here. A shard loses writes only
- * while all members are stopped, and members' ids rise. So if a member that is newer than a cursor
- * has filed before that cursor, the shard has gone back, and this says to where, whatever the
- * clocks did.
+ * The serials at which ever newer members first filed an entry of each range of keys. A shard loses
+ * writes only while all members are stopped, and members' ids rise. So if a member that is newer
+ * than a cursor has filed before that cursor, the range has gone back, and this says to where,
+ * whatever the clocks did.
+ *
+ * <p>Serials of two shards cannot be compared, so a range that moves keeps its own arrivals.
  */
 final class Arrivals {
-  private static final int MOST_KEPT = 1024;
+  private static final int MOST_KEPT_OF_RANGE = 1024;
 
-  private final NavigableMap<Long, Long> firstSerials = new TreeMap<>();
-  private long newestMember;
+  /** By each range's first position, and then by member. A range lasts up to the next. */
+  private final NavigableMap<Long, NavigableMap<Long, Long>> ranges = new TreeMap<>();
 
-  void filed(long member, long serial) {
-    if (member > newestMember) {
-      newestMember = member;
+  Arrivals() {
+    ranges.put(0L, new TreeMap<>());
+  }
+
+  void filed(long position, long member, long serial) {
+    NavigableMap<Long, Long> firstSerials = at(position);
+    if (member > newestIn(firstSerials)) {
       firstSerials.put(member, serial);
-      if (firstSerials.size() > MOST_KEPT) {
+      if (firstSerials.size() > MOST_KEPT_OF_RANGE) {
         firstSerials.pollFirstEntry();
       }
     }
   }
 
-  /** Returns 0 if none has filed anything. */
-  long newestMember() {
-    return newestMember;
+  private NavigableMap<Long, Long> at(long position) {
+    return ranges.floorEntry(position).getValue();
   }
 
-  /** Returns the first serial of any member that is newer than this one, or the highest number. */
-  long firstSerialAfter(long member) {
-    Map.Entry<Long, Long> next = firstSerials.higherEntry(member);
-    return next == null ? Long.MAX_VALUE : next.getValue();
+  private long endAt(long position) {
+    return Objects.requireNonNullElse(ranges.higherKey(position), RangeMap.SPACE);
+  }
+
+  private static long newestIn(NavigableMap<Long, Long> firstSerials) {
+    return firstSerials.isEmpty() ? 0 : firstSerials.lastKey();
+  }
+
+  /** Returns 0 if none has filed anything. */
+  long newestMember() {
+    long newest = 0;
+    for (NavigableMap<Long, Long> firstSerials : ranges.values()) {
+      newest = Math.max(newest, newestIn(firstSerials));
+    }
+    return newest;
+  }
+
+  /**
+   * Returns the first serial of any newer member than this one, in the ranges that have these
+   * positions, or the highest number.
+   */
+  long firstSerialAfter(long member, long from, long to) {
+    long first = Long.MAX_VALUE;
+    for (long position = from; position < to; position = endAt(position)) {
+      var next = at(position).higherEntry(member);
+      if (next != null) {
+        first = Math.min(first, next.getValue());
+      }
+    }
+    return first;
+  }
+
+  /** Returns a shard's arrivals after a move: its own, and the source's for the keys that came. */
+  Arrivals adopting(Arrivals source, int shard, RangeMap before, RangeMap after) {
+    Arrivals joined = new Arrivals();
+    NavigableMap<Long, Long> last = null;
+    for (long position = 0; position < RangeMap.SPACE; ) {
+      Arrivals holder = before.groupAt(position) == shard ? this : source;
+      if (after.groupAt(position) == shard && !holder.at(position).equals(last)) {
+        long start = last == null ? 0 : position;
+        last = new TreeMap<>(holder.at(position));
+        joined.ranges.put(start, last);
+      }
+      position =
+          Math.min(holder.endAt(position), Math.min(before.endAt(position), after.endAt(position)));
+    }
+    return joined;
+  }
+
+  boolean isSplit() {
+    return ranges.size() > 1;
   }
 
   static void put(Buffer out, Arrivals arrivals) {
+    putRange(out, arrivals.at(0));
+    if (arrivals.isSplit()) {
+      Wire.putList(
+          out,
+          arrivals.ranges.tailMap(0L, false).entrySet(),
+          (to, range) -> putRange(to.writeLong(range.getKey()), range.getValue()));
+    }
+  }
+
+  private static void putRange(Buffer out, NavigableMap<Long, Long> firstSerials) {
     Wire.putList(
         out,
-        arrivals.firstSerials.entrySet(),
+        firstSerials.entrySet(),
         (to, first) -> to.writeLong(first.getKey()).writeLong(first.getValue()));
   }
 
-  static Arrivals get(Buffer in) {
+  static Arrivals get(Buffer in, boolean isSplit) {
     Arrivals arrivals = new Arrivals();
-    for (int left = Wire.getCount(in); left > 0; left--) {
-      arrivals.filed(in.readLong(), in.readLong());
+    arrivals.ranges.put(0L, getRange(in));
+    for (int left = isSplit ? Wire.getCount(in) : 0; left > 0; left--) {
+      arrivals.ranges.put(in.readLong(), getRange(in));
     }
     return arrivals;
+  }
+
+  private static NavigableMap<Long, Long> getRange(Buffer in) {
+    NavigableMap<Long, Long> firstSerials = new TreeMap<>();
+    for (int left = Wire.getCount(in); left > 0; left--) {
+      firstSerials.put(in.readLong(), in.readLong());
+    }
+    return firstSerials;
   }
 }

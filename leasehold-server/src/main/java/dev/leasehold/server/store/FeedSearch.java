@@ -102,7 +102,7 @@ final class FeedSearch {
 
   /** Returns the first place that a cursor cannot have passed in this shard's present history. */
   private Place furthestFor(Cursor cursor, HistoryTables tables) {
-    long unseen = tables.arrivals().firstSerialAfter(cursor.newestMember);
+    long unseen = tables.arrivals().firstSerialAfter(cursor.newestMember, query.from(), to);
     return new Place(Math.min(present.serial(), unseen), 0);
   }
 

@@ -20,6 +20,7 @@ final class HistoryTables {
 
   private static final int HAS_MERGED = 1;
   private static final int HAS_ARRIVALS = 2;
+  private static final int HAS_SPLIT_ARRIVALS = 4;
 
   /** By the name of the table, or of the feed. */
   private final Map<String, TableHistory> tables = new LinkedHashMap<>();
@@ -117,13 +118,17 @@ final class HistoryTables {
     return arrivals;
   }
 
+  void setArrivals(Arrivals arrivals) {
+    this.arrivals = arrivals;
+  }
+
   /**
    * Serials keep up with the entries' times, so that a shard on an older disk repeats none. That
    * protects a reader whose {@link Arrivals} are no longer kept.
    */
-  long nextSerial(long member, long timeMillis) {
+  long nextSerial(long position, long member, long timeMillis) {
     lastSerial = Math.max(lastSerial + 1, firstSerialAt(timeMillis));
-    arrivals.filed(member, lastSerial);
+    arrivals.filed(position, member, lastSerial);
     return lastSerial;
   }
 
@@ -131,18 +136,20 @@ final class HistoryTables {
     return Math.max(0, Math.min(timeMillis, LATEST_MILLIS)) << SERIAL_BITS_IN_MILLISECOND;
   }
 
+  /** Takes up all but the other's arrivals, which hold only for its own keys and cluster. */
   void merge(HistoryTables other) {
     other.tables.forEach((name, table) -> open(name).merge(table));
     hasMerged |= other.inUse();
     lastSerial = Math.max(lastSerial, other.lastSerial);
-    // Cursors come with the keys, and another shard's serials say nothing of these arrivals.
-    arrivals = new Arrivals();
   }
 
   static void put(Buffer out, HistoryTables history) {
     boolean hasArrivals = history.arrivals.newestMember() != 0;
     out.writeLong(history.lastSerial);
-    out.writeByte((history.hasMerged ? HAS_MERGED : 0) | (hasArrivals ? HAS_ARRIVALS : 0));
+    out.writeByte(
+        (history.hasMerged ? HAS_MERGED : 0)
+            | (hasArrivals ? HAS_ARRIVALS : 0)
+            | (history.arrivals.isSplit() ? HAS_SPLIT_ARRIVALS : 0));
     if (hasArrivals) {
       Arrivals.put(out, history.arrivals);
     }
@@ -155,7 +162,7 @@ final class HistoryTables {
     int flags = in.readUnsignedByte();
     history.hasMerged = (flags & HAS_MERGED) != 0;
     if ((flags & HAS_ARRIVALS) != 0) {
-      history.arrivals = Arrivals.get(in);
+      history.arrivals = Arrivals.get(in, (flags & HAS_SPLIT_ARRIVALS) != 0);
     }
     Wire.getList(in, TableHistory::get).forEach(history::add);
     return history;

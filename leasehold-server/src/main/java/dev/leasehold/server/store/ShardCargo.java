@@ -1,6 +1,7 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.server.reshape.Cargo;
 import dev.leasehold.server.reshape.Item;
 import dev.leasehold.server.store.BackupMessages.Scan;
@@ -48,6 +49,7 @@ final class ShardCargo implements Cargo {
   public byte[] floors() {
     Summary floors = new Summary();
     raise(floors, state.summary);
+    floors.history.setArrivals(state.summary.history.arrivals());
     floors.timeMillis = state.summary.timeMillis;
     floors.horizonMillis = state.summary.horizonMillis;
     floors.fence.adopt(state.summary.fence);
@@ -55,13 +57,17 @@ final class ShardCargo implements Cargo {
   }
 
   @Override
-  public void adopt(byte[] floors) {
+  public void adopt(byte[] floors, RangeMap before) {
     Summary source = Summary.of(floors);
     if (isBlank()) {
       // A new shard's first leader had nothing to check its clock against.
       state.summary.timeMillis = 0;
     }
     raise(state.summary, source);
+    Arrivals own = state.summary.history.arrivals();
+    state.summary.history.setArrivals(
+        own.adopting(
+            source.history.arrivals(), state.holdings.group(), before, state.holdings.map()));
     // A target with no fence yet may have a replica of 0.7.2, which would not do the same.
     if (state.summary.fence.isSet()) {
       state.summary.fence.adopt(source.fence);

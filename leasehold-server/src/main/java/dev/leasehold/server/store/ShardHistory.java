@@ -100,7 +100,7 @@ final class ShardHistory {
       return;
     }
     TableHistory feed = tables.open(published.feed());
-    long serial = tables.nextSerial(member, published.timeMillis());
+    long serial = tables.nextSerial(key.position(), member, published.timeMillis());
     long period = feed.file(published.timeMillis(), Feeds.partOf(key.position()), serial);
     storage.put(
         FeedLayout.entryKey(feed.setting(), period, serial, key, version), published.body());

@@ -167,7 +167,7 @@ class HoldingsTest {
     }
 
     @Override
-    public void adopt(byte[] floors) {}
+    public void adopt(byte[] floors, RangeMap before) {}
 
     @Override
     public boolean isBlank() {

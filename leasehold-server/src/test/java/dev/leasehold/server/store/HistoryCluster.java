@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.History;
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.server.reshape.Move;
 import dev.leasehold.server.reshape.PlanMessages.Report;
 import dev.leasehold.server.reshape.PlanMessages.Survey;
@@ -16,7 +17,9 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Row;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A member's calls about history, on {@link TestShards}. */
@@ -104,13 +107,21 @@ record HistoryCluster(TestShards shards) {
 
   /** Orders one shard to give all of its keys to another. */
   void move(int from, int to) {
-    shards.order(Move.of(shards.map(), from, to, shards.map().share(from))).join();
+    RangeMap newest =
+        IntStream.range(0, shards.shards.size())
+            .mapToObj(shard -> survey(shard, shards.map()))
+            .max(Comparator.comparingLong(RangeMap::version))
+            .orElseThrow();
+    survey(from, newest);
+    shards.order(Move.of(newest, from, to, newest.share(from))).join();
   }
 
   boolean hasMoved(int from) {
-    return ((Report) shards.call(from, new Survey(from, shards.map(), null)).join())
-            .map()
-            .share(from)
-        == 0;
+    return survey(from, shards.map()).share(from) == 0;
+  }
+
+  /** Tells a shard of a map, and returns its own. */
+  private RangeMap survey(int shard, RangeMap map) {
+    return ((Report) shards.call(shard, new Survey(shard, map, null)).join()).map();
   }
 }

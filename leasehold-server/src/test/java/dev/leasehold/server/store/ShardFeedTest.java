@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ShardFeedTest extends ThreeShards {
   static final String EVENTS = Feeds.eventsOf("sales");
   private static final long KEEP_MILLIS = 32_000;
+  private static final long FAR_AHEAD_MILLIS = TestShards.START_MILLIS + 600_000;
 
   static Commit publishing(long millis, long version, String word, boolean erases, Key... keys) {
     Row row = new Row(version, 0, new byte[0], new byte[1]);
@@ -158,6 +159,66 @@ class ShardFeedTest extends ThreeShards {
     assertThat(reader.drain(cluster).wordsOf(a))
         .containsExactly("old", "behind the cursor", "past it");
     assertThat(reader.misses).isEqualTo(1);
+  }
+
+  /** Returns a reader of the key a, whose shard has since lost an entry from the far future. */
+  private Reader aheadOfALoss() {
+    cluster.commit(publishing(FAR_AHEAD_MILLIS, 1, "old", false, a)).join();
+    Reader reader = new Reader(a).drain(cluster);
+    home.loseAllDisks();
+    cluster.pass(100);
+    cluster.claim(a, 1).join();
+    return reader;
+  }
+
+  private void publishAs(long member, long version, String word, Key key) {
+    Commit commit = publishing(TestShards.START_MILLIS, version, word, false, key);
+    assertThat(cluster.commit(new Commit(member, commit.sequence(), 0, commit.writes())).join())
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aCursorThatAWrongClockPutAheadHidesNothingAfterALossAndAMove(int source) {
+    cluster.commit(publishing(FAR_AHEAD_MILLIS + 1, 1, "old", false, b)).join();
+    Reader reader = aheadOfALoss();
+    publishAs(9, 1, "new", a);
+    moveAll(source, 1 - source);
+    assertThat(reader.drain(cluster).wordsOf(a)).containsExactly("old", "new");
+    assertThat(reader.misses).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void suchACursorHidesNothingThatWasFiledBetweenTwoMoves(int source, @TempDir Path folder)
+      throws IOException {
+    cluster.commit(publishing(FAR_AHEAD_MILLIS + 1, 1, "old", false, c)).join();
+    Reader reader = aheadOfALoss();
+    moveAll(0, 1);
+    publishAs(9, 1, "between", a);
+    moveAll(source, 3 - source);
+    publishAs(9, 2, "after", a);
+    cluster.shards.get(3 - source).changeLeaderBySnapshot(folder);
+    assertThat(reader.drain(cluster).wordsOf(a)).containsExactly("old", "between", "after");
+    assertThat(reader.misses).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aNewerMemberAtTheOtherShardOfAMoveIsNoSignOfALoss(int source, @TempDir Path folder)
+      throws IOException {
+    Key early = inSharedPart(0);
+    Key late = inSharedPart(1);
+    publishAs(9, 1, "early", early);
+    cluster.pass(100);
+    publish(cluster, 1, "late", late);
+    Reader reader = new Reader(late).drain(cluster);
+    moveAll(source, 1 - source);
+    cluster.shards.get(1 - source).changeLeaderBySnapshot(folder);
+    for (Reader each : List.of(reader, new Reader(late))) {
+      assertThat(each.drain(cluster).drain(cluster).wordsOf(late)).containsExactly("late");
+      assertThat(each.misses).isZero();
+    }
   }
 
   @Test

@@ -85,7 +85,7 @@ class ShardFenceTest {
     ShardState target = emptyState();
     target.apply(1, new Fence(1, 76));
     apply(SECOND);
-    target.cargo.adopt(state.cargo.floors());
+    target.cargo.adopt(state.cargo.floors(), target.holdings.map());
     assertThat(target.describeFence().fence()).isEqualTo(SECOND);
   }
 
