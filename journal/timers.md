@@ -69,6 +69,9 @@ whole table, and a restart brought them back.
 | **Know a timer's tries by its name, time and argument, and store that it has hung** | Chosen. It takes one thread, and those that are known to hang take two in all, however many they are |
 
 `HungTimersTest` failed before that. The price is that a marked timer which would now return waits behind two that do not.
+
+At first a try that found no member with the command replaced the mark with its own error, so the restart that was to help could undo it. After 30 s without such a member, six hung timers took four threads
+of each of two new ones; now they take two. And a command that threw a message ending in "does not return" was marked, and lost its error. The mark is still a text; a typed outcome would be sounder.
 Eight new ones on one member still stop the command there, since only a thread can find out. They are marked meanwhile, so a restart now helps.
 
 ## The first timer beside a gateway of 0.8.0

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class HungTimersTest {
   private static final int HUNG = 4;
   private static final long HANGS = -1;
+  private static final long THROWS = -2;
 
   private final EmbeddedCluster cluster = EmbeddedCluster.start();
   private final CompletableFuture<Void> mended = new CompletableFuture<>();
@@ -34,6 +35,8 @@ class HungTimersTest {
             if (amount == HANGS) {
               threadsTaken.incrementAndGet();
               mended.join();
+            } else if (amount == THROWS) {
+              throw new IllegalStateException("The courier does not return");
             }
             cell.set(cell.get() == null ? amount : cell.get() + amount);
             return null;
@@ -83,6 +86,33 @@ class HungTimersTest {
     }
     assertThat(gold(second).update("bad0", coins -> coins)).isZero();
     assertThat(gold(second).update("bad1", coins -> coins)).isEqualTo(HANGS);
+  }
+
+  @Test
+  void aMarkOutlastsATryThatFindsNoMember() {
+    Leasehold first = member();
+    gold(first).apply("bad", start, HANGS);
+    while (failing(first).stream().noneMatch(HungTimersTest::isKnownToHang)) {
+      tryAllAgain();
+    }
+    first.close();
+    Leasehold starting = cluster.member(builder -> builder.register(add));
+    while (!failing(starting).get(0).problem().contains("No member has")) {
+      tryAllAgain();
+    }
+    gold(starting);
+    while (failing(starting).get(0).problem().contains("No member has")) {
+      tryAllAgain();
+    }
+    assertThat(failing(starting)).singleElement().matches(HungTimersTest::isKnownToHang);
+  }
+
+  @Test
+  void oneThatThrowsKeepsItsErrorWhateverThatSays() {
+    Leasehold member = member();
+    gold(member).apply("bad", start, THROWS);
+    cluster.awaitTimers();
+    assertThat(failing(member).get(0).problem()).endsWith("The courier does not return");
   }
 
   private void runSoundTimer(Leasehold member, String key) {

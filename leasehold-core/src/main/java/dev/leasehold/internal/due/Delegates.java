@@ -79,7 +79,8 @@ final class Delegates extends dev.leasehold.internal.member.Timer {
       String problem =
           "No member has both registered version %d of the command '%s' and opened the table '%s'"
               .formatted(body.version(), timer.command(), timer.key().table());
-      writes.postpone(timer, body, problem, ended);
+      writes.postpone(
+          timer, body, body.hasHung() ? TimerBody.HUNG + ". " + problem : problem, ended);
     }
   }
 

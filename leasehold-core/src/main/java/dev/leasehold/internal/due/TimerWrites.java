@@ -104,7 +104,9 @@ final class TimerWrites {
   private static String problemOf(TimerBody body, RuntimeException failure) {
     String message = String.valueOf(failure.getMessage());
     boolean hangs =
-        failure instanceof UpdateFailedException ? SideThread.tellsOfHang(message) : body.hasHung();
+        failure instanceof UpdateFailedException
+            ? failure.getCause() == null && SideThread.tellsOfHang(message)
+            : body.hasHung();
     return hangs ? TimerBody.HUNG : message;
   }
 

@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record TimerBody(
     int version, long setForMillis, Value argument, @Nullable Key sender, String problem) {
-  /** The problem of a timer from the try that is found hanging until one that returns. */
+  /** How a timer's problem starts, from the try that is found hanging until one that returns. */
   public static final String HUNG = "Its command does not return";
 
   private static final int FORMAT = 1;
   private static final int MOST_PROBLEM_CHARS = 500;
 
   public boolean hasHung() {
-    return problem.equals(HUNG);
+    return problem.startsWith(HUNG);
   }
 
   /** Returns this body after a try that has failed. */
