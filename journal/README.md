@@ -9,6 +9,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [What callers do with their threads](callers-threads.md)
 - [Checks on the way to 0.9.0](checks-0.9.0.md)
 - [What no rule on clocks can mend](clocks-that-cannot-tell.md)
+- [The member sends each shard its part (not released)](direct-commit.md)
 - [The member's engine, rebuilt](engine.md)
 - [Which clock ends a key](expiry-clock.md)
 - [Expiry](expiry.md)
@@ -17,9 +18,11 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [The first touch of a key](first-touch.md)
 - [Refusing every change that is not known to be safe](forms.md)
 - [Forward or move](forward-or-move.md)
+- [What was built after 0.9.0's candidate, and held back](held-back.md)
 - [Leases, and what fences an old owner](lease-fencing.md)
 - [Reading a key while a transaction commits on it](loan-promises.md)
 - [Transfers among several busy keys](market.md)
+- [A caller's name is checked inside its commit (not released)](names-in-the-commit.md)
 - [Outcomes: never telling a caller what is not so](outcomes.md)
 - [Showing that a process cannot work](problems.md)
 - [Copies of keys that everyone reads](read-copies.md)
@@ -111,6 +114,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 ## Overload
 
 - [Waiting must cost less than working](closed-loop.md)
+- [Where a cold fleet's calls fail](cold-fleet-traced.md)
 - [A fleet that starts cold at full rate](cold-fleet.md)
 - [Many owners at once, and a rolling restart](mass-takeover.md)
 - [Overload](overload.md)
@@ -163,3 +167,4 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [A second reading of the tests that 0.9.0 changed](second-reading-0.9.0.md)
 - [The seeded simulation](simulation.md)
 - [What the testers found in 0.9.0](testers-0.9.0.md)
+- [The last check of 0.9.0](final-check-0.9.0.md)
