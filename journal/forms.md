@@ -67,6 +67,9 @@ Of 26 further pairs of builds, each in its own process, six were admitted and mi
 
 ## Tests
 
+The first walk through a serializer's settings followed every path, and had not ended after 20 s for 14 objects that refer to each other. Visiting each once would make the digest depend on a hash set's order.
+`SettingGraph` gives every object a digest of its parts' digests, in rounds, until a round tells no more of them apart. The whole is the set of those digests. A long chain of equal objects still takes a round for each.
+
 `FormsTest` compiles pairs of builds that must be refused and pairs that must be admitted. Each refused one is also compiled into another package, which must change nothing.
 One sample of each sort of fact is fixed in `stored.txt`. It came out the same when compiled and run on JDK 17 and on 25, and with Jackson 2.16.
 

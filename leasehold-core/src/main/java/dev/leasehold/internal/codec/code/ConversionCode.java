@@ -169,7 +169,7 @@ public final class ConversionCode {
     do {
       followIndirect();
       known = made.size();
-      found = new HeldSettings(fields, working, seesOrder).in(holder);
+      found = HeldSettings.in(holder, fields, working, seesOrder);
       for (Object each : found.objects()) {
         Class<?> type = each.getClass();
         if (each instanceof Class<?> named) {

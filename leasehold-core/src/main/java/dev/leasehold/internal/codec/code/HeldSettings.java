@@ -2,17 +2,19 @@ package dev.leasehold.internal.codec.code;
 
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Structure;
+import dev.leasehold.internal.codec.code.SettingGraph.Node;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.text.Format;
 import java.text.SimpleDateFormat;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Date;
+import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,55 +39,73 @@ final class HeldSettings {
   private static final Pattern SHARED_STATE =
       Pattern.compile("java\\.util\\.(concurrent\\.|WeakHashMap|Collections\\$Synchronized)");
 
-  private static final Found NOTHING = new Found(0, List.of());
-
   private final Set<Field> read;
   private final WorkingFields working;
 
   /** Whether the code goes through any set or map. Otherwise it only looks things up. */
   private final boolean seesOrder;
 
-  private final Set<Object> above = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final SettingGraph graph = new SettingGraph();
+  private final IdentityHashMap<Object, Node> nodes = new IdentityHashMap<>();
+  private final Deque<Runnable> undescribed = new ArrayDeque<>();
 
-  HeldSettings(Set<Field> read, WorkingFields working, boolean seesOrder) {
+  private HeldSettings(Set<Field> read, WorkingFields working, boolean seesOrder) {
     this.seesOrder = seesOrder;
     this.read = read;
     this.working = working;
   }
 
-  Found in(@Nullable Object value) {
-    if (value == null || !above.add(value)) {
-      return NOTHING;
-    }
-    Found found = describe(value);
-    above.remove(value);
-    return found;
+  static Found in(
+      @Nullable Object value, Set<Field> read, WorkingFields working, boolean seesOrder) {
+    return new HeldSettings(read, working, seesOrder).survey(value);
   }
 
-  private Found describe(Object value) {
+  private Found survey(@Nullable Object root) {
+    nodeOf(root);
+    while (!undescribed.isEmpty()) {
+      undescribed.remove().run();
+    }
+    return graph.sum();
+  }
+
+  private Node nodeOf(@Nullable Object value) {
+    if (value == null) {
+      return graph.add();
+    }
+    return nodes.computeIfAbsent(
+        value,
+        first -> {
+          Node node = graph.add();
+          undescribed.add(() -> describe(first, node));
+          return node;
+        });
+  }
+
+  private void describe(Object value, Node node) {
     Class<?> type = value.getClass();
     String text = SettingTexts.of(value);
-    List<Found> parts = new ArrayList<>();
     if (text != null) {
-      boolean namesEnum = value instanceof Class<?> named && named.isEnum();
-      parts.add(new Found(Digest.ofText(text), namesEnum ? List.of(value) : List.of()));
+      node.label = Digest.ofText(text);
+      node.object = value instanceof Class<?> named && named.isEnum() ? value : null;
     } else if (value instanceof ThreadLocal<?> local && local.get() instanceof Format format) {
-      return in(format);
+      describe(format, node);
+      return;
     } else if (!SHARED_STATE.matcher(type.getName()).lookingAt()) {
       Collection<?> elements = elementsOf(value);
       if (elements != null) {
-        elements.forEach(each -> parts.add(in(each)));
-        if (!countsInOrder(value)) {
-          parts.sort(
-              Comparator.comparingLong(Found::digest).thenComparing(HeldSettings::classesOf));
-        }
-        parts.add(new Found(Digest.ofText("elements"), List.of()));
+        Node content = graph.add();
+        content.label = Digest.ofText("elements");
+        content.isOrdered = countsInOrder(value);
+        elements.forEach(each -> content.parts.add(nodeOf(each)));
+        node.parts.add(content);
       }
     }
     if (!ConversionCode.isLibrary(type)) {
-      parts.add(fieldsOf(value));
+      node.object = value;
+      settingsOf(value).forEach(each -> node.parts.add(nodeOf(each)));
+    } else if (text == null && node.parts.isEmpty()) {
+      node.object = value;
     }
-    return parts.isEmpty() ? new Found(0, List.of(value)) : joined(parts);
   }
 
   /** A linked copy of {@code Map.of} has an order, but another in each JVM. */
@@ -93,13 +113,6 @@ final class HeldSettings {
     Object keys = value instanceof Map<?, ?> map ? map.keySet() : value;
     return !(keys instanceof Set<?> set)
         || (seesOrder && set.spliterator().hasCharacteristics(Spliterator.ORDERED));
-  }
-
-  private static String classesOf(Found found) {
-    return found.objects.stream()
-        .map(each -> each.getClass().getName().replaceAll("\\$\\$Lambda.*", ""))
-        .toList()
-        .toString();
   }
 
   private static @Nullable Collection<?> elementsOf(Object value) {
@@ -115,26 +128,26 @@ final class HeldSettings {
     return value instanceof Collection<?> elements ? elements : null;
   }
 
-  private Found fieldsOf(Object holder) {
-    List<Found> parts = new ArrayList<>(List.of(new Found(0, List.of(holder))));
+  private List<Object> settingsOf(Object holder) {
+    List<Object> parts = new ArrayList<>();
     List<Field> fields = new ArrayList<>(Structure.of(holder.getClass()).readable());
     Lambdas origin = Lambdas.around(holder);
     if (origin != null) {
-      parts.add(new Found(Digest.ofText(origin.constants().toString()), List.of()));
+      parts.add(origin.constants().toString());
     }
     fields.sort(Comparator.comparing(Field::getName));
     for (Field field : fields) {
       Object held = Structure.read(field, holder);
       if (held != null && isSetting(field, held)) {
-        parts.add(new Found(Digest.ofText(field.getName()), List.of()));
-        parts.add(in(held));
+        parts.add(field.getName());
+        parts.add(held);
       } else if (held instanceof SimpleDateFormat format
           && isReadAndKept(field)
           && !working.appliesPatterns()) {
-        parts.add(in(format.toPattern()));
+        parts.add(format.toPattern());
       }
     }
-    return joined(parts);
+    return parts;
   }
 
   private boolean isSetting(Field field, Object held) {
@@ -156,15 +169,5 @@ final class HeldSettings {
   private boolean isReadAndKept(Field field) {
     return (read.contains(field) || field.getDeclaringClass().isHidden())
         && !working.isAssigned(field);
-  }
-
-  private static Found joined(List<Found> parts) {
-    long digest = 0;
-    List<Object> objects = new ArrayList<>();
-    for (Found part : parts) {
-      digest = Digest.mix(digest + 1, part.digest);
-      objects.addAll(part.objects);
-    }
-    return new Found(parts.stream().allMatch(part -> part.digest == 0) ? 0 : digest, objects);
   }
 }
