@@ -78,3 +78,45 @@ In a small run of `market-flat`, three transfers in ten still needed a loan. `ma
 - The simulated market seemed to collapse, because its loading wrote the simulation's bulky values.
 - A retry was answered with the sent batch if that had its id. Once batches were shared, the id could be another key's write, while its own was still unsent. The open batch is now asked first.
   Matching the key as well was not chosen: a try that left no receipt has the same id and key. The retry waits for one more commit at most. `SharedCommitTest` shows it.
+
+## A small market with callers' ids collapsed
+
+[The last check](final-check-0.9.0.md) sometimes saw 65 to 80% of its market's calls time out with no fault. Its harness is lost, so the load was built again:
+five keys, four members with one thread each, each transfer made by two members at once under one id, and a twin for one in eight.
+
+It takes callers' ids, and many calls for each round trip to the store. Retries make it worse. Twins, events, timers and history are not needed.
+Real processes with a quick store did not collapse at 250 calls a second, but did at 3,200. The simulation did at 235, once the store's answers took 20 ms more.
+
+| Cause | Change |
+|---|---|
+| A retry was answered from its receipt before its thread's earlier write had landed. No write may follow such an answer, so the rest of that thread's were turned away and sent again, up to the next retry | A. That retry commits behind the earlier write (`SharedCommitTest`) |
+| Each call that arrived voted for its key to stay, but only a transfer that ran voted for keys to meet. Scattered keys cost a loan, a look-up and a commit for each transfer, so few ran, and the keys stayed apart | B. A transaction that expires or is out of order counts too (`SmallMarketTest`) |
+| A look-up was cancelled with its call, and counted as unanswered. A member whose calls were all about to expire took a sound shard for stuck, gave keys away, and invited none | C. The answer is awaited for up to 500 ms (`HurriedLookUpsTest`) |
+
+The share of calls answered in the simulation, at 235 a second. The first two rows are four seeds of 12 s, and the rest twelve of 20 s.
+
+| Changes | Scattered keys, store 40 ms slower | 80 ms | 150 ms | Gathered keys, 150 ms |
+|---|---|---|---|---|
+| None | 14 to 23% | 2 to 3% | Not run | 2 to 7% |
+| A | 10 to 25% | 2 to 4% | Not run | 8 to 100% |
+| B | 83 to 100% | 1 to 76% | 0 to 60% | 37 to 59% |
+| A and B | 93 to 96% | 67 to 93% | 0 to 89% | 58 to 100% |
+| **All three** | 93 to 96% | 83 to 93% | 63 to 86% | 73 to 100% |
+
+With the library's own ids, all calls were answered at 40 ms with no change.
+
+Single runs of 8 s on real processes, without events or timers, on five cores that had other work:
+
+| Calls a second | 0.8.0 | Before | A |
+|---|---|---|---|
+| 1,060 | 55% | 100% | 100% |
+| 3,200, twice | 18 and 42% | 70 and 90% | 100% |
+| 6,400 | 25% | 59% | 100% |
+
+Two guesses were wrong or not enough:
+
+- That an owner lent keys to itself after 12 turns. It hardly did, and no limit on turns gave the same runs.
+- Letting a transaction vote to stay only once it had run. Too few ran for any key to have the busier company: with A, 16 to 68% at 40 ms.
+
+Still open: the keys gather only once calls fail, so a slow store costs a few seconds of timeouts. A member that wins a gathered key's majority vote takes it away until it is invited back.
+Under `NEVER_MOVE` the keys stay apart. Before these changes that answered 53 to 60% with the store 10 ms slower.

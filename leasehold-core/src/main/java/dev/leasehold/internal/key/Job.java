@@ -209,6 +209,21 @@ public final class Job extends Timer {
     return !lacksEarlier;
   }
 
+  /** Whether they will have once this batch of the key's has landed, or have if it is null. */
+  public boolean earlierEndBy(@Nullable Batch awaited, KeyState state) {
+    for (int i = 0; i < earlier.size(); i++) {
+      Job write = earlier.get(i);
+      boolean landsFirst =
+          awaited != null
+              && write.batch != null
+              && (write.batch == awaited || write.batch == state.sent());
+      if (write.stage != Stage.ENDED && !landsFirst) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public boolean holdsItsKey() {
     return held != null;
   }

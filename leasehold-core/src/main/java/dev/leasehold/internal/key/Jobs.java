@@ -55,6 +55,7 @@ public final class Jobs {
   private final Quota count;
   private final Quota bytes;
   private final Quota ownWriteBytes;
+  private Consumer<Job> onMiss = job -> {};
 
   public Jobs(Context context, OwnedKeys keys, Agenda agenda, Peers peers) {
     this.context = context;
@@ -66,6 +67,11 @@ public final class Jobs {
     bytes = new Quota(context.shards, context.settings.bytesHeld());
     ownWriteBytes = new Quota(context.shards, 2 * context.settings.bytesHeld());
     roomForKeys = new Quota(context.shards, context.settings.bytesHeld() / 2);
+  }
+
+  /** Sets what hears of each job whose time is up before it has run, or that followed a failure. */
+  public void onMiss(Consumer<Job> action) {
+    onMiss = action;
   }
 
   /** Whether there is no room for another member's call on a key. */
@@ -295,6 +301,9 @@ public final class Jobs {
       if (job.stage() == Stage.ENDED) {
         ended.add(job.forward.call());
       }
+    }
+    if (result == Result.Plain.EXPIRED || result == Result.Plain.OUT_OF_ORDER) {
+      onMiss.accept(job);
     }
     context.respond(job.from, job.forward.call(), result);
   }

@@ -94,7 +94,7 @@ public final class Host implements Directory.Listener {
     OldCallers oldCallers = new OldCallers(context);
     lender = new Lender(context, keys, agenda, ownership, peers, oldCallers);
     mover = new Mover(context, keys, agenda, ownership);
-    meetings = new Meetings(context, keys, agenda, ownership, mover);
+    meetings = new Meetings(context, keys, agenda, ownership, mover, hints);
     evictor = new Evictor(context, keys, ownership, alarms);
     coldKeys = new ColdKeys(context, keys, ownership, hints);
     copyGrants = new CopyGrants(context, keys, agenda, mover::gather);
@@ -133,6 +133,7 @@ public final class Host implements Directory.Listener {
             coldKeys,
             copyGrants,
             alarms);
+    jobs.onMiss(meetings::missed);
     agenda.onRest(evictor::rested);
     agenda.onTimeout(this::timeOut);
   }

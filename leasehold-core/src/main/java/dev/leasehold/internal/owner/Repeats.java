@@ -98,11 +98,16 @@ final class Repeats {
    * Answers once the receipt is durable, and no later: on a busy key, a caller that sends its
    * request again every second would otherwise never hear. That a result is gone may be the doing
    * of any write, so it is told only after the newest.
+   *
+   * <p>But a repeat that would end before its thread's earlier write commits behind that one. No
+   * write could follow it otherwise, so all the rest of its thread's would have to be sent again.
    */
   private void replay(Job job, Receipt receipt, Result result, KeyState state) {
     Batch awaited =
         Fingerprints.lacksResult(receipt) ? state.newest() : state.committing(receipt.id());
-    if (awaited == null) {
+    if (!job.earlierEndBy(awaited, state)) {
+      committer.add(job, result, 0, state);
+    } else if (awaited == null) {
       jobs.answer(job, result);
     } else {
       jobs.answerAfter(awaited, job, result);
@@ -148,12 +153,18 @@ final class Repeats {
       }
     }
 
-    /** A call with a short timeout ends before its look-up is late, and must count even so. */
+    /**
+     * A call with little time left ends before its look-up is late, and must count even so. So must
+     * the answer, or a sound shard would seem stuck to a member that has only such calls.
+     */
     private void giveUp() {
       if (late.isSet() && context.now() >= job.expiresNanos) {
         areLate(context.now());
+        context.timers.cancel(late);
+        context.timers.set(Timer.of(unused -> cancel()), sentNanos + Tuning.SLOW_SERVER_NANOS);
+      } else {
+        cancel();
       }
-      cancel();
     }
 
     private void heard(Store.Lookup found, ArchiveCache archive, long mark, int shard) {
@@ -161,6 +172,9 @@ final class Repeats {
         return;
       }
       storePace.heard(shard);
+      if (job.isAnswered()) {
+        return;
+      }
       owingShards.remove(Integer.valueOf(shard));
       long wallMillis = context.env.clock().wallMillis();
       job.archived = found.receipt();

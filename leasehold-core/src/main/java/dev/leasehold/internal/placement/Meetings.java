@@ -1,6 +1,8 @@
 package dev.leasehold.internal.placement;
 
 import dev.leasehold.MovePolicy;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.cluster.Hints;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Borrowed;
@@ -30,6 +32,9 @@ public final class Meetings {
   /** A key is invited once this many recent transactions have had it on loan. */
   private static final int USES_TO_INVITE = 2;
 
+  /** Or once this many have wanted it. Those that never run have no loan to share a message. */
+  private static final int MISSES_TO_INVITE = 8;
+
   /** However large the table, a member keeps only so many of the keys that it has invited. */
   private static final int MOST_INVITED = 32_768;
 
@@ -38,18 +43,25 @@ public final class Meetings {
   private final Agenda agenda;
   private final Ownership ownership;
   private final Mover mover;
+  private final Hints hints;
   private final Heat loanUses;
 
   /** The one that has gone longest without a look comes first. */
   private final Set<Key> invited = new LinkedHashSet<>();
 
   public Meetings(
-      Context context, OwnedKeys keys, Agenda agenda, Ownership ownership, Mover mover) {
+      Context context,
+      OwnedKeys keys,
+      Agenda agenda,
+      Ownership ownership,
+      Mover mover,
+      Hints hints) {
     this.context = context;
     this.keys = keys;
     this.agenda = agenda;
     this.ownership = ownership;
     this.mover = mover;
+    this.hints = hints;
     loanUses = new Heat(context.now());
   }
 
@@ -57,7 +69,7 @@ public final class Meetings {
   public void ran(Job job, KeyState lead) {
     long nowNanos = context.now();
     Traffic traffic = lead.entry.traffic;
-    if (traffic == null || (context.isSelf(job.from) && !traffic.isContended(nowNanos))) {
+    if (traffic == null || isPrivate(job, traffic, nowNanos)) {
       job.partners.forEach(partner -> partner.entry.calledLocally());
       return;
     }
@@ -76,6 +88,50 @@ public final class Meetings {
     }
   }
 
+  /**
+   * Hears of a call that was turned away. A transaction has voted for its lead to stay, so it
+   * counts for the meeting of its keys too. Otherwise a market that is too slow because its keys
+   * are apart would never gather them.
+   */
+  public void missed(Job job) {
+    Entry lead = job.isTransaction() && !job.borrowsAll() ? job.entry() : null;
+    Traffic traffic = lead == null || !lead.loaded() ? null : lead.traffic;
+    long nowNanos = context.now();
+    if (traffic == null || isPrivate(job, traffic, nowNanos) || !context.joined()) {
+      return;
+    }
+    for (Key key : job.neededKeys()) {
+      Entry entry = keys.get(key);
+      if (entry == null) {
+        wanted(key, job, traffic, nowNanos);
+      } else if (entry != lead && entry.loaded()) {
+        traffic.ranWith(Mover.trafficOf(entry, nowNanos), nowNanos);
+      }
+    }
+  }
+
+  /** Whether it is this member's own call, on a key that others have little use for. */
+  private boolean isPrivate(Job job, Traffic traffic, long nowNanos) {
+    return context.isSelf(job.from) && !traffic.isContended(nowNanos);
+  }
+
+  private void wanted(Key key, Job job, Traffic traffic, long nowNanos) {
+    Member owner = hints.peek(key);
+    if (owner == null || owner.address().equals(job.from) || context.isSelf(owner.address())) {
+      return;
+    }
+    loanUses.cool(nowNanos);
+    int uses = loanUses.add(key, 1);
+    if (uses >= MISSES_TO_INVITE && mayInvite(key, nowNanos)) {
+      invite(key, owner.address(), uses, job.key(), traffic.company(nowNanos));
+    }
+  }
+
+  private void invite(Key key, Address owner, int uses, Key lead, int company) {
+    loanUses.add(key, -uses);
+    context.send(owner, new PeerMessage.Invitation(key, context.self(), uses, company, lead));
+  }
+
   private void used(Borrowed loan, KeyState lead, Traffic traffic, long nowNanos) {
     Key key = loan.draft.key;
     loanUses.cool(nowNanos);
@@ -85,11 +141,7 @@ public final class Meetings {
         && !context.isSelf(loan.lender)
         && mayInvite(key, nowNanos)) {
       loan.invited = true;
-      loanUses.add(key, -uses);
-      context.send(
-          loan.lender,
-          new PeerMessage.Invitation(
-              key, context.self(), uses, traffic.company(nowNanos), lead.key));
+      invite(key, loan.lender, uses, lead.key, traffic.company(nowNanos));
     }
   }
 

@@ -4,13 +4,18 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Member A owns keys 0 and 1, and transfers between them make their writes share commits. */
 class SharedCommitTest extends Stage {
@@ -41,6 +46,36 @@ class SharedCommitTest extends Stage {
     assertThat(retry.get(0).outcome()).isEqualTo(Answer.Outcome.APPLIED);
     assertThat(stored()).containsOnlyOnce(credit.number());
     world.runFor(SECOND);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COMMAND", "TRANSFER"})
+  void theWritesBehindARetryAreNotSentAgain(Kind kind) {
+    Integer[] keys = kind == Kind.TRANSFER ? new Integer[] {0, 1} : new Integer[] {0};
+    Request retried = cluster.request(kind, Temper.WILLING, keys);
+    List<Answer> firstTry = start(b, retried, order("retried"));
+    awaitStored(retried);
+    // Only a key that stays busy keeps the receipt in memory.
+    transfer();
+    assertThat(world.runUntil(() -> !firstTry.isEmpty(), SECOND)).isTrue();
+    Set<Long> forwards = new HashSet<>();
+    cluster.network.watch(
+        packet -> {
+          if (packet.body() instanceof PeerMessage.Forward forward && forward.ask().writes()) {
+            forwards.add(forward.call());
+          }
+        },
+        SECOND);
+    Request before = cluster.request(kind, Temper.WILLING, keys);
+    Request behind = cluster.request(kind, Temper.WILLING, keys);
+    start(b, before, null);
+    List<Answer> retry = start(b, retried, order("retried"));
+    start(b, behind, null);
+    world.runFor(SECOND);
+
+    assertThat(retry.get(0).outcome()).isEqualTo(Answer.Outcome.APPLIED);
+    assertThat(stored()).containsOnlyOnce(retried.number(), before.number(), behind.number());
+    assertThat(forwards).hasSize(3);
   }
 
   private List<Answer> transfer() {
