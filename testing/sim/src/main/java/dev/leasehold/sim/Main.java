@@ -27,9 +27,6 @@ public final class Main implements Callable<Integer> {
   /** A run of this many seeds fails unless they take some key through each of its transitions. */
   private static final int SEEDS_FOR_EVERY_TRANSITION = 1000;
 
-  /** Of so many seeds, the search for a serial order may give up on one. */
-  private static final int SEEDS_PER_SEARCH_GIVEN_UP = 50;
-
   @Option(names = "--first", description = "The first seed.")
   private long first = 1;
 
@@ -161,21 +158,11 @@ public final class Main implements Callable<Integer> {
     if (failed.get() > 0) {
       return 1;
     }
-    if (gaveUpTooOften(totals)) {
-      System.out.println("The search for a serial order gave up on too many seeds");
-      return 1;
-    }
     List<Transition> missed = recovery ? List.of() : missedTransitions(totals);
     if (!missed.isEmpty()) {
       System.out.println("No seed reached the transitions " + missed);
     }
     return missed.isEmpty() || seeds < SEEDS_FOR_EVERY_TRANSITION ? 0 : 1;
-  }
-
-  /** A short run may be unlucky twice. */
-  static boolean gaveUpTooOften(Map<String, Long> totals) {
-    return totals.getOrDefault(Simulation.GIVEN_UP, 0L)
-        > 2 + totals.getOrDefault("seeds", 0L) / SEEDS_PER_SEARCH_GIVEN_UP;
   }
 
   private static List<Transition> missedTransitions(Map<String, Long> totals) {

@@ -35,9 +35,6 @@ public final class Simulation {
 
   private static final int LATE_RETRIES = 12;
 
-  /** Counts the runs whose history was too hard to search for a serial order. */
-  static final String GIVEN_UP = "searches given up";
-
   private final World world;
   private final Mix mix;
   private final Cluster cluster;
@@ -144,7 +141,7 @@ public final class Simulation {
       if (keeper != null) {
         keeper.check(cluster.services.get(0));
       }
-      cluster.count(GIVEN_UP, cluster.history.check(mix.keys()) ? 0 : 1);
+      cluster.history.check(mix.keys());
       if (hasTimers) {
         timers.check(cluster.services.get(0));
       }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -50,13 +49,6 @@ class SimulationTest {
       assertThat(Simulation.runRecovery(seed, line -> {}).digest())
           .isEqualTo(Simulation.runRecovery(seed, null).digest());
     }
-  }
-
-  @Test
-  void aRunFailsIfManyOfItsHistoriesWentUnchecked() {
-    assertThat(Main.gaveUpTooOften(Map.of("seeds", 1000L, Simulation.GIVEN_UP, 13L))).isFalse();
-    assertThat(Main.gaveUpTooOften(Map.of("seeds", 1000L, Simulation.GIVEN_UP, 50L))).isTrue();
-    assertThat(Main.gaveUpTooOften(Map.of("seeds", 3L, Simulation.GIVEN_UP, 3L))).isTrue();
   }
 
   @Test

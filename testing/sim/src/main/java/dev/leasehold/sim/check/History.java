@@ -115,11 +115,8 @@ public final class History {
     return Objects.requireNonNull(stories.get(request.number())).answer != null;
   }
 
-  /**
-   * Checks the whole history of keys 0 to {@code keys - 1}, and returns whether the search for an
-   * order finished.
-   */
-  public boolean check(int keys) {
+  /** Checks the whole history of keys 0 to {@code keys - 1}. */
+  public void check(int keys) {
     List<Step> steps = new ArrayList<>();
     for (Story story : stories.values()) {
       Request request = story.request;
@@ -154,16 +151,22 @@ public final class History {
       }
     }
     steps.addAll(expiries.among(steps));
-    Serializer.Verdict verdict = Serializer.judge(steps, keys);
-    if (verdict.objection() != null) {
-      throw world.fail("P2/P7", verdict.objection());
-    }
+    requireOrder(world, "P2/P7", Serializer.judge(steps, keys));
     List<Step> ordered = order.imposeOn(steps);
-    Serializer.Verdict inOrder = ordered.equals(steps) ? verdict : Serializer.judge(ordered, keys);
-    if (inOrder.objection() != null) {
-      throw world.fail("P9", inOrder.objection());
+    if (!ordered.equals(steps)) {
+      requireOrder(world, "P9", Serializer.judge(ordered, keys));
     }
-    return verdict.finished() && inOrder.finished();
+  }
+
+  /** A wrong answer can be the very reason why a search does not end, so that fails too. */
+  static void requireOrder(World world, String promise, Serializer.Verdict verdict) {
+    world.require(
+        verdict.finished(),
+        "undecided",
+        () -> "the search for an order gave up, so " + promise + " may or may not hold");
+    if (verdict.objection() != null) {
+      throw world.fail(promise, verdict.objection());
+    }
   }
 
   private void requireDurable(Story story, Answer answer) {

@@ -1,5 +1,6 @@
 package dev.leasehold.sim.check;
 
+import java.nio.IntBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,12 +8,15 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,37 +24,66 @@ import org.jspecify.annotations.Nullable;
  * order of commits, and puts no step before one that had ended when it started: strict
  * serializability, which for one key is linearizability.
  *
- * <p>Three rules keep the search short. A step that writes nothing is placed as soon as it fits. A
- * state is never overwritten while a step that saw it is unplaced, since only absence can return.
- * And an uncertain step is placed only where it lets a certain one fit. That can miss an order, as
- * when a transfer finds two keys absent that two unanswered calls deleted. So an objection is
- * checked by wider searches, and stands unless one of them finds an order.
+ * <p>An order that it finds counts once {@link Replay} has accepted it. These rules keep the search
+ * short, and none loses an order, so an objection means that there is none:
+ *
+ * <ul>
+ *   <li>A step waits for those that {@link Precedence} puts before it.
+ *   <li>A step that writes nothing is placed as soon as it fits.
+ *   <li>A value is never overwritten while a step that saw it is unplaced, since it cannot return.
+ *   <li>All values that no step names count as one.
+ *   <li>A position is dropped if it was reached before with only some of its uncertain steps.
+ *   <li>Of steps that are alike, only the one that ended first is tried.
+ *   <li>An uncertain step is tried only where some other step may need what it leaves.
+ * </ul>
+ *
+ * <p>Quicker searches go first, which compare positions by how many uncertain steps they used, and
+ * not by which. They can miss an order, so they are believed only when they find one.
  */
 public final class Serializer {
   private static final int MAX_POSITIONS = 300_000;
 
+  /** The state of a key whose value no step names. */
+  private static final int UNSEEN = Integer.MAX_VALUE;
+
+  /** A kind of next step. One helps if it leaves a state that the first step to end waits for. */
+  private enum Choice {
+    HELPING_EXPIRY,
+    HELPING_CERTAIN,
+    HELPING_UNCERTAIN,
+    CERTAIN,
+    UNCERTAIN
+  }
+
+  /**
+   * Orders in which to try them. A delete that is spent early may be missed a thousand steps later,
+   * which is too far to go back, and each plan spends other ones first.
+   */
+  private static final List<List<Choice>> PLANS =
+      List.of(
+          plan(Choice.HELPING_CERTAIN, Choice.HELPING_UNCERTAIN, Choice.CERTAIN),
+          plan(Choice.HELPING_CERTAIN, Choice.CERTAIN, Choice.HELPING_UNCERTAIN),
+          plan(Choice.HELPING_UNCERTAIN, Choice.HELPING_CERTAIN, Choice.CERTAIN));
+
   private final List<Step> certain;
   private final List<Step> uncertain;
   private final Map<Long, BitSet> witnesses = new HashMap<>();
-  private final Set<Position> visited = new HashSet<>();
+  private final Set<Long> expiring = new HashSet<>();
+  private final Set<Long> named = new HashSet<>();
+  private final Map<List<?>, List<BitSet>> visited = new HashMap<>();
   private final Map<Integer, Integer> indexes = new HashMap<>();
   private final Map<Integer, List<Step>> followers = new HashMap<>();
 
-  /** By the request whose state they end. */
-  private final Map<Integer, List<Step>> expiries;
-
-  private final Predicate<Step> triedAnywhere;
+  private final Precedence precedence;
+  private final Position start;
   private Position farthest;
 
-  private Serializer(List<Step> steps, int keys, Predicate<Step> triedAnywhere) {
-    this.triedAnywhere = triedAnywhere;
+  private Serializer(List<Step> steps, int keys) {
+    start = new Position(new BitSet(), new BitSet(), new int[keys], null);
     certain =
         steps.stream().filter(Step::certain).sorted(Comparator.comparingLong(Step::start)).toList();
     uncertain = steps.stream().filter(step -> !step.certain()).toList();
-    expiries =
-        uncertain.stream()
-            .filter(Step::isExpiry)
-            .collect(Collectors.groupingBy(step -> step.accesses().get(0).saw()));
+    precedence = new Precedence(certain);
     for (int i = 0; i < certain.size(); i++) {
       indexes.put(certain.get(i).request(), i);
       for (Step.Access access : certain.get(i).accesses()) {
@@ -61,8 +94,15 @@ public final class Serializer {
     }
     for (Step step : steps) {
       step.follows().forEach(at -> followers.computeIfAbsent(at, k -> new ArrayList<>()).add(step));
+      for (Step.Access access : step.accesses()) {
+        named.add(name(access.key(), access.saw()));
+        named.add(name(access.key(), access.sawNot()));
+        if (step.isExpiry()) {
+          expiring.add(name(access.key(), access.saw()));
+        }
+      }
     }
-    farthest = new Position(new BitSet(), new BitSet(), new int[keys]);
+    farthest = start;
   }
 
   /**
@@ -71,124 +111,249 @@ public final class Serializer {
    * @param finished false if there were too many orders to try
    * @param objection why no order exists, if none does
    */
-  public record Verdict(boolean finished, @Nullable String objection) {}
+  public record Verdict(boolean finished, @Nullable String objection) {
+    boolean passed() {
+      return finished && objection == null;
+    }
+  }
 
   /** Searches, with all keys absent at the start. */
   public static Verdict judge(List<Step> steps, int keys) {
-    Verdict verdict = new Serializer(steps, keys, step -> false).search();
-    for (Predicate<Step> anywhere : widenings(steps)) {
-      if (verdict.objection != null) {
-        Verdict wider = new Serializer(steps, keys, anywhere).search();
-        verdict = wider.finished ? wider : verdict;
+    Serializer serializer = new Serializer(steps, keys);
+    Verdict verdict = serializer.searchInTurn();
+    if (verdict.passed()) {
+      Optional<String> flaw = Replay.flaw(steps, serializer.farthest.order(), keys);
+      if (flaw.isPresent()) {
+        throw new IllegalStateException("The search found a false order; " + flaw.get());
       }
     }
     return verdict;
   }
 
-  /**
-   * Returns which uncertain steps each wider search tries at every position. Those with several
-   * keys come one at a time first, since all together can have too many orders to try.
-   */
-  private static List<Predicate<Step>> widenings(List<Step> steps) {
-    Predicate<Step> severalKeys = step -> !step.certain() && step.accesses().size() > 1;
-    List<Predicate<Step>> widenings = new ArrayList<>();
-    steps.stream().filter(severalKeys).forEach(step -> widenings.add(step::equals));
-    widenings.add(severalKeys);
-    widenings.add(step -> true);
-    return widenings;
+  private static List<Choice> plan(Choice second, Choice third, Choice fourth) {
+    return List.of(Choice.HELPING_EXPIRY, second, third, fourth, Choice.UNCERTAIN);
   }
 
-  private Verdict search() {
-    ArrayDeque<Position> open = new ArrayDeque<>(List.of(farthest));
+  private Verdict searchInTurn() {
+    for (List<Choice> plan : PLANS) {
+      Verdict quick = search(plan, (some, others) -> some.cardinality() <= others.cardinality());
+      if (quick.passed()) {
+        return quick;
+      }
+    }
+    for (List<Choice> plan : PLANS) {
+      Verdict full = search(plan, Serializer::isSubset);
+      if (full.finished) {
+        return full;
+      }
+    }
+    return new Verdict(false, null);
+  }
+
+  /**
+   * Takes the test of whether having used some uncertain steps is as good as having used others.
+   */
+  private Verdict search(List<Choice> plan, BiPredicate<BitSet, BitSet> asGood) {
+    visited.clear();
+    // Hundreds of steps may be ready at each position, so each successor is made when it is needed.
+    ArrayDeque<Iterator<Position>> open = new ArrayDeque<>();
+    open.push(List.of(start).iterator());
+    int positions = 0;
     while (!open.isEmpty()) {
-      Position position = placeReads(open.pop());
+      if (!open.element().hasNext()) {
+        open.pop();
+        continue;
+      }
+      Position position = placeReads(open.element().next());
+      if (position.placed.cardinality() > farthest.placed.cardinality()) {
+        farthest = position;
+      }
       if (position.placed.cardinality() == certain.size()) {
         return new Verdict(true, null);
       }
-      if (position.placed.cardinality() >= farthest.placed.cardinality()) {
-        farthest = position;
-      }
-      if (visited.size() > MAX_POSITIONS) {
-        return new Verdict(false, null);
-      }
-      if (visited.add(position)) {
-        List<Integer> ready = ready(position);
-        pushUncertain(position, ready, open);
-        // The step that ended first is tried first.
-        ready.sort(Comparator.comparingLong(i -> -certain.get(i).end()));
-        for (int index : ready) {
-          Step step = certain.get(index);
-          BitSet placed = with(position.placed, index);
-          if (step.fits(position.states)
-              && hidesNothing(step, position.states, placed)
-              && followsAll(step, placed)) {
-            open.push(new Position(placed, position.used, step.after(position.states)));
-          }
+      if (visit(position, asGood)) {
+        if (++positions > MAX_POSITIONS) {
+          return new Verdict(false, null);
+        }
+        List<Integer> ready = ready(position.placed);
+        ready.sort(Comparator.comparingLong(i -> certain.get(i).end()));
+        Step urgent = certain.get(ready.get(0));
+        int[] byEnd = ready.stream().mapToInt(i -> i).toArray();
+        for (int at = plan.size() - 1; at >= 0; at--) {
+          Choice choice = plan.get(at);
+          Predicate<Step> chosen = step -> choice(step, urgent, position.states) == choice;
+          open.push(
+              choice == Choice.CERTAIN || choice == Choice.HELPING_CERTAIN
+                  ? placeCertain(position, byEnd, chosen)
+                  : placeUncertain(position, urgent.end(), chosen));
         }
       }
     }
     return new Verdict(true, describeFarthest());
   }
 
+  private Choice choice(Step step, Step urgent, int[] states) {
+    for (Step.Access need : urgent.accesses()) {
+      for (Step.Access write : step.accesses()) {
+        if (write.key() == need.key()
+            && write.wrote() != Step.NONE
+            && !need.fits(states)
+            && (need.fits(write.wrote()) || need.fits(lastState(write)))) {
+          return step.certain()
+              ? Choice.HELPING_CERTAIN
+              : step.isExpiry() ? Choice.HELPING_EXPIRY : Choice.HELPING_UNCERTAIN;
+        }
+      }
+    }
+    return step.certain() ? Choice.CERTAIN : Choice.UNCERTAIN;
+  }
+
+  private int lastState(Step.Access write) {
+    return expiring.contains(name(write.key(), write.wrote())) ? Step.ABSENT : write.wrote();
+  }
+
+  /** An expiry costs nothing, since its value never returns to need it again. */
+  private BitSet spend(BitSet used, int index) {
+    return uncertain.get(index).isExpiry() ? used : with(used, index);
+  }
+
+  /** Notes a position, and returns whether it may lead where no earlier one does. */
+  private boolean visit(Position position, BiPredicate<BitSet, BitSet> asGood) {
+    List<BitSet> uses =
+        visited.computeIfAbsent(
+            List.of(position.placed, IntBuffer.wrap(position.states)), k -> new ArrayList<>());
+    for (BitSet used : uses) {
+      if (asGood.test(used, position.used)) {
+        return false;
+      }
+    }
+    uses.removeIf(used -> asGood.test(position.used, used));
+    return uses.add(position.used);
+  }
+
   private Position placeReads(Position position) {
     BitSet placed = (BitSet) position.placed.clone();
-    Position result = new Position(placed, position.used, position.states);
+    Path path = position.path;
     for (int before = -1; before < placed.cardinality(); ) {
       before = placed.cardinality();
-      for (int index : ready(result)) {
-        if (!certain.get(index).writes() && certain.get(index).fits(position.states)) {
+      for (int index : ready(placed)) {
+        Step step = certain.get(index);
+        if (!step.writes() && step.fits(position.states) && followsAll(step, placed)) {
           placed.set(index);
+          path = new Path(step, path);
         }
       }
     }
-    return result;
+    return new Position(placed, position.used, position.states, path);
   }
 
-  private void pushUncertain(Position position, List<Integer> ready, ArrayDeque<Position> open) {
-    long firstEnd = ready.stream().mapToLong(i -> certain.get(i).end()).min().orElseThrow();
+  /** The step that ended first is tried first, and stands for later ones with the same effect. */
+  private Iterator<Position> placeCertain(Position position, int[] ready, Predicate<Step> chosen) {
     Set<List<?>> tried = new HashSet<>();
-    for (int i = position.used.nextClearBit(0);
-        i < uncertain.size();
-        i = position.used.nextClearBit(i + 1)) {
-      Step step = uncertain.get(i);
-      if (step.start() < firstEnd
-          && step.fits(position.states)
-          && hidesNothing(step, position.states, position.placed)
-          && followsAll(step, position.placed)
-          && !isOvertaken(step, position)
-          && tried.add(List.of(step.accesses(), followers(step)))) {
-        int[] next = step.after(position.states);
-        if (triedAnywhere.test(step)
-            || letsOneFit(ready, position.states, next)
-            || letsOneFit(ready, position.states, afterExpiries(step, next))) {
-          open.push(new Position(position.placed, with(position.used, i), next));
+    BitSet unplaced = (BitSet) position.placed.clone();
+    unplaced.flip(0, certain.size());
+    return Arrays.stream(ready)
+        .filter(
+            i -> {
+              Step step = certain.get(i);
+              return step.fits(position.states)
+                  && chosen.test(step)
+                  && !precedence.awaitsAny(i, unplaced)
+                  && hidesNothing(step, position.states, with(position.placed, i))
+                  && followsAll(step, position.placed)
+                  && tried.add(likeness(step));
+            })
+        .mapToObj(i -> after(certain.get(i), position, with(position.placed, i), position.used))
+        .iterator();
+  }
+
+  private Iterator<Position> placeUncertain(
+      Position position, long firstEnd, Predicate<Step> chosen) {
+    Set<List<?>> tried = new HashSet<>();
+    return IntStream.range(0, uncertain.size())
+        .filter(
+            i -> {
+              Step step = uncertain.get(i);
+              return !position.used.get(i)
+                  && step.start() < firstEnd
+                  && step.fits(position.states)
+                  && chosen.test(step)
+                  && hidesNothing(step, position.states, position.placed)
+                  && followsAll(step, position.placed)
+                  && !isOvertaken(step, position)
+                  && step.accesses().stream().anyMatch(access -> mayMatter(access, position))
+                  && tried.add(likeness(step));
+            })
+        .mapToObj(i -> after(uncertain.get(i), position, position.placed, spend(position.used, i)))
+        .iterator();
+  }
+
+  /**
+   * Whether some step needs what an uncertain write leaves, or its expiry, and could come before
+   * the key must change again. If no write of a step does, any order is as good without the step.
+   */
+  private boolean mayMatter(Step.Access write, Position position) {
+    if (write.wrote() == Step.NONE) {
+      return false;
+    }
+    int key = write.key();
+    int last = lastState(write);
+    Predicate<Step.Access> fits = access -> access.fits(write.wrote()) || access.fits(last);
+    Predicate<Step.Access> needs =
+        access -> access.key() == key && fits.test(access) && !access.fits(position.states[key]);
+    long changedBy = Long.MAX_VALUE;
+    for (int i = position.placed.nextClearBit(0);
+        i < certain.size() && certain.get(i).start() < changedBy;
+        i = position.placed.nextClearBit(i + 1)) {
+      for (Step.Access access : certain.get(i).accesses()) {
+        if (needs.test(access)) {
+          return true;
+        } else if (access.key() == key && (access.wrote() != Step.NONE || !fits.test(access))) {
+          changedBy = Math.min(changedBy, certain.get(i).end());
         }
       }
     }
-  }
-
-  private boolean letsOneFit(List<Integer> ready, int[] before, int[] after) {
-    return ready.stream()
-        .flatMap(index -> certain.get(index).accesses().stream())
-        .anyMatch(access -> !access.fits(before) && access.fits(after));
-  }
-
-  /** Only guides the search: an unanswered write may matter through its expiry alone. */
-  private int[] afterExpiries(Step write, int[] states) {
-    int[] after = states;
-    for (Step expiry : expiries.getOrDefault(write.request(), List.of())) {
-      after = expiry.after(after);
+    for (int i = 0; i < uncertain.size(); i++) {
+      Step step = uncertain.get(i);
+      if (!position.used.get(i)
+          && !step.isExpiry()
+          && step.start() < changedBy
+          && step.accesses().stream().anyMatch(needs)) {
+        return true;
+      }
     }
-    return after;
+    return false;
+  }
+
+  private Position after(Step step, Position position, BitSet placed, BitSet used) {
+    int[] states = step.after(position.states);
+    step.accesses().forEach(at -> states[at.key()] = asSeen(at.key(), states[at.key()]));
+    return new Position(placed, used, states, new Path(step, position.path));
+  }
+
+  /** Two steps that can both be next may change places in an order if they are equal in this. */
+  private List<?> likeness(Step step) {
+    return List.of(
+        step.accesses().stream()
+            .map(
+                at ->
+                    new Step.Access(at.key(), at.saw(), at.sawNot(), asSeen(at.key(), at.wrote())))
+            .toList(),
+        step.follows().stream().filter(request -> !indexes.containsKey(request)).toList(),
+        followers(step));
+  }
+
+  private int asSeen(int key, int state) {
+    return state <= Step.ABSENT || named.contains(name(key, state)) ? state : UNSEEN;
   }
 
   /** Returns the unplaced steps that started before any unplaced one ended. */
-  private List<Integer> ready(Position position) {
+  private List<Integer> ready(BitSet placed) {
     List<Integer> ready = new ArrayList<>();
     long firstEnd = Long.MAX_VALUE;
-    for (int i = position.placed.nextClearBit(0);
+    for (int i = placed.nextClearBit(0);
         i < certain.size() && certain.get(i).start() < firstEnd;
-        i = position.placed.nextClearBit(i + 1)) {
+        i = placed.nextClearBit(i + 1)) {
       ready.add(i);
       firstEnd = Math.min(firstEnd, certain.get(i).end());
     }
@@ -226,7 +391,7 @@ public final class Serializer {
   private String describeFarthest() {
     StringBuilder text = new StringBuilder("with the keys at " + Arrays.toString(farthest.states));
     text.append(", none of these can be next:");
-    for (int index : ready(farthest)) {
+    for (int index : ready(farthest.placed)) {
       text.append("\n  ").append(certain.get(index));
       for (Step.Access access : certain.get(index).accesses()) {
         witnesses
@@ -250,18 +415,37 @@ public final class Serializer {
     return copy;
   }
 
-  private record Position(BitSet placed, BitSet used, int[] states) {
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof Position that
-          && placed.equals(that.placed)
-          && used.equals(that.used)
-          && Arrays.equals(states, that.states);
+  private static boolean isSubset(BitSet some, BitSet all) {
+    for (int i = some.nextSetBit(0); i >= 0; i = some.nextSetBit(i + 1)) {
+      if (!all.get(i)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private record Path(Step last, @Nullable Path earlier) {}
+
+  /** The certain steps that are placed, the uncertain ones that are used, and what they left. */
+  private static final class Position {
+    final BitSet placed;
+    final BitSet used;
+    final int[] states;
+    final @Nullable Path path;
+
+    Position(BitSet placed, BitSet used, int[] states, @Nullable Path path) {
+      this.placed = placed;
+      this.used = used;
+      this.states = states;
+      this.path = path;
     }
 
-    @Override
-    public int hashCode() {
-      return Objects.hash(placed, used, Arrays.hashCode(states));
+    List<Step> order() {
+      ArrayDeque<Step> order = new ArrayDeque<>();
+      for (Path at = path; at != null; at = at.earlier) {
+        order.push(at.last);
+      }
+      return List.copyOf(order);
     }
   }
 }

@@ -30,7 +30,11 @@ public record Step(
    */
   public record Access(int key, int saw, int sawNot, int wrote) {
     boolean fits(int[] states) {
-      return (saw == NONE || saw == states[key]) && sawNot != states[key];
+      return fits(states[key]);
+    }
+
+    boolean fits(int state) {
+      return (saw == NONE || saw == state) && sawNot != state;
     }
   }
 
