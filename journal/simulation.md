@@ -38,6 +38,7 @@ positions. Holding it to each key's order of commits fixed that seed, but the se
 a profile. A write now also counts as starting when it landed. It gives up on 2 seeds in 100,000, at 300,000 positions;
 those runs are counted, and all other checks still apply to them. Placing an unanswered write only where it explains an
 answer raised one false alarm, for a delete of two keys, so an objection is now confirmed by a wider search.
+That search was [replaced in 0.9.0](bugs/search-missed-an-order.md), and one that gives up now fails its seed.
 
 **A thread can stop in mid-call without there being threads.** A reading of the clock may run the rest of the world before
 it returns. That stops a reader between loading a value and checking its lease, or an engine in mid-turn. Only one thread
