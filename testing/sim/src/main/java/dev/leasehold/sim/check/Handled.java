@@ -8,6 +8,7 @@ import dev.leasehold.internal.history.ChangeBody;
 import dev.leasehold.internal.history.ChangeBody.Change;
 import dev.leasehold.internal.history.EventBody;
 import dev.leasehold.internal.history.KeyPast;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.sim.game.Trails;
 import dev.leasehold.sim.world.World;
 import dev.leasehold.store.FeedQuery;
@@ -19,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -27,6 +27,9 @@ import java.util.TreeMap;
  * key's earlier ones, that a repeat is the same, and at the end that none is missing or made up.
  */
 public final class Handled {
+  /** A transaction's change may lack its old value, if that times its keys is larger than this. */
+  private static final int MOST_BEFORE_BYTES = 1 << 20;
+
   private final World world;
   private final Map<Key, NavigableMap<History.Id, Change>> changes = new HashMap<>();
   private final Map<String, List<String>> sales = new HashMap<>();
@@ -61,15 +64,22 @@ public final class Handled {
     boolean follows =
         last == null
             || (last.getKey().compareTo(change.id()) < 0
-                && (change.kind() == Kind.ERASE
-                    || Arrays.equals(
-                        last.getValue().after().bytes(),
-                        Objects.requireNonNull(change.before()).bytes())));
+                && (change.kind() == Kind.ERASE || startsFrom(last.getValue().after(), change)));
     // A handler that was paused may finish what its successor could no longer read.
     boolean erased =
         known.tailMap(change.id(), false).values().stream().anyMatch(c -> c.kind() == Kind.ERASE);
     world.require(
         follows || erased, "feed", () -> key + ": " + tell(change) + " does not follow " + last);
+  }
+
+  private static boolean startsFrom(Value value, Change change) {
+    Value before = change.before();
+    return before == null ? mayOmit(value, change) : Arrays.equals(value.bytes(), before.bytes());
+  }
+
+  private static boolean mayOmit(Value before, Change change) {
+    int keys = change.partners().size() + 1;
+    return keys > 1 && (long) before.size() * keys > MOST_BEFORE_BYTES;
   }
 
   public void sales(FeedQuery.Entry entry) {
@@ -107,7 +117,7 @@ public final class Handled {
     if (history.isEmpty()) {
       return;
     }
-    List<String> expected = history.stream().map(write -> tell(asChange(write))).toList();
+    List<String> expected = history.stream().map(write -> tell(asChange(key, write))).toList();
     List<String> handled =
         changesOf(key).tailMap(history.get(0).record().id()).values().stream()
             .map(Handled::tell)
@@ -124,8 +134,10 @@ public final class Handled {
     return sales.computeIfAbsent(key, unused -> new ArrayList<>());
   }
 
-  private static Change asChange(KeyPast.Write write) {
+  private Change asChange(Key key, KeyPast.Write write) {
     HistoryRecord record = write.record();
+    Change handled = changesOf(key).get(record.id());
+    boolean omits = handled != null && handled.before() == null && mayOmit(write.before(), handled);
     return new Change(
         record.id(),
         record.timeMillis(),
@@ -135,11 +147,12 @@ public final class Handled {
         record.partners().stream()
             .map(other -> new Partner(other.key().table(), other.key().name(), other.version()))
             .toList(),
-        write.before(),
+        omits ? null : write.before(),
         write.after());
   }
 
   private static String tell(Change change) {
+    Value before = change.before();
     return Arrays.asList(
             change.id(),
             change.timeMillis(),
@@ -147,7 +160,7 @@ public final class Handled {
             change.request(),
             change.procedure(),
             change.partners(),
-            Trails.print(Trails.decode(Objects.requireNonNull(change.before()).bytes())),
+            before == null ? "omitted" : Trails.print(Trails.decode(before.bytes())),
             Trails.print(Trails.decode(change.after().bytes())),
             change.after().expiresMillis())
         .toString();
