@@ -46,4 +46,4 @@ The checker's farthest state has 185 after 186. So its search may have missed th
 All of those fixes but the cold fleet's were put together. A lost borrow no longer holds its transactions once a later one has the key, and seed 1817 proved to be the checker's fault.
 New testers found 13 bugs in the forms and receipts, of which they fixed 8, and two in hung timers. So a fix that no tester has seen was rightly kept out.
 
-One run of CI lost `SlowStoreTest` to the kernel: the simulation's test JVMs had no limit on their heaps, and each grew to 12 to 17 GB beside other work. They now have 4 GB.
+One run of CI lost `SlowStoreTest` to the kernel: the simulation's test JVMs had no limit on their heaps, and each grew to 12 to 17 GB beside other work. A limit was the wrong cure: two tests of slow stores ran out of 4 GB, and one of 10.

@@ -12,11 +12,6 @@
   <artifactId>leasehold-sim</artifactId>
   <description>A seeded simulation of a whole cluster. Not shipped.</description>
 
-  <properties>
-    <!-- Several test JVMs run at once, and each would let its garbage take a quarter of the memory. -->
-    <argLine>-Xmx4g</argLine>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.leasehold</groupId>
