@@ -167,4 +167,6 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [A second reading of the tests that 0.9.0 changed](second-reading-0.9.0.md)
 - [The seeded simulation](simulation.md)
 - [What the testers found in 0.9.0](testers-0.9.0.md)
+- [The manual's steps, older data and fault programs, on 0.9.0](release-check-0.9.0.md)
+- [How the simulation's checker missed an order](bugs/search-missed-an-order.md)
 - [The last check of 0.9.0](final-check-0.9.0.md)

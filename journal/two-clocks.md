@@ -43,3 +43,9 @@ A pause that both clocks miss to within 20 ms, as when a hypervisor stops both. 
 Seeds used to leave out either the suspension of members or the steps of wall clocks. They now have both, and half of all suspensions come with a step that misses them by 20 ms to 3 s.
 The simulated machine keeps to the assumption: if the steps cancel a suspension more closely, it moves its wall clock on. Without that, 2 seeds in 3,000 fell into the gap that remains.
 Our first scene for the lease passed on the old code. Its member had only just joined, and a first lease counts from the first try to join, so little of it was left.
+
+## An admission without the time
+
+The time is a message of its own, just before the answer to a join. In seed 8302696 of `sim --timers` (at dec45edc) the answer overtook it, so the new member went by its own fast clock, and ran a timer 2.7 s early. Expiry reads the same clock.
+Counting nothing as due until a time comes would leave the other half: a slow clock would still give keys too short a life. Every coordinator that can admit a member tells it the time, so the member now takes
+an admission without one for a lost answer, and its question is sent again. `LateTimeTest` fails without that.

@@ -22,6 +22,7 @@ import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.ReplicaGroup;
+import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.rpc.ServerMessages.HaveSeen;
 import dev.leasehold.internal.wire.Message;
@@ -154,9 +155,16 @@ public final class LeaseKeeper implements Actor {
         followed.referred(answer);
       }
       sendersTime = times.get(from);
-      rpc.receive(from, message);
+      // A new member would have only its own clock. The question is sent again, as after a loss.
+      if (sendersTime != null || !isAdmission(message)) {
+        rpc.receive(from, message);
+      }
     }
     midStep = false;
+  }
+
+  private static boolean isAdmission(Message message) {
+    return message instanceof Reply reply && reply.body() instanceof Joined;
   }
 
   private void told(RetentionIs retention) {

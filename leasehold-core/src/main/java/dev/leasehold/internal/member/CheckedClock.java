@@ -32,7 +32,7 @@ public final class CheckedClock implements Clock {
 
   private final Clock machine;
 
-  /** Null until the member has joined, and for as long as its coordinators are older than 0.7.0. */
+  /** Null until the member has joined. */
   private volatile @Nullable Told told;
 
   private long nextWarningNanos;

@@ -13,6 +13,7 @@ import dev.leasehold.internal.lease.LeaseMessages.Joined;
 import dev.leasehold.internal.lease.LeaseMessages.Leave;
 import dev.leasehold.internal.lease.LeaseMessages.Renew;
 import dev.leasehold.internal.lease.LeaseMessages.Standing;
+import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Reply;
@@ -61,6 +62,9 @@ final class StubServers implements Actor {
   @Override
   public void receive(Address from, Message message) {
     if (message instanceof Request request) {
+      if (request.body() instanceof Join) {
+        env.send(from, new TimeIs(env.clock().wallMillis()));
+      }
       env.send(from, new Reply(request.call(), answer(request.body())));
     } else if (message instanceof Probe probe) {
       env.send(from, probe.answer(true, null));

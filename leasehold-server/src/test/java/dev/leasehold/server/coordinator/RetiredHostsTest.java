@@ -11,6 +11,7 @@ import dev.leasehold.internal.lease.LeaseMessages.Joined;
 import dev.leasehold.internal.lease.LeaseMessages.Renew;
 import dev.leasehold.internal.lease.LeaseMessages.RetentionIs;
 import dev.leasehold.internal.lease.LeaseMessages.Standing;
+import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
 import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
 import dev.leasehold.internal.lease.MarkMessages.Mark;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
@@ -106,7 +107,8 @@ class RetiredHostsTest implements Membership {
               ? new RetentionIs(history)
               : new CoordinatorIs(generation, history, servers, true);
       if (request.body() instanceof Join) {
-        return List.of(self, new Reply(request.call(), new Joined(history, layout())));
+        return List.of(
+            new TimeIs(0), self, new Reply(request.call(), new Joined(history, layout())));
       } else if (request.body() instanceof SwapMark) {
         return List.of(
             new RetentionIs(history), self, new Reply(request.call(), new Mark(new byte[0])));
