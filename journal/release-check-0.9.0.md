@@ -31,7 +31,9 @@ The old release's backup was restored into one shard. PostgreSQL 15 was behind a
 | Written by | Folders | Backup | PostgreSQL |
 |---|---|---|---|
 | 0.8.0, 0.7.2 | Whole, from the log alone and with snapshots | Whole | Whole |
-| 0.6.0, 0.5.0 | Whole, from the log alone | Whole | Whole |
+| 0.7.1, 0.7.0, 0.6.0, 0.5.0, 0.4.1, 0.4.0 | Whole, from the log alone | Whole | Whole |
+
+The data of 0.8.0 and 0.7.2, without snapshots, opens on 04785b23 too.
 
 The tests cover older data by [a sample of each format](../docs/formats.md#stored), not by release:
 
@@ -47,7 +49,7 @@ Some tests also run the jars of 0.7.2 or 0.8.0, for codecs, receipts, tables' en
 
 ## Fault programs
 
-Of the programs that showed faults of earlier releases, 100 ran once each, those on losses and wrong answers first. 91 passed.
+Of the programs that showed faults of earlier releases, 111 ran once each, those on losses and wrong answers first. 102 passed.
 
 | Did not exit with 0 | Judgement |
 |---|---|
@@ -55,10 +57,11 @@ Of the programs that showed faults of earlier releases, 100 ran once each, those
 | `RemountedCoordinatorsReviveOwner`, `UnmountedCoordinatorsDisownTrueFolders` | Outdated. One needs empty coordinators to begin by themselves, and the other reads `NAME.started`. [Their replacements](fixed-fault-programs-0.8.0.patch) pass |
 | `ImportAfterUpgradeSkipsLines` | Outdated. Its 0.4.1 is refused, and told to upgrade to 0.7.2 first |
 | `UpgradeCorruptsFollowerLog` | Outdated. It rolls from 0.5.0, which may no longer run beside this release. It ended while waiting for an upgraded server, whose log was not kept |
-| `CopyAndOriginalBothServe` | No verdict, probably for lack of cores. Five rounds lost nothing. In the sixth no put returned within its 10 s, which include the gateways' start. No round had both gateways ready |
+| `CopyAndOriginalBothServe` | Probably short of cores. Five rounds lost nothing. In the sixth no put returned within its 10 s, which include the gateways' start. No round had both gateways ready. One more run, with less beside it, passed |
 
 ## Not checked
 
-- Data written by the programs of other releases, beyond the samples.
+- Data written by the programs of 0.1.0 to 0.3.0, beyond the samples.
+- About 60 fault programs, nearly all on outages and overload.
 - PostgreSQL with direct members or a standby, across an upgrade.
 - A first build with no dependency downloaded, another JDK than 17, Docker, Kubernetes and systemd.
