@@ -69,6 +69,8 @@ Of 26 further pairs of builds, each in its own process, six were admitted and mi
 
 The first walk through a serializer's settings followed every path, and had not ended after 20 s for 14 objects that refer to each other. Visiting each once would make the digest depend on a hash set's order.
 `SettingGraph` gives every object a digest of its parts' digests, in rounds, until a round tells no more of them apart. The whole is the set of those digests. A long chain of equal objects still takes a round for each.
+With loops in place of streams, a table whose converters hold a chain of 3,000 opens in under 10 s, not over 20. An array of a million numbers still takes over 20 s.
+An object's class was at first in no digest, so `[Cents, Whole, Cents]` passed for `[Cents, Whole, Whole]`, and 1 read as 100. It now counts by its place among the held classes, since a name may change.
 
 `FormsTest` compiles pairs of builds that must be refused and pairs that must be admitted. Each refused one is also compiled into another package, which must change nothing.
 One sample of each sort of fact is fixed in `stored.txt`. It came out the same when compiled and run on JDK 17 and on 25, and with Jackson 2.16.

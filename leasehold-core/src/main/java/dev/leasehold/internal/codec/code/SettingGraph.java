@@ -7,7 +7,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -51,27 +53,74 @@ final class SettingGraph {
 
   HeldSettings.Found sum() {
     long[] digests = digests(node -> node.label);
+    List<Object> objects = objects(digests);
+    // A class may be renamed, so it is known by its place among those that are held.
+    Map<@Nullable Class<?>, Integer> places = new HashMap<>();
+    for (Object each : objects) {
+      Class<?> type = ownClassOf(each);
+      if (type != null) {
+        places.putIfAbsent(type, places.size());
+      }
+    }
+    if (places.size() > 1) {
+      digests = digests(node -> node.label + places.getOrDefault(ownClassOf(node.object), 0));
+    }
     // The root's own digest reaches only as deep as there were rounds.
     long all = folded(digests[0], Arrays.stream(digests).distinct().sorted().toArray());
-    return new HeldSettings.Found(all, objects(digests));
+    return new HeldSettings.Found(all, objects);
+  }
+
+  /** Returns null for a library's object, and for a lambda, whose class has no steady place. */
+  private static @Nullable Class<?> ownClassOf(@Nullable Object object) {
+    if (object == null) {
+      return null;
+    }
+    Class<?> type =
+        object instanceof Enum<?> constant ? constant.getDeclaringClass() : object.getClass();
+    return type.isHidden() || ConversionCode.isLibrary(type) ? null : type;
   }
 
   /** Each round looks one step further from every node, until that tells no more of them apart. */
   private long[] digests(ToLongFunction<Node> labelOf) {
     long[] labels = nodes.stream().mapToLong(labelOf).toArray();
     long[] digests = labels;
-    long kinds;
+    int kinds = countDistinct(digests);
+    int before;
     do {
-      kinds = Arrays.stream(digests).distinct().count();
+      before = kinds;
       digests = further(labels, digests);
-    } while (Arrays.stream(digests).distinct().count() > kinds);
+      kinds = countDistinct(digests);
+    } while (kinds > before);
     return digests;
+  }
+
+  /** A stream would box each of them, in every round. */
+  private static int countDistinct(long[] digests) {
+    long[] slots = new long[Integer.highestOneBit(digests.length) * 4];
+    int mask = slots.length - 1;
+    int count = 0;
+    boolean hasZero = false;
+    for (long digest : digests) {
+      int slot = Long.hashCode(digest) & mask;
+      while (slots[slot] != 0 && slots[slot] != digest) {
+        slot = (slot + 1) & mask;
+      }
+      if (slots[slot] != digest) {
+        slots[slot] = digest;
+        count++;
+      }
+      hasZero |= digest == 0;
+    }
+    return hasZero ? count + 1 : count;
   }
 
   private long[] further(long[] labels, long[] digests) {
     long[] next = new long[digests.length];
     for (Node node : nodes) {
-      long[] parts = node.parts.stream().mapToLong(part -> digests[part.index]).toArray();
+      long[] parts = new long[node.parts.size()];
+      for (int i = 0; i < parts.length; i++) {
+        parts[i] = digests[node.parts.get(i).index];
+      }
       if (!node.isOrdered) {
         Arrays.sort(parts);
       }
@@ -82,10 +131,13 @@ final class SettingGraph {
 
   /** What holds no setting at any depth has the digest 0. */
   private static long folded(long first, long[] rest) {
-    if (first == 0 && Arrays.stream(rest).allMatch(each -> each == 0)) {
-      return 0;
+    long sum = first;
+    boolean holdsSetting = first != 0;
+    for (long each : rest) {
+      sum = Digest.mix(sum + 1, each);
+      holdsSetting |= each != 0;
     }
-    return Arrays.stream(rest).reduce(first, (sum, each) -> Digest.mix(sum + 1, each));
+    return holdsSetting ? sum : 0;
   }
 
   private List<Object> objects(long[] digests) {
