@@ -46,3 +46,18 @@ I took the third row for enough. Seed 416 with expiry then stuck near its end, w
 Making all successors of a position at once overflowed a heap of 3 GB in the scenario tests. They are now made on demand, and `SlowingStoreTest` takes 3 to 8 s, against about 30 s with the old search, on a busy machine.
 
 `SearchTest` passes the seed's history, rejects it without 185 and with each of six planted faults, and agrees with trying every order on 100,000 small random histories.
+
+## Fresh seeds, at fee2b359
+
+| Option | First seed | Seeds | Failed |
+|---|---|---|---|
+| None | 3,000,000 | 4,000 | 0 |
+| `--feed` | 3,010,000 | 1,500 | 2 |
+| `--timers` | 3,020,000 | 1,500 | 0 |
+| `--history` | 3,030,000 | 1,500 | 0 |
+| `--expiry` | 3,040,000 | 1,500 | 0 |
+
+None was undecided. A seed draws a market with a chance of 15%.
+
+Seeds 3010944 and 3011096 throw in the feeds' checker, `Handled`, which expects every change to have its value before. Each has a transaction of four keys that replaces 307 KB,
+which passes the 1 MiB above which [the manual](../../docs/feed.md) says that `before()` is empty. With the checker taught that limit, both seeds pass every check.
