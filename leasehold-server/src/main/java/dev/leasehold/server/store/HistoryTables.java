@@ -144,7 +144,7 @@ final class HistoryTables {
   }
 
   static void put(Buffer out, HistoryTables history) {
-    boolean hasArrivals = history.arrivals.newestMember() != 0;
+    boolean hasArrivals = history.arrivals.newestMember() != 0 || history.arrivals.isSplit();
     out.writeLong(history.lastSerial);
     out.writeByte(
         (history.hasMerged ? HAS_MERGED : 0)
