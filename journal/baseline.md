@@ -159,6 +159,25 @@ All 24 records were checked, with no violation. Columns are in the order of the 
 **`trades` was slower in every run, and `hotbank` in two of three,** the quietest among them. Neither was profiled. The warm-ups were short, so these runs cannot tell slower code from code that takes longer to compile.
 The first version, PostgreSQL, the fleet shape and 400 or 1,000 members were not run.
 
+## 0.9.0 against the first version
+
+6efbdbb and 86b53978 ran in turn, three times, each under its own lab, with [the manual's command](../docs/performance.md#against-the-first-version). The first lab has no other mode than today's `--tuned`, so 0.9.0 had that.
+Its arrivals are even, and today's are Poisson. Columns are in the order of the runs, and times are in ms.
+
+| | First | 0.9.0 | First | 0.9.0 | First | 0.9.0 |
+|---|---|---|---|---|---|---|
+| Seconds that the CPUs waited for the host | 78 | 88 | 13 | 7 | 1 | 4 |
+| 500,000: read p50 / p99 | Died | 0.22 / 3.5 | 0.21 / 4.0 | 0.19 / 1.5 | 0.19 / 2.2 | 0.19 / 1.3 |
+| Write p50 / p99 | | 3.5 / 16 | 5.5 / 16 | 2.4 / 6.9 | 3.8 / 9.8 | 2.3 / 6.8 |
+| Cores: members / servers | | 17.2 / 3.9 | 13.5 / 8.9 | 16.3 / 4.1 | 13.1 / 7.8 | 15.3 / 3.9 |
+| 2,000,000: read p50 / p99 | Died | 0.31 / 22 | Died | 0.30 / 11 | Died | 0.29 / 9.9 |
+| Write p50 / p99 | | 9.0 / 94 | | 6.8 / 52 | | 6.7 / 63 |
+| Calls that failed in its warm-up | | 6,830 | | 0 | | 0 |
+
+"Died" is a server that ran out of its 1 GiB of direct buffers, which ended the run unchecked. The other eight records had no violation, and no error in the measured seconds.
+At 500,000 the servers' CPU has halved, but the members use 2 to 3 cores more. No rate between the two was tried, so these runs give no ratio of capacities.
+**At 2,000,000, 0.9.0 missed the loose limits in every run.** 0.6.0 held them in two of three, but as shipped and after 90 s of load at lower rates.
+
 ## The manual's figures of 0.5.0 and 0.6.0
 
 Members, servers and load share one 32-core AMD EPYC virtual machine with one disk, on OpenJDK 17. Leasehold has 2 shards of 3 replicas, and syncs every write
