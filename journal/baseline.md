@@ -178,6 +178,44 @@ Its arrivals are even, and today's are Poisson. Columns are in the order of the 
 At 500,000 the servers' CPU has halved, but the members use 2 to 3 cores more. No rate between the two was tried, so these runs give no ratio of capacities.
 **At 2,000,000, 0.9.0 missed the loose limits in every run.** 0.6.0 held them in two of three, but as shipped and after 90 s of load at lower rates.
 
+## 0.9.0 with many members on one machine
+
+c6fe5092 and e9b740b7 ran in turn, three times, each under its own lab, with [the manual's commands](../docs/scale.md#many-members-on-one-machine). The newer lab costs less when idle, so some of the difference may be the lab's.
+`mixed` draws its faults as time goes by, so the later ones can differ between runs.
+
+| | 0.7.2 | 0.9.0 | 0.7.2 | 0.9.0 | 0.7.2 | 0.9.0 |
+|---|---|---|---|---|---|---|
+| Seconds that the CPUs waited for the host | 1,013 | 35 | 1 | 3 | 1 | 9 |
+| 400: orphaned keys that the lab gave up on | 3,355 | 0 | 51 | 0 | 2,516 | 0 |
+| Errors in the last 5 s, of 100,000 calls offered | 36,161 | 0 | 28,253 | 0 | 28,769 | 0 |
+| Errors in all | Not summed | 30,179 | Not summed | 21,463 | Not summed | 22,108 |
+| None after second | | 24 | | 21 | | 23 |
+| 1,000: errors | | 78,054 | | 64,359 | | 61,865, and 5 in the warm-up |
+| None after second | | 32 | | 29 | | 29 |
+| The median second's read / write p99, in ms | | 35 / 67 | | 36 / 61 | | 49 / 90 |
+
+No run of 0.9.0 had an error in its first 10 measured seconds, a violation or a false expiry. 0.7.2's runs ended before their check, so whether it would have recovered is not known.
+1,000 members started in 80 to 89 s, and left 31 GiB free. They had a million keys, half of the target's, to save time. 0.7.2 was not run at that size.
+The time of the shard's return was not kept, so the goal of no failure from 5 s after it is still not shown. [0.8.0 had already ended the collapse](queue-times.md).
+
+### Earlier single runs
+
+These are single runs of a build shortly before 0.9.0 (42e97ea9), in plaintext and with `--tuned`, with members and servers on one virtual machine of 32 cores. The last two give the servers CPU weight.
+
+    ./leasehold lab run tidewater --tuned --members 400 --keys 2000000 --rate 20000 --warm-up 45 --seconds 100 --faults mixed --seed 9201
+    ./leasehold lab run tidewater --tuned --server-weight --members 1000 --keys 2000000 --rate 40000 --seconds 40 --faults mixed --seed 9201
+    ./leasehold lab run tidewater --tuned --server-weight --members 400 --keys 400000 --rate 60000 --warm-up 20 --steady 2 --faults long-overload --seed 9201
+
+| | 400, mixed faults | 1,000, mixed faults | 400, overloaded for 60 s |
+|---|---|---|---|
+| Violations, and keys that did not serve again | 0 | 0 | 0 |
+| Leases lost falsely | 0 | 0 | 1 |
+| Calls that failed | 30,000 of 3.3 million | 67,000 of 5.3 million | A quarter, and none from 5 s afterwards |
+| Cores | 16 | 25 | 30 |
+
+Nearly all errors of the first two came when a whole shard was killed, and was away for 12 and 14 s. The third carried 803,000 calls a second, of which 80,000 were writes.
+Offered three times that, it answered 1.8 million, most from the heap. Writes fell to 64,000 a second, and to 46,000 in the worst 5 s.
+
 ## The manual's figures of 0.5.0 and 0.6.0
 
 Members, servers and load share one 32-core AMD EPYC virtual machine with one disk, on OpenJDK 17. Leasehold has 2 shards of 3 replicas, and syncs every write
