@@ -138,7 +138,7 @@ and 3.3 and 14.5 at 1,250,000. PostgreSQL's were 2.8 and 11.6 at 200,000, 3.1 an
 
 ## 0.9.0 against 0.7.2
 
-c6fe5092 and 01d7f8f4 ran in turn, three times, with [the manual's commands](../docs/performance.md). Each used its own lab, except that 0.7.2 ran `market` under the newer one, with `--build`.
+c6fe5092 and 01d7f8f4 ran in turn, three times, with the commands below. Each used its own lab, except that 0.7.2 ran `market` under the newer one, with `--build`.
 All 24 records were checked, with no violation. Columns are in the order of the runs, and times are in ms.
 
 | | 0.7.2 | 0.9.0 | 0.7.2 | 0.9.0 | 0.7.2 | 0.9.0 |
@@ -158,6 +158,34 @@ All 24 records were checked, with no violation. Columns are in the order of the 
 
 **`trades` was slower in every run, and `hotbank` in two of three,** the quietest among them. Neither was profiled. The warm-ups were short, so these runs cannot tell slower code from code that takes longer to compile.
 The first version, PostgreSQL, the fleet shape and 400 or 1,000 members were not run.
+
+    ./leasehold lab sweep tidewater --members 16 --keys 2000000 --rate 300000 --warm-up 20 --seconds 8 --rates 300000,750000,1500000
+
+| Calls a second | Release | Median read | Read p99 | Median write | Write p99 | Calls that failed | Cores |
+|---|---|---|---|---|---|---|---|
+| 300,000 | 0.9.0 | 0.22 to 0.28 | 3.1 to 7.1 | 3.1 to 4.5 | 9.1 to 23 | None | 19 to 21 |
+| | 0.7.2 | 0.23 to 1.1 | 2.8 to 25 | 3.1 to 20 | 8.5 to 63 | None | 17 to 22 |
+| 750,000 | 0.9.0 | 0.23 to 0.30 | 4.1 to 11 | 3.6 to 6.9 | 19 to 37 | None | 25 |
+| | 0.7.2 | 0.24 to 1.1 | 4.0 to 177 | 4.1 to 32 | 14 to 446 | None to 2 | 18 to 25 |
+| 1,500,000 | 0.9.0 | 0.26 to 0.31 | 6.9 to 385 | 5.7 to 21 | 26 or more | None to 0.7% | 26 to 27 |
+| | 0.7.2 | 0.26 to 75 | 9.7 or more | 5.1 or more | 54 or more | None to 26% | 20 to 26 |
+
+    ./leasehold lab sweep market --members 16 --keys 100000 --rate 1000 --warm-up 8 --seconds 6 --rates 1000,5000,20000,40000
+    ./leasehold lab sweep trades --members 16 --keys 200000 --rate 175000 --warm-up 15 --seconds 8 --rates 175000
+    ./leasehold lab sweep hotbank --members 16 --keys 200000 --rate 40000 --warm-up 12 --seconds 6 --rates 40000
+
+| | Calls a second | Release | Median write | Write p99 | Cores |
+|---|---|---|---|---|---|
+| `market` | 1,000 | 0.9.0 | 4.4 to 4.6 | 13 to 14 | 5.1 to 5.3 |
+| | | 0.7.2 | 4.1 to 5.1 | 19 to 24 | 4.7 to 5.7 |
+| | 5,000 | 0.9.0 | 6.7 to 11 | 17 to 107 | 8.1 to 9.0 |
+| | | 0.7.2 | 1,600 to 2,200 | 13 to 22% failed | 7.4 to 8.3 |
+| | 20,000 | 0.9.0 | 7.4 to 9.5 | 87 to 360 | 12 to 14 |
+| | 40,000, the highest tried | 0.9.0 | 6.8 to 7.6 | 19 to 21 | 9.2 to 10 |
+| `trades` | 175,000 | 0.9.0 | 3.1 to 4.3 | 10 to 32 | 16 to 21 |
+| | | 0.7.2 | 2.6 to 2.9 | 7.2 to 8.8 | 14 to 15 |
+| `hotbank` | 40,000 | 0.9.0 | 8.5 to 249 | 23 to 557 | 8.1 to 11 |
+| | | 0.7.2 | 6.7 to 7.7 | 22 to 115 | 8.3 to 9.3 |
 
 ## 0.9.0 against the first version
 
@@ -215,6 +243,38 @@ These are single runs of a build shortly before 0.9.0 (42e97ea9), in plaintext a
 
 Nearly all errors of the first two came when a whole shard was killed, and was away for 12 and 14 s. The third carried 803,000 calls a second, of which 80,000 were writes.
 Offered three times that, it answered 1.8 million, most from the heap. Writes fell to 64,000 a second, and to 46,000 in the worst 5 s.
+
+## 0.9.0 against 0.7.2 again, and PostgreSQL
+
+c6fe5092 and dec45edc ran in turn, each under its own lab, with [the manual's commands](../docs/performance.md#other-workloads). Their first step is the whole of the earlier comparison, and three more follow at the same rate.
+`tidewater` came last in each column: on PostgreSQL, under the newer lab, in those of 0.7.2. Times are in ms, and "failed" is a percentile among the errors.
+
+| | 0.7.2 | 0.9.0 | 0.7.2 | 0.9.0 | 0.7.2 | 0.9.0 |
+|---|---|---|---|---|---|---|
+| Seconds that the CPUs waited for the host | 8 | 61 | 7 | 9 | 1,001 | 1,939 |
+| `trades`, first step: write p50 / p99 | 2.6 / 7.2 | 2.9 / 9.0 | 2.7 / 7.1 | 2.9 / 8.0 | 2.7 / 7.0 | 453 / failed |
+| Last step | 2.5 / 6.2 | 2.7 / 6.1 | 2.5 / 5.5 | 2.5 / 5.1 | 2.5 / 5.4 | 76 / 1,942 |
+| Calls that failed | 0 | 0 | 0 | 0 | 0 | 35,975 |
+| `hotbank`: each step's median | 6.5, 4.6, 4.0, 4.1 | 7.2, 6.3, 5.0, 5.0 | 6.4, 4.8, 4.0, 4.2 | 7.8, 6.0, 5.0, 4.5 | 6.4, 4.9, 4.3, 4.7 | Not kept, 2,294, 1,901, 1,130 |
+| Calls that failed | 0 | 0 | 0 | 0 | 0 | 66,493 in those three |
+
+| `tidewater`: read / write p99 | PostgreSQL | 0.9.0 | PostgreSQL | 0.9.0 | PostgreSQL |
+|---|---|---|---|---|---|
+| 150,000 | 1.3 / 3.3 | | 1.2 / 3.1 | | 75 / failed |
+| 200,000 | 1.6 / 4.1 | | 1.5 / 4.1 | | 85 / failed |
+| 250,000 | 2.1 / 7.2 | 5.0 / 12 | 1.9 / 6.2 | 1.97 / 6.1 | 133 / failed |
+| 350,000 | 5.7 / failed | | 5.5 / failed | | 317 / failed |
+| 500,000 | | 7.8 / 31 | | 2.9 / 8.8 | |
+| 750,000 | | 2.4 / 11 | | 2.00 / 9.2 | |
+| 1,500,000 | | 6.9 / 28 | | 9.7 / 42 | |
+| 2,000,000 | | 27 / 92 | | 64 / 232 | |
+
+Time limits stopped the last `hotbank` in its check, and left out the last `tidewater`. The other 16 records had no violation.
+
+- On a quiet host, `hotbank`'s medians of 152 and 249 did not come back, in two runs. Their cause was never found, so that does not show it mended. Step for step, 0.9.0's median is still about a fifth higher.
+- Most of the gap on `trades` closes within 30 s more of load. That fits slower compiling, but nothing was profiled.
+- The host's wait is known only for a whole column. In the fifth it seems to have begun with PostgreSQL, since 0.7.2's figures are as in its other runs. So the sixth has no control.
+- **0.6.0's 2,000,000 at the loose limits was not repeated,** nor was 1,500,000. Its steps were three times as long, and it did not run here, so a regression is neither shown nor ruled out.
 
 ## The manual's figures of 0.5.0 and 0.6.0
 
