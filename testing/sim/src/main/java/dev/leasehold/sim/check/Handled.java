@@ -27,7 +27,7 @@ import java.util.TreeMap;
  * key's earlier ones, that a repeat is the same, and at the end that none is missing or made up.
  */
 public final class Handled {
-  /** A transaction's change may lack its old value, if that times its keys is larger than this. */
+  /** A transaction may omit an old value, if the part it replaced times its keys passes this. */
   private static final int MOST_BEFORE_BYTES = 1 << 20;
 
   private final World world;
@@ -79,7 +79,26 @@ public final class Handled {
 
   private static boolean mayOmit(Value before, Change change) {
     int keys = change.partners().size() + 1;
-    return keys > 1 && (long) before.size() * keys > MOST_BEFORE_BYTES;
+    return keys > 1 && replaced(before, change.after()) * keys > MOST_BEFORE_BYTES;
+  }
+
+  /** The length of the old value, less the start and the end that the new one shares. */
+  private static long replaced(Value before, Value after) {
+    byte[] old = before.bytes();
+    byte[] next = after.bytes();
+    if (old == null || next == null) {
+      return before.size();
+    }
+    int start = Arrays.mismatch(old, next);
+    if (start < 0) {
+      return 0;
+    }
+    int end = 0;
+    while (start + end < Math.min(old.length, next.length)
+        && old[old.length - 1 - end] == next[next.length - 1 - end]) {
+      end++;
+    }
+    return old.length - start - end;
   }
 
   public void sales(FeedQuery.Entry entry) {
