@@ -55,6 +55,11 @@ Each had four members, unless it says otherwise. A roll's faults include its res
 | 2fb8354d | 387578748 | Bundled, rolled from 0.7.2 | 338,940 | 19 | Right |
 | 2fb8354d | 598770954 | PostgreSQL, rolled from 0.8.0 | 285,106 | 23 | Right. Reads waited while all coordinators were paused |
 | 04785b23 | 964498340 | Bundled | 258,735 | 16 | Right |
+| dec45edc | 64566843 | Bundled | 308,860 | 14 | Right. 1 late spell, of 6 calls and up to 1.7 s |
+| dec45edc | 479312423 | PostgreSQL, two gateways | 186,069 | 15 | Right. Reads failed while all coordinators were paused |
+| dec45edc | 58982643 | TLS, zones | 162,838 | 9 | Right. 2 late spells. In one, 93 calls were late or timed out just after the start, with no fault |
+| dec45edc | 551794849 | Bundled, rolled from 0.7.2 | 302,524 | 21 | Right |
+| dec45edc | 101586397 | PostgreSQL, rolled from 0.8.0 | 269,609 | 22 | Right |
 
 In each later run with zones, one zone's servers and members are killed, and then one more server of each group restarts while that zone is away.
 
@@ -74,7 +79,7 @@ The other late spells were not traced. They came on full cores, and often just a
 With the full JIT, as shipped, the leader stayed in three of three returns, and writes waited up to 2.6 s. Slow encryption of the backlog is a guess at the cause, and three returns are few.
 
 **Two objections were the checker's own.** It expected a restored cluster's consumers to start at the first item, though they go on from the backup's place. It now credits them with what they had by then, and requires all the rest; the three records pass that.
-It also holds PostgreSQL to the bundled store's row while all coordinators are paused (598770954), where the table says that no call to the store is answered. That rule was left as it is. Nobody else has reviewed either judgement.
+It also holds PostgreSQL to the bundled store's row while all coordinators are paused (598770954, 479312423), where the table says that no call to the store is answered. That rule was left as it is. Nobody else has reviewed either judgement.
 
 ## Earlier releases' fault programs
 
@@ -88,7 +93,8 @@ Of those that once showed a loss, a wrong answer or an outage, 67 ran on 01d7f8f
 
 ## Not checked
 
-- Power loss, stepped clocks, a standby's promotion, `grow`, and `replace` or a rebuild under the record's load.
-- A roll from 0.8.0, or on PostgreSQL, and the folders, backups and databases of earlier releases.
-- The ageing, erasure and restore of history, feeds and timers, and changed classes under load.
-- Hundreds of members, the simulation's seeds, and the example against the installed jars.
+- The availability table on a machine with cores to spare.
+- Power loss, wrong or stepped clocks, a PostgreSQL standby and its promotion, `grow`, and `replace` or a rebuild under the record's load. So no run tests d1837229's fix for a fast clock.
+- A roll from 0.7.2 on PostgreSQL, and TLS with gateways or during a roll.
+- The ageing and erasure of history, feeds and timers, a key's `restore`, a timer that replaces another, and changed classes under load.
+- Hundreds of members, and the simulation's seeds. [Another check](release-check-0.9.0.md) has the manual's steps and the data of earlier releases.
