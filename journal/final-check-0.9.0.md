@@ -60,6 +60,11 @@ Each had four members, unless it says otherwise. A roll's faults include its res
 | dec45edc | 58982643 | TLS, zones | 162,838 | 9 | Right. 2 late spells. In one, 93 calls were late or timed out just after the start, with no fault |
 | dec45edc | 551794849 | Bundled, rolled from 0.7.2 | 302,524 | 21 | Right |
 | dec45edc | 101586397 | PostgreSQL, rolled from 0.8.0 | 269,609 | 22 | Right |
+| f793f8e3 | 871058899 | Bundled | 277,434 | 15 | Right |
+| f793f8e3 | 176643394 | PostgreSQL, two gateways | 213,149 | 14 | Right |
+| f793f8e3 | 576946962 | TLS, zones | 220,165 | 12 | Right |
+| f793f8e3 | 1001025513 | Bundled, rolled from 0.7.2 | 353,160 | 20 | Right |
+| f793f8e3 | 795316467 | PostgreSQL, rolled from 0.8.0 | 249,892 | 22 | Right |
 
 In each later run with zones, one zone's servers and members are killed, and then one more server of each group restarts while that zone is away.
 
@@ -93,6 +98,7 @@ Of those that once showed a loss, a wrong answer or an outage, 67 ran on 01d7f8f
 
 ## Not checked
 
+- Any commit after f793f8e3, such as 4e0d3834's change to one line of `HistoryTables`.
 - The availability table on a machine with cores to spare.
 - Power loss, wrong or stepped clocks, a PostgreSQL standby and its promotion, `grow`, and `replace` or a rebuild under the record's load. So no run tests d1837229's fix for a fast clock.
 - A roll from 0.7.2 on PostgreSQL, and TLS with gateways or during a roll.
