@@ -4,7 +4,7 @@ The fixes are d1837229 (no admission without the time), 349f5d51 (a small market
 
 ## Retries among pipelined transfers
 
-`testing/late/run SERVERS RetriesInLine ...` checks P1, P2, P6 and P9 on each key, and that transfers are whole. A planted wrong count fails it.
+`testing/late/run SERVERS RetriesInLine ...`, of [this patch](late-fixes-programs.patch), checks P1, P2, P6 and P9 on each key, and that transfers are whole. A planted wrong count fails it.
 Each run takes 45 s, with pauses, reset connections, a throttled link and a killed replica. The machine had no `netem`, so the two runs with a star had no fault of the link.
 
 | Servers | Members | Policy | Calls a second, each | Transfers answered |
