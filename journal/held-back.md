@@ -22,3 +22,23 @@ The lab's scripts ran on nine machines of 2 cores with TLS: 303,838 calls at 3,0
 
 Two records of clients' requests were taken on that code. An upgrade from 0.8.0 on PostgreSQL (seed 93702) had no wrong answer in 677,279 calls, and one spell of unavailability after all coordinators were paused.
 One from 0.7.2 (93701) did not finish: a shard that it added before the upgrade never began.
+That was the check's own fault: it ran the new `add-shard` on a cluster wholly on 0.7.2, and ignored the refusal.
+
+## A second attempt to release it
+
+All tests ran on the tree of cf6acddc. Every lane passed but the simulation's: `SlowStoreTest` three times, and **seed 1817, for which the checker finds no order (P2, P7)**.
+The fixes below were made, each alone. They were never tested together, so the tree is still held back. Each patch applies to cf6acddc.
+
+| Patch | Mends | State |
+|---|---|---|
+| [engine](held-back-fixes/engine.patch) | The retry that is answered by another key's commit. It needs no fault: a record of clients' requests on PostgreSQL (seed 94101) had 10 stale reads that fit it | Its test fails without it. The trickle mends `SlowStoreTest`, but `UnregisteredTransfersTest` then times out, since a borrow whose answer is lost is awaited until its deadline. The trickle also hides seed 1817 |
+| [feed](held-back-fixes/feed.patch) | Both silent losses and the false gap. "No history" was the simulation's fault | 300 seeds each of `--feed` and `--history` pass. The skip after a fast clock, `trust-disk` and a move is real |
+| [timers](held-back-fixes/timers.patch) | Hung timers. The stall in the roll lost nothing | `SendToDownShardHoldsOthers` stays open, and needs its line in `open.txt` |
+| [values](held-back-fixes/values.patch) | The four admitted classes, the subtype's id, and formatted lists | Their six programs pass. No tester has seen it |
+| [receipts](held-back-fixes/receipts.patch) | A call passes for a retry only on proof | No tester has seen it |
+| [flow](held-back-fixes/flow.patch) | [The cold fleet](cold-fleet-traced.md) | Its first form failed `MarketTest.separateMarketsEachHaveAHome` |
+
+In seed 1817, one shared commit holds three transfers and then an erasure (183 to 186), and all four calls time out. The commit and the answers around it agree with that order.
+The checker's farthest state has 185 after 186. So its search may have missed the order, since an objection stands when the wider searches do not finish. That is a guess from reading the trace.
+
+Once 0.9.0 is released, this tree needs a level of its own and migrations: it changes messages of level 0.9, the store's records 4 and PostgreSQL's schema 4 in place.
