@@ -170,4 +170,5 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [The manual's steps, older data and fault programs, on 0.9.0](release-check-0.9.0.md)
 - [How the simulation's checker missed an order](bugs/search-missed-an-order.md)
 - [A test of 0.9.0's late fixes](late-fixes-0.9.0.md)
+- [The last sweep of seeds for 0.9.0](bugs/seeds-of-0.9.0.md)
 - [The last check of 0.9.0](final-check-0.9.0.md)

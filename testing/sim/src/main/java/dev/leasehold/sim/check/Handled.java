@@ -98,7 +98,7 @@ public final class Handled {
         && old[old.length - 1 - end] == next[next.length - 1 - end]) {
       end++;
     }
-    return old.length - start - end;
+    return (long) old.length - start - end;
   }
 
   public void sales(FeedQuery.Entry entry) {
