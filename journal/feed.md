@@ -60,7 +60,7 @@ But items are already old when it starts: a new consumer whose handler threw, an
 A scan holds every range's first page, of about 1 MiB at most, before its action runs. Then the range that is furthest behind goes first, or the purge would overtake the last part's turn.
 
 A quiet shard's serials stood still, so after a merge its cursors lay before all that the other had dropped, and raised a false gap. Ageing now raises them with the time.
-That leaves a shard which does not age, since it has never had an event or a setting.
+A shard that has never had an event or a setting does not age, so [its cursors are marked](bugs/false-gap-from-quiet-shard.md).
 
 After a loss of disks, a move forgot where newer members had first filed, so a cursor that a wrong clock had put ahead skipped new entries untold.
 Now those places are kept for each range of keys that came in one move, at 16 KiB each at most, and move with it.

@@ -71,6 +71,12 @@ final class Arrivals {
     return first;
   }
 
+  /** Whether the ranges that have these positions still know the first member that filed. */
+  boolean areAllKept(long from, long to) {
+    return ranges.subMap(ranges.floorKey(from), to).values().stream()
+        .allMatch(firstSerials -> firstSerials.size() < MOST_KEPT_OF_RANGE);
+  }
+
   /** Returns a shard's arrivals after a move: its own, and the source's for the keys that came. */
   Arrivals adopting(Arrivals source, int shard, RangeMap before, RangeMap after) {
     Arrivals joined = new Arrivals();

@@ -53,7 +53,7 @@ final class FeedRequests {
       return null;
     }
     long to = Math.min(query.to(), map.endAt(query.from()));
-    FeedSearch search = new FeedSearch(query, to, state.summary.history, upkeep.mayHaveMarks());
+    FeedSearch search = new FeedSearch(query, to, state.summary, upkeep.mayHaveMarks());
     if (search.isAtEnd()) {
       answer(caller, search.page());
       return null;

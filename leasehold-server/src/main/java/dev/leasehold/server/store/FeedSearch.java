@@ -40,7 +40,8 @@ final class FeedSearch {
    * A reader's cursor.
    *
    * @param next the first place that it has not read
-   * @param drops the feed's {@link TableHistory#drops} when it read
+   * @param drops the feed's {@link TableHistory#drops} when it read. If nothing had ever been filed
+   *     at its shard, a {@link #quietMark} stands for that 0.
    * @param newestMember the shard's {@link Arrivals#newestMember} then
    */
   private record Cursor(Place next, long drops, long newestMember) {
@@ -70,14 +71,18 @@ final class FeedSearch {
   }
 
   /** Takes the end of the query's range, as far as this shard has it. */
-  FeedSearch(FeedQuery query, long to, HistoryTables tables, boolean mayHaveMarks) {
+  FeedSearch(FeedQuery query, long to, Summary summary, boolean mayHaveMarks) {
+    HistoryTables tables = summary.history;
     TableHistory feed = tables.of(query.feed());
     this.query = query;
     this.to = to;
     this.part = Feeds.partOf(query.from());
     this.setting = feed.setting();
-    this.drops = feed.drops();
     this.newestMember = tables.arrivals().newestMember();
+    boolean isQuiet = newestMember == 0 && feed.drops() == 0 && feed.periodsFrom(part, 0).isEmpty();
+    // A backup could yet be loaded into a shard that is unused.
+    boolean isMarked = isQuiet && summary.used() && summary.fence.isSet();
+    this.drops = isMarked ? quietMark(summary) : feed.drops();
     this.mayHaveMarks = mayHaveMarks;
     this.present = new Place(tables.lastSerial() + 1, 0);
     this.end = present;
@@ -94,10 +99,22 @@ final class FeedSearch {
       start = furthestFor(cursor, tables);
       missed = true;
     } else {
-      start = cursor.next;
+      // A marked cursor's own serial may lie before all that other shards have dropped.
+      boolean precedesArrivals =
+          cursor.drops == quietMark(summary) && tables.arrivals().areAllKept(query.from(), to);
+      start = precedesArrivals ? furthestFor(cursor, tables) : cursor.next;
       missed = cursor.drops != drops && feed.hasDroppedFrom(part, start.serial());
     }
     this.periods = feed.periodsFrom(part, start.serial());
+  }
+
+  /**
+   * Returns what tells that a cursor is older than all of its range's {@link Arrivals}. It names
+   * the coordinator, since a restored cluster has entries that its arrivals lack. Being negative,
+   * it equals no number of drops, so 0.9.0 treats it as it does 0.
+   */
+  private static long quietMark(Summary summary) {
+    return summary.fence.get().coordinator() | Long.MIN_VALUE;
   }
 
   /** Returns the first place that a cursor cannot have passed in this shard's present history. */

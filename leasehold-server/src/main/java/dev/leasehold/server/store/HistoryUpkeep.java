@@ -55,11 +55,13 @@ final class HistoryUpkeep {
     return (env.clock().nanos() - agedNanos) / Timing.MILLISECOND_NANOS;
   }
 
+  /** A shard whose feeds are all off goes on ageing, since that keeps its serials up to date. */
   private long ageGapMillis() {
+    boolean hasFiled = state.summary.history.arrivals().newestMember() != 0;
     return state.summary.history.allKept().stream()
         .mapToLong(table -> Math.min(LONGEST_AGE_GAP_MILLIS, table.periodMillis() / AGES_IN_PERIOD))
         .min()
-        .orElse(Long.MAX_VALUE);
+        .orElse(hasFiled ? LONGEST_AGE_GAP_MILLIS : Long.MAX_VALUE);
   }
 
   private void age() {

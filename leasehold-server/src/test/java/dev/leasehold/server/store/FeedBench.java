@@ -97,7 +97,7 @@ final class FeedBench {
   }
 
   private FeedQuery.Page read(FeedQuery query) {
-    FeedSearch search = new FeedSearch(query, query.to(), shard.state.summary.history, false);
+    FeedSearch search = new FeedSearch(query, query.to(), shard.state.summary, false);
     return shard
         .state
         .storage

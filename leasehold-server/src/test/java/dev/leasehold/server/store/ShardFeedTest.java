@@ -3,7 +3,9 @@ package dev.leasehold.server.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
 import dev.leasehold.internal.wire.Level;
+import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.FeedQuery;
@@ -22,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -247,6 +250,66 @@ class ShardFeedTest extends ThreeShards {
     current.drain(cluster);
     moveAll(0, 1);
     assertThat(current.drain(cluster).misses).isZero();
+  }
+
+  private static void fence(TestShards shards, long coordinator) {
+    for (int shard = 0; shard < shards.shards.size(); shard++) {
+      shards.call(shard, new Fence(1, coordinator)).join();
+    }
+  }
+
+  /** Has one shard file an entry and drop it, as a week would, while the others hear of nothing. */
+  private void publishAndDrop(int shard, Key key) {
+    HistorySetting brief = new HistorySetting(EVENTS, 1, 1, KEEP_MILLIS, 0);
+    cluster.call(shard, new KeepHistory(brief, cluster.map())).join();
+    publish(cluster, 1, "brief", key);
+    cluster.pass(KEEP_MILLIS * 5 / 4);
+    assertThat(stored(cluster.shards.get(shard))).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "0,true", "1,false", "1,true"})
+  void aShardThatNeverHadAnEntryCausesNoAlarmInAMove(int busy, boolean filesBeforeMove) {
+    fence(cluster, 77);
+    Key quiet = inSharedPart(1 - busy);
+    publishAndDrop(busy, inSharedPart(busy));
+    Reader current = new Reader(quiet).drain(cluster);
+    if (filesBeforeMove) {
+      publish(cluster, 1, "first", quiet);
+    }
+    moveAll(0, 1);
+    if (!filesBeforeMove) {
+      publish(cluster, 1, "first", quiet);
+    }
+    assertThat(current.drain(cluster).wordsOf(quiet)).containsExactly("first");
+    assertThat(current.misses).isZero();
+  }
+
+  @Test
+  void aCursorFromBeforeTheFirstEntryIsToldOfItsDropAfterAMoveOrARestore(@TempDir Path folder)
+      throws IOException {
+    fence(cluster, 77);
+    Reader moved = new Reader(a).drain(cluster);
+    Reader backedUp = new Reader(a).drain(cluster);
+    publishAndDrop(0, a);
+    cluster.backups("old").write(folder.resolve("backup"));
+    moveAll(0, 1);
+    assertThat(moved.drain(cluster).misses).isEqualTo(1);
+    try (TestShards restored = new TestShards(3)) {
+      restored.backups("new").restore(folder.resolve("backup"));
+      fence(restored, 78);
+      assertThat(backedUp.drain(restored).misses).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aCursorFromBeforeTheFirstEntrySkipsNoneOnceTheFirstArrivalsAreForgotten() {
+    fence(cluster, 77);
+    Reader reader = new Reader(a).drain(cluster);
+    for (int version = 1; version <= 1100; version++) {
+      publishAs(version, version, "w", a);
+    }
+    assertThat(reader.drain(cluster).wordsOf(a)).hasSize(1100);
   }
 
   @Test

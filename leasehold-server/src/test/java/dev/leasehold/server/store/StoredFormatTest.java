@@ -151,7 +151,7 @@ class StoredFormatTest {
         state -> {
           long position = LOT.position();
           FeedQuery query = new FeedQuery(ShardFeedTest.EVENTS, position, position + 1, null, 10);
-          FeedSearch search = new FeedSearch(query, query.to(), state.summary.history, true);
+          FeedSearch search = new FeedSearch(query, query.to(), state.summary, true);
           state
               .storage
               .readSorted(
