@@ -245,6 +245,17 @@ class FeedTest extends ClusterTest {
   }
 
   @Test
+  void aConsumerGoesOnWhileTheGamesCallsFillTheirLimit() throws InterruptedException {
+    a.banks().apply("ada", BUY, "sword");
+    Game full =
+        Game.of(cluster.member(builder -> builder.maxInFlight(1).callbackExecutor(task -> {})));
+    var unused = full.banks().async().put("bo", 1L);
+    assertThatThrownBy(() -> full.banks().put("bo", 2L)).hasMessageContaining("calls in flight");
+    full.leasehold().events(PURCHASES).consume("billing", this::note);
+    assertThat(got.take()).isEqualTo("sword");
+  }
+
+  @Test
   void anErasureLeavesOnlyItself() {
     changes.keepFor(DAY);
     a.banks().put("ada", 5L);

@@ -9,7 +9,6 @@ import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.feed.FeedCalls;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.protocol.Member;
-import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.Key;
 import java.util.List;
@@ -68,21 +67,16 @@ record MemberFeedCalls(
 
   @Override
   public void load(String key, Consumer<Stored> reply) {
-    call(
-        consumers.get(key),
+    inquire(
+        consumers.get(key).pending(),
         value -> reply.accept(new Stored(gate.entrance.clusterId(), value.bytes())));
   }
 
   @Override
   public void replace(
       String key, byte @Nullable [] expected, byte[] value, Consumer<Boolean> reply) {
-    call(
-        consumers.compareAndSet(key, expected, value, null),
+    inquire(
+        consumers.compareAndSet(key, expected, value, null).pending(),
         result -> reply.accept(Puts.wasSet(result)));
-  }
-
-  private void call(PreparedCall<Value, ?> call, Consumer<Value> reply) {
-    var unused =
-        gate.start(call).future.thenAccept(answer -> thread.execute(() -> reply.accept(answer)));
   }
 }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link Worker} needs of its member. Replies come on the worker's thread. A call that fails
- * has none, and the worker asks again after {@link #PATIENCE_NANOS}.
+ * has none, and the worker asks again after {@link #PATIENCE_NANOS}. A worker has few calls out,
+ * and they take nothing of the limits on the game's calls in flight.
  */
 public interface FeedCalls {
   /** It outlasts a dead owner's lease, for which a write of the consumer's key may have to wait. */
@@ -23,7 +24,7 @@ public interface FeedCalls {
   /** Whether that lease holds now. */
   boolean isLeased();
 
-  /** Reads a page. It takes nothing of the limits on the game's calls in flight. */
+  /** Reads a page. */
   void read(FeedQuery query, Consumer<FeedQuery.Page> reply);
 
   /** Reads a consumer's key. */
