@@ -106,7 +106,7 @@ class OldCallersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.7.2", "0.8.0"})
+  @ValueSource(strings = {"0.7.2", "0.8.0", "0.9.0"})
   void anOwnerChangesOnlyTheFieldsThatItsCallerHasStored(String release) throws Exception {
     Game<Player> game =
         Game.of(
@@ -130,12 +130,14 @@ class OldCallersTest {
       own(guests, "cy", plain);
       own(guests, "di", plain);
 
+      // From 0.9.0 on, a call says which fields its caller has, so the first is not sent back.
+      String first = release.equals("0.9.0") ? "new" : "old";
       List<String> expected =
           List.of(
-              "players earn bea => old",
+              "players earn bea => " + first,
               "players earn bea => new",
               "players empty-bag bea => new",
-              "guests earn cy di => old",
+              "guests earn cy di => " + first,
               "guests earn cy di => new",
               "players earn ada => new",
               "players empty-purse ada => failed",

@@ -38,14 +38,13 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Compares the JSON codec with that of release 0.7.2 on generated classes, as a rolling deploy and
- * its rollback would. {@code -Dreleased.seed} and {@code -Dreleased.count} choose others.
+ * Compares the JSON codec with those of earlier releases on generated classes, as a rolling deploy
+ * and its rollback would. {@code -Dreleased.seed} and {@code -Dreleased.count} choose others.
  */
 class ReleasedCodecTest {
   private static final int FIRST_SEED = Integer.getInteger("released.seed", 0);
@@ -69,8 +68,6 @@ class ReleasedCodecTest {
                   SerializationFeature.INDENT_OUTPUT,
                   SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS));
 
-  private static URLClassLoader released;
-
   private final List<String> wrong = new ArrayList<>();
   private int compared;
 
@@ -78,44 +75,40 @@ class ReleasedCodecTest {
     return new ObjectMapper().registerModules(new Jdk8Module(), new JavaTimeModule());
   }
 
-  @BeforeAll
-  static void load() throws Exception {
-    released = ReleasedCodec.load(Releases.classPath("0.7.2"));
-  }
-
-  @AfterAll
-  static void close() throws IOException {
-    released.close();
-  }
-
   private static IntStream seeds() {
     return IntStream.range(FIRST_SEED, FIRST_SEED + COUNT);
   }
 
-  @Test
-  void bothAgreeOnClassesWithAnyAccessorsAndNames(@TempDir Path folder) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.7.2", "0.9.0"})
+  void bothAgreeOnClassesWithAnyAccessorsAndNames(String release, @TempDir Path folder)
+      throws Exception {
     Map<String, String> sources = new TreeMap<>();
     seeds().mapToObj(Shape::new).forEach(shape -> sources.put(shape.name, shape.source));
-    compareAll(folder, sources, sources);
+    compareAll(release, folder, sources, sources);
   }
 
-  @Test
-  void bothAgreeOnJacksonsStructuralFeatures(@TempDir Path folder) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.7.2", "0.9.0"})
+  void bothAgreeOnJacksonsStructuralFeatures(String release, @TempDir Path folder)
+      throws Exception {
     Map<String, String> sources = new TreeMap<>(Map.of("Nests", Nest.COMMON));
     Map<String, String> labels = new TreeMap<>();
     for (Nest nest : seeds().mapToObj(Nest::new).toList()) {
       sources.put(nest.name, nest.source);
       labels.put(nest.name, nest.drawn);
     }
-    compareAll(folder, sources, labels);
+    compareAll(release, folder, sources, labels);
   }
 
-  private void compareAll(Path folder, Map<String, String> sources, Map<String, String> labels)
+  private void compareAll(
+      String release, Path folder, Map<String, String> sources, Map<String, String> labels)
       throws Exception {
-    try (URLClassLoader loader = Models.compile(folder, sources)) {
+    try (URLClassLoader released = ReleasedCodec.load(Releases.classPath(release));
+        URLClassLoader loader = Models.compile(folder, sources)) {
       for (Map.Entry<String, String> each : labels.entrySet()) {
         for (ObjectMapper mapper : MAPPERS) {
-          for (String fault : compare(loader.loadClass(each.getKey()), mapper)) {
+          for (String fault : compare(released, loader.loadClass(each.getKey()), mapper)) {
             wrong.add(
                 "%s, mapper %d: %s%n%s"
                     .formatted(each.getKey(), MAPPERS.indexOf(mapper), fault, each.getValue()));
@@ -125,13 +118,14 @@ class ReleasedCodecTest {
     }
     wrong.sort(Comparator.comparing(String::length));
     wrong.forEach(each -> System.out.println("WRONG " + each.replaceAll("\\s+", " ")));
-    System.out.printf("0.7.2 stores %d of the cases; %d faults%n", compared, wrong.size());
+    System.out.printf("%s stores %d of the cases; %d faults%n", release, compared, wrong.size());
     assertThat(wrong.stream().limit(5)).isEmpty();
     assertThat(compared).isGreaterThan(COUNT);
   }
 
   /** Returns the first fault, if there is one. */
-  private List<String> compare(Class<?> generated, ObjectMapper mapper) throws Exception {
+  private List<String> compare(ClassLoader released, Class<?> generated, ObjectMapper mapper)
+      throws Exception {
     Object sample = generated.getMethod("sample").invoke(null);
     ReleasedCodec older;
     byte[] stored;

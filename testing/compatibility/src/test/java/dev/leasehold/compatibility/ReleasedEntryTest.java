@@ -1,6 +1,7 @@
 package dev.leasehold.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -20,10 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Builds with the same generated classes share a table, on release 0.8.0 and on this one. */
+/** Builds with the same generated classes share a table, on an earlier release and on this one. */
 class ReleasedEntryTest {
   private static final int FIRST_SEED = Integer.getInteger("released.seed", 0);
   private static final int COUNT = Integer.getInteger("released.count", 400);
@@ -36,8 +38,9 @@ class ReleasedEntryTest {
 
   private int compared;
 
-  @Test
-  void neitherIsRefusedAndBothStoreTheSame(@TempDir Path folder) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.8.0", "0.9.0"})
+  void neitherIsRefusedAndBothStoreTheSame(String release, @TempDir Path folder) throws Exception {
     Map<String, String> sources = new TreeMap<>();
     for (int seed = FIRST_SEED; seed < FIRST_SEED + COUNT; seed++) {
       Shape shape = new Shape(seed);
@@ -47,7 +50,7 @@ class ReleasedEntryTest {
     List<String> names = List.copyOf(sources.keySet());
     sources.put("Nests", Nest.COMMON);
     List<String> wrong = new ArrayList<>();
-    try (URLClassLoader released = ReleasedCodec.load(Releases.classPath("0.8.0"));
+    try (URLClassLoader released = ReleasedCodec.load(Releases.classPath(release));
         URLClassLoader loader = Models.compile(folder, sources)) {
       for (String name : names) {
         for (ObjectMapper mapper : Arrays.asList(null, SPARSE)) {
@@ -71,9 +74,10 @@ class ReleasedEntryTest {
     }
   }
 
-  @Test
-  void norIsAClassThatTakesNoSamples() throws Exception {
-    try (URLClassLoader released = ReleasedCodec.load(Releases.classPath("0.8.0"))) {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.8.0", "0.9.0"})
+  void norIsAClassThatTakesNoSamples(String release) throws Exception {
+    try (URLClassLoader released = ReleasedCodec.load(Releases.classPath(release))) {
       compare(released, null, new Checked("sword", List.of()));
     }
     assertThat(compared).isOne();
@@ -93,8 +97,10 @@ class ReleasedEntryTest {
     compared++;
     ReleasedCodec newer = ReleasedCodec.of(getClass().getClassLoader(), mapper, sample.getClass());
     byte[] shared = older.open(newer.open(first));
-    assertThat(newer.open(shared)).as("0.8.0 keeps the newer lines").isEqualTo(shared);
-    SchemaEntry own = SchemaEntry.of(newer.open(null));
+    assertThat(newer.open(shared)).as("the release keeps the newer lines").isEqualTo(shared);
+    byte[] fresh = newer.open(null);
+    assertThatCode(() -> newer.open(older.open(fresh))).as("a rollback").doesNotThrowAnyException();
+    SchemaEntry own = SchemaEntry.of(fresh);
     for (SchemaEntry.Listed sampled : SchemaEntry.of(first).list()) {
       if (sampled.line().step() == Line.Step.FIELD && sampled.line().unset() != null) {
         assertThat(own.field(sampled.path()).unset())

@@ -66,15 +66,24 @@ class ReleasedReceiptsTest {
 
   @Test
   void aReceiptOf072MatchesOnlyItsRetry() throws Exception {
-    retryRequestMadeWith(Releases.classPath("0.7.2"));
+    retryRequestMadeWith(
+        Releases.classPath("0.7.2"), AlreadyAppliedException.class, "earlier release");
   }
 
   @Test
   void aReceiptOf080MatchesOnlyItsRetry() throws Exception {
-    retryRequestMadeWith(Releases.classPath("0.8.0"));
+    retryRequestMadeWith(
+        Releases.classPath("0.8.0"), AlreadyAppliedException.class, "earlier release");
   }
 
-  private static void retryRequestMadeWith(String jars) throws Exception {
+  @Test
+  void aReceiptOf090MatchesOnlyItsRetry() throws Exception {
+    retryRequestMadeWith(Releases.classPath("0.9.0"), RequestIdReusedException.class, "order-1");
+  }
+
+  /** Takes what another request under the same id is answered, with a part of its message. */
+  private static void retryRequestMadeWith(String jars, Class<?> answerToReuse, String message)
+      throws Exception {
     Path tests = Path.of(Shop.class.getProtectionDomain().getCodeSource().getLocation().toURI());
     String id = RequestId.of("order-1", Instant.now()).toString();
     try (EmbeddedCluster cluster = EmbeddedCluster.start()) {
@@ -89,14 +98,14 @@ class ReleasedReceiptsTest {
       Leasehold member = cluster.member();
       assertThat(Shop.buy(member, NotedOrder.class, 2, id)).isEqualTo(70);
       assertThatThrownBy(() -> Shop.buy(member, NotedOrder.class, 3, id))
-          .isInstanceOf(AlreadyAppliedException.class)
-          .hasMessageContaining("earlier release");
+          .isInstanceOf(answerToReuse)
+          .hasMessageContaining(message);
       Order other = new Order();
       other.item = "axe";
       other.count = 2;
       other.coupon = "half";
       assertThatThrownBy(() -> Shop.buy(member, Order.class, other, id))
-          .isInstanceOf(AlreadyAppliedException.class);
+          .isInstanceOf(answerToReuse);
       assertThat(member.table("gold", Codecs.int64()).get("ada")).isEqualTo(70);
 
       // The other way round, the release must know its retry by this build's receipt.

@@ -9,6 +9,8 @@ import dev.leasehold.localpostgres.Launcher;
 import dev.leasehold.localpostgres.LocalPostgres;
 import dev.leasehold.processes.Commands;
 import dev.leasehold.processes.Ports;
+import dev.leasehold.processes.Releases;
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -27,6 +29,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole clusters of real processes, through the lab's command line. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
@@ -86,6 +90,15 @@ class LabTest {
   @Test
   void tradesSurviveLostLeadersLostDisksAndACrashOfEverything() throws IOException {
     survives("--faults kill-leader,wipe-replica,kill-all");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.7.2", "0.8.0", "0.9.0"})
+  void tradesSurviveARollingUpgrade(String release) throws IOException {
+    Path jar = Path.of(Releases.classPath(release).split(File.pathSeparator, -1)[0]);
+    Files.createSymbolicLink(folder.resolve("released"), jar.getParent());
+
+    survives("--upgrade-from ~/released");
   }
 
   @Test

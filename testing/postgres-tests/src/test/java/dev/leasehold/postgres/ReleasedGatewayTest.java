@@ -81,6 +81,26 @@ class ReleasedGatewayTest {
   }
 
   @Test
+  void oneOf090ServesHistoryAndSendsAfterThisBuildHasOpenedTheDatabase() throws Exception {
+    depositThrough(Releases.classPath("0.9.0"));
+
+    servers.gateway(PostgresStore.at(SERVER.postgres.url())).abort();
+    gold.history().keepFor(Duration.ofDays(1));
+    gold.apply("guild", PAY, "bob");
+    awaitSends();
+    awaitMoreDeposits();
+
+    servers.gateway(PostgresStore.at(SERVER.postgres.url()));
+    gold.apply("guild", PAY, "bob");
+    released.destroy();
+    released.waitFor();
+
+    awaitSends();
+    assertThat(settled("bob")).isEqualTo(2);
+    expectEachDepositOnce();
+  }
+
+  @Test
   void oneOf080ServesTheMigratedDatabaseUntilATableKeepsHistory() throws Exception {
     depositThrough(Releases.classPath("0.8.0"));
 
@@ -136,10 +156,14 @@ class ReleasedGatewayTest {
       (i % 2 == 0 ? gold : other).apply("guild" + i % 3, PAY, "bob");
     }
 
-    TestServer.await(() -> SERVER.sql("SELECT name FROM leasehold.timers").isEmpty());
+    awaitSends();
     assertThat(settled("bob")).isEqualTo(sent);
     stop.set(true);
     load.get();
+  }
+
+  private static void awaitSends() throws Exception {
+    TestServer.await(() -> SERVER.sql("SELECT name FROM leasehold.timers").isEmpty());
   }
 
   /** SQL shows a commit before its owner has heard of it. Unlike a read, a write waits for that. */
