@@ -151,10 +151,11 @@ public final class ScratchCells implements Cells {
       cell.requireSetIfChanged();
       keeper = cell.holds(result) && !cell.expiresSooner() ? cell.index : keeper;
     }
-    Value encoded = Value.encode(procedure.result(), result);
-    return keeper >= 0 && procedure.result() instanceof JsonCodec
-        ? KeptResults.marked(encoded, keeper)
-        : encoded;
+    if (!(procedure.result() instanceof JsonCodec<R> json)) {
+      return Value.encode(procedure.result(), result);
+    }
+    Value encoded = Value.encode(json.forResults(), result);
+    return keeper >= 0 ? KeptResults.marked(encoded, keeper) : encoded;
   }
 
   /** Code that catches a cell's refusal must not go on to an outcome, which would be final. */

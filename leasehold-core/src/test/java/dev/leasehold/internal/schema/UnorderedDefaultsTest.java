@@ -92,4 +92,20 @@ class UnorderedDefaultsTest {
     assertThatThrownBy(() -> rewrittenByOlderBuild(Linked.class, value))
         .hasMessageContaining("tags");
   }
+
+  record Reply(OtherJvmsRecord player) {}
+
+  record BeanReply(List<OtherJvm> players) {}
+
+  @Test
+  void aResultHasItAsTheEntryDoes() {
+    open(OneJvm.class);
+    String unset = entry.field("$.tags").unset();
+    assertThat(asResult(Reply.class, new Reply(new OtherJvmsRecord("ada", null)))).contains(unset);
+    assertThat(asResult(BeanReply.class, new BeanReply(List.of(new OtherJvm())))).contains(unset);
+  }
+
+  private static <R> String asResult(Class<R> type, R result) {
+    return new String(Value.encode(((JsonCodec<R>) Codecs.json(type)).forResults(), result).bytes(), UTF_8);
+  }
 }

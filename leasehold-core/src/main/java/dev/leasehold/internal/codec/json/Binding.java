@@ -1,5 +1,6 @@
 package dev.leasehold.internal.codec.json;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
@@ -63,6 +64,9 @@ abstract class Binding {
 
   /** Whether a default has been found with a set or a map whose order is up to the JVM. */
   volatile boolean hasUnorderedDefaults;
+
+  /** Those of the fields that were described when the codec was made. */
+  final List<FieldDefault> defaults = new ArrayList<>();
 
   final DoubtfulFields doubtful = new DoubtfulFields();
 

@@ -149,6 +149,9 @@ final class ClassRules {
               new FieldDefault.Filling(
                   proof, proof == FieldDefault.Proof.CONSTANT ? Set.of() : takers));
       property.sampled = new SampledDefault(shape, property, proof == FieldDefault.Proof.DERIVED);
+      if (!isCodecMade) {
+        binding.defaults.add(property.missing);
+      }
     }
     shape.proveOnlyAssigns(onlyAssigns);
   }

@@ -221,6 +221,11 @@ public final class FieldDefault {
     }
   }
 
+  /** Finds it ahead of {@link #asInEntry}, which runs no constructor. */
+  void findForEntry() {
+    var unused = initialJson();
+  }
+
   /**
    * Returns what to store for a value that is a default with unordered parts, and otherwise null. A
    * build that lacks the field knows the default only by the text in the table's entry.

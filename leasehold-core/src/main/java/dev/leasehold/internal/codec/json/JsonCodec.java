@@ -38,6 +38,7 @@ public final class JsonCodec<V> implements Schema<V> {
   private final Type type;
   private final @Nullable TableView view;
   final Binding binding;
+  private volatile @Nullable JsonCodec<V> forResults;
 
   /** Gives a class's fields that must read back: all but those that annotations leave out. */
   public final Function<Class<?>, Field[]> keptFields;
@@ -108,6 +109,20 @@ public final class JsonCodec<V> implements Schema<V> {
    */
   public JsonCodec<V> withGuests(Function<Outline, Map<String, Guest>> guests) {
     return new JsonCodec<>(given, type, binding, new TableView(guests));
+  }
+
+  /**
+   * Returns an equal codec that writes an unset field as a table's entry has it, which is how a
+   * caller that lacks the field knows it. It may run constructors.
+   */
+  public JsonCodec<V> forResults() {
+    JsonCodec<V> known = forResults;
+    if (known == null) {
+      binding.defaults.forEach(FieldDefault::findForEntry);
+      known = binding.hasUnorderedDefaults ? withGuests(outline -> Map.of()) : this;
+      forResults = known;
+    }
+    return known;
   }
 
   /** Whether this build would write a stored value with the very same bytes. */
