@@ -1,5 +1,7 @@
 package dev.leasehold.internal.schema;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Set;
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
 import static dev.leasehold.internal.schema.Builds.json;
 import static dev.leasehold.internal.schema.Builds.text;
@@ -337,6 +339,26 @@ class FieldsInLeavesTest {
                 (JsonCodec<?>) Codecs.json(Triple.class), json("[1,0,9]"), List.of("1", "2")))
         .extracting(Setting::field)
         .containsExactly("2");
+  }
+
+  record Rows<T>(@JsonFormat(shape = JsonFormat.Shape.ARRAY) List<T> held) {}
+
+  record RowSet<T>(@JsonFormat(shape = JsonFormat.Shape.ARRAY) Set<T> held) {}
+
+  @ParameterizedTest
+  @ValueSource(classes = {Rows.class, RowSet.class})
+  void soIsOneInACollectionThatHasTheFormat(Class<?> holder) {
+    Builds builds = Builds.of();
+    builds.open(codecOf(holder, Item.class));
+    builds.open(codecOf(holder, Worn.class));
+    Codec<Object> old = builds.open(codecOf(holder, Item.class));
+    Object read = Value.of(json("{'held':[['axe',0],['bow',0]]}")).decodeWhole(old);
+    assertThat(text(Value.encode(old, read).bytes())).isEqualTo("{'held':[['axe'],['bow']]}");
+    for (String set : List.of("['bow',7]", "['bow',0,0]")) {
+      byte[] stored = json("{'held':[['axe',0]," + set + "]}");
+      assertThatThrownBy(() -> Value.of(stored).decodeWhole(old))
+          .hasMessageContaining("which this build does not know");
+    }
   }
 
   record Paired<T>(Map.Entry<String, T> held) {}

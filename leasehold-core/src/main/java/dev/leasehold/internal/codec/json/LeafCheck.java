@@ -1,5 +1,7 @@
 package dev.leasehold.internal.codec.json;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -86,7 +88,7 @@ final class LeafCheck {
         }
       }
       for (Node field : each.fields) {
-        for (Guest guest : guests(each.seen.type(), field)) {
+        for (Guest guest : guests(each.seen, field)) {
           guest.requireNoRename(each.seen.type(), field);
         }
       }
@@ -235,7 +237,7 @@ final class LeafCheck {
         (field.isEmpty() ? leftOut : differences).add(new Difference(inner, field, null));
       } else if (isDerived(bound, field, stored, seen)) {
         DerivedGetters.keepWriting(seen.type(), name);
-      } else if (!isUnsetGuest(seen.type(), field)) {
+      } else if (!isUnsetGuest(seen, field)) {
         strangers.add(field);
       }
     }
@@ -259,19 +261,24 @@ final class LeafCheck {
     }
   }
 
-  private boolean isUnsetGuest(Class<?> holder, Node field) {
+  private boolean isUnsetGuest(Node holder, Node field) {
     List<Guest> guests = guests(holder, field);
     return !guests.isEmpty() && guests.stream().allMatch(guest -> guest.isUnsetAs(field));
   }
 
-  /** Returns what each outline of a class takes a field for. */
-  private List<Guest> guests(Class<?> holder, Node field) {
+  /** Returns what each outline that an object may have takes a field for. */
+  private List<Guest> guests(Node holder, Node field) {
     TableView view = in.view;
     return view == null
         ? List.of()
-        : in.binding.outlined.getOrDefault(holder, List.of()).stream()
+        : outlinesOf(holder)
             .map(outline -> view.guests.apply(outline).getOrDefault(field.name, Guest.NEVER_UNSET))
             .toList();
+  }
+
+  private Stream<ObjectShape> outlinesOf(Node object) {
+    return in.binding.outlined.getOrDefault(object.type(), List.of()).stream()
+        .filter(outline -> outline.isRow == (object.kind == Node.Kind.ARRAY));
   }
 
   /** A map's key or the id in a wrapper may have been spelled otherwise. */
@@ -296,10 +303,13 @@ final class LeafCheck {
   }
 
   private void compareElements(String place, Node stored, Node seen, Node again) {
-    int size = stored.children.size();
-    if (size > seen.children.size()) {
-      differences.add(new Difference(place, stored, null));
-      return;
+    int size = Math.min(stored.children.size(), seen.children.size());
+    if (size < stored.children.size()) {
+      if (outlinesOf(seen).findAny().isEmpty()) {
+        differences.add(new Difference(place, stored, null));
+        return;
+      }
+      noteFurtherPlaces(stored, seen);
     }
     // An object that is written as an array may have gained a field.
     grown = size < seen.children.size() && isContainer(seen.source) ? place : grown;
@@ -315,7 +325,7 @@ final class LeafCheck {
       left.add(i);
       byText.computeIfAbsent(textOf(seen.children.get(i)), unused -> new ArrayDeque<>(1)).add(i);
     }
-    List<Node> unlike = new ArrayList<>(stored.children);
+    List<Node> unlike = new ArrayList<>(stored.children.subList(0, size));
     unlike.removeIf(e -> left.remove(byText.getOrDefault(textOf(e), new ArrayDeque<>(0)).poll()));
     for (Node element : unlike) {
       int match =
@@ -329,6 +339,18 @@ final class LeafCheck {
               .orElseGet(() -> left.iterator().next());
       left.remove(match);
       compare(place, element, seen.children.get(match), again.children.get(match));
+    }
+  }
+
+  /** Another build has more fields in an object that is written as an array. */
+  private void noteFurtherPlaces(Node stored, Node seen) {
+    List<Node> set =
+        IntStream.range(seen.children.size(), stored.children.size())
+            .mapToObj(i -> stored.children.get(i).named(Integer.toString(i)))
+            .filter(field -> !isUnsetGuest(seen, field))
+            .toList();
+    if (!set.isEmpty()) {
+      unknown.add(new Unknown(stored, seen, set));
     }
   }
 
