@@ -77,6 +77,14 @@ final class BuildFields {
     return outline == null ? Set.of() : outline.retired();
   }
 
+  /** Whether it lacks a place of an array, and has retired every name which that has had. */
+  boolean dropsColumn(int place, Line known) {
+    return known.step() == Step.COLUMN
+        && entry.find(place, Step.COLUMN, known.name()) == null
+        && !known.aliases().isEmpty()
+        && retired(place).containsAll(known.aliases());
+  }
+
   private int place(Outline outline) {
     Integer known = numbers.get(outline);
     if (known != null) {

@@ -205,7 +205,7 @@ final class EntryMerge {
     Set<String> retired = build.retired(pair.own);
     return switch (line.step()) {
       case FIELD -> retired.contains(line.name());
-      case COLUMN -> column(pair, line).filter(own -> retired.contains(own.name())).isPresent();
+      case COLUMN -> build.dropsColumn(pair.own, line) || column(pair, line).filter(own -> retired.contains(own.name())).isPresent();
       default -> above;
     };
   }
@@ -229,6 +229,16 @@ final class EntryMerge {
     }
   }
 
+  /** A build that drops a place would go on doing so until it had heard of the new name. */
+  private void requireNotDropped(Pair pair, Line known, String path) {
+    if (!known.aliases().isEmpty()
+        && known.aliases().stream().allMatch(name -> entry.find(pair.known, Step.DROPPED, name) != null)) {
+      throw refusal(
+          "An earlier build lists %s in @Retired, and would drop %s. Bring that field back, and give a new one a new last place",
+          String.join(" and ", new TreeSet<>(known.aliases())), path);
+    }
+  }
+
   private Line lacked(Pair pair, Line known, boolean retired) {
     if (!known.isField() || pair.own == SchemaEntry.NOTHING) {
       return known;
@@ -246,6 +256,9 @@ final class EntryMerge {
   private Line shared(Names names, Line known, Line own, String path, boolean converts) {
     if (!converts && own.step() == Step.COLUMN) {
       column(names.pair(), own).ifPresent(member -> requireSameColumn(known, member, path));
+    }
+    if (own.step() == Step.COLUMN && !known.aliases().containsAll(own.aliases())) {
+      requireNotDropped(names.pair(), known, path);
     }
     if (!converts && own.step() == Step.CONSTANT) {
       names.requireSameConstant(known, own, path);

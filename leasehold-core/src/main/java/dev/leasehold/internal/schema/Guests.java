@@ -83,14 +83,16 @@ final class Guests {
       if (!known.isField() || build.retired(pair.own()).contains(known.name())) {
         continue;
       }
-      if (!EntryMerge.hasUnderAnyName(entry, build, pair, known)) {
+      if (build.dropsColumn(pair.own(), known)) {
+        guests.put(known.name(), Guest.DROPPED);
+      } else if (!EntryMerge.hasUnderAnyName(entry, build, pair, known)) {
         lacked.add(known);
         guests.put(known.name(), known.asGuest());
       }
       Line own = names.underOtherName(known).orElse(null);
       if (own != null && !own.aliases().contains(known.name())) {
         String unset = guests.getOrDefault(known.name(), Guest.NEVER_UNSET).json();
-        guests.put(known.name(), new Guest(unset, own.name()));
+        guests.put(known.name(), new Guest(unset, own.name(), false));
       }
     }
     return guests;

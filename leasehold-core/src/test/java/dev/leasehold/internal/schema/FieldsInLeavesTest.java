@@ -1,5 +1,6 @@
 package dev.leasehold.internal.schema;
 
+import dev.leasehold.Retired;
 import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Set;
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
@@ -339,6 +340,33 @@ class FieldsInLeavesTest {
                 (JsonCodec<?>) Codecs.json(Triple.class), json("[1,0,9]"), List.of("1", "2")))
         .extracting(Setting::field)
         .containsExactly("2");
+  }
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  @Retired("rune")
+  record Runeless(int id, int wear) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  @Retired("wear")
+  record Wearless(int id) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  @Retired("gem")
+  record Gemmed(int id, int wear, int gem) {}
+
+  @Test
+  void aRetiredLastPlaceIsDroppedAndNoOther() {
+    assertThat(Builds.of(Triple.class).rewrite(Runeless.class, "[1,77,9]")).isEqualTo("[1,77]");
+    assertThat(Builds.of(Triple.class).rewrite(Wearless.class, "[1,77,0]")).isEqualTo("[1]");
+    assertThatThrownBy(() -> Builds.of(Triple.class).read(Wearless.class, "[1,77,9]"))
+        .hasMessageContaining("[2]");
+    assertThatThrownBy(() -> Builds.of(Triple.class, Gemmed.class).read(Runeless.class, "[1,77,9]"))
+        .hasMessageContaining("[2]");
+  }
+
+  @Test
+  void noFieldTakesAPlaceThatABuildDrops() {
+    Builds.of(Triple.class, Runeless.class, Triple.class).refuses(Gemmed.class, "would drop $[2]");
   }
 
   record Rows<T>(@JsonFormat(shape = JsonFormat.Shape.ARRAY) List<T> held) {}

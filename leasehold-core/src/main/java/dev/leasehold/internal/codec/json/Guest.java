@@ -10,13 +10,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param json what it holds until one of them sets it
  * @param ownName the name under which this build has the same field, if it does
+ * @param isDropped this build's class lists it in {@code Retired}, so nothing in it counts as set
  */
-public record Guest(String json, @Nullable String ownName) {
+public record Guest(String json, @Nullable String ownName, boolean isDropped) {
   /** One whose default is no constant. All that is known is that it is no renamed field. */
   public static final Guest NEVER_UNSET = new Guest("");
 
+  /** A retired place of an array. Only a table's entry has the name of what it holds. */
+  public static final Guest DROPPED = new Guest("", null, true);
+
   public Guest(String json) {
-    this(json, null);
+    this(json, null, false);
   }
 
   /** Throws if passing over a stored one would show this build's field as unset. */
@@ -39,7 +43,7 @@ public record Guest(String json, @Nullable String ownName) {
   }
 
   boolean isUnsetAs(Node stored) {
-    return stored.isWrittenAs(json.getBytes(StandardCharsets.UTF_8))
+    return isDropped || stored.isWrittenAs(json.getBytes(StandardCharsets.UTF_8))
         // JDKs print some fractions with different digits.
         || (stored.kind == Node.Kind.NUMBER
             && stored.text.contains("E")
