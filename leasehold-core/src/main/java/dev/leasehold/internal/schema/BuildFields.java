@@ -131,6 +131,8 @@ final class BuildFields {
         .forEach(name -> lines.add(Line.bare(Step.DROPPED, name)));
     Stream.ofNullable(outline.outerTypeProperty())
         .forEach(name -> lines.add(Line.remark(Step.OUTER_ID, name, "text")));
+    Stream.ofNullable(outline.entryValue())
+        .forEach(name -> lines.add(Line.remark(Step.ENTRY_VALUE, name, "converted")));
     String typeProperty = outline.typeProperty();
     if (typeProperty != null) {
       lines.add(Line.bare(Step.TYPE_ID, typeProperty));

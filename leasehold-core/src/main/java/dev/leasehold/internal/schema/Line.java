@@ -68,7 +68,9 @@ public record Line(
      */
     FORM,
     /** Its name is the code of some changes of forms that an operator has accepted. */
-    ACCEPTED;
+    ACCEPTED,
+    /** Says that the {@link #PART} of this name is the value of a {@code Map.Entry}. */
+    ENTRY_VALUE;
 
     boolean isNewerThan08() {
       return compareTo(ANY) > 0;
@@ -139,7 +141,7 @@ public record Line(
       case CONSTANT -> above + "=" + name;
       case COLUMN, ELEMENT -> above + "[" + name + "]";
       case MAP_VALUE -> above + "{}";
-      case SUBTYPE, PART, CLASS -> above + "<" + name + ">";
+      case SUBTYPE, PART, ENTRY_VALUE, CLASS -> above + "<" + name + ">";
       case ANY, FURTHER -> above + ".*";
     };
   }

@@ -103,6 +103,7 @@ class FieldsInLeavesTest {
         Arguments.of(Open.class, "{'left':%s}", "$.*.wear"),
         Arguments.of(Container.class, "{'held':%s}", "$.held.wear"),
         Arguments.of(Beside.class, "{'held':%s,'kind':'Item'}", "$.held<Item>.wear"),
+        Arguments.of(Paired.class, "{'held':{'wear':%s}}", "$.held<in parameter 2>.wear"),
         Arguments.of(Hand.class, "{'held':%s}", "$.held.wear"),
         Arguments.of(Chain.class, "{'held':[%s]}", "$.held[].wear"),
         Arguments.of(Formatted.class, "{'held':[%s]}", "$.held[].wear"),
@@ -397,6 +398,8 @@ class FieldsInLeavesTest {
     builds.open(codecOf(Paired.class, Item.class));
     builds.open(codecOf(Paired.class, Worn.class));
     String path = builds.entry.rollout().held().get(0);
+    assertThat(new StoredFields(builds.entry, json("{'held':['a',{'wear':7}]}")).maySet(path))
+        .isTrue();
     assertThat(new StoredFields(builds.entry, json("{'held':{'a':{'wear':7}}}")).maySet(path))
         .isTrue();
     assertThat(new StoredFields(builds.entry, json("{'held':{'a':{'wear':0}}}")).maySet(path))

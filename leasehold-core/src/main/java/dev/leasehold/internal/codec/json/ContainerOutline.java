@@ -16,6 +16,7 @@ final class ContainerOutline implements Outline {
   private final Supplier<List<Member>> members;
   private final Supplier<List<EnumConstant>> keys;
   private @Nullable String sampledKind;
+  @Nullable String entryValue;
 
   ContainerOutline(String kind, Supplier<List<Member>> members, Supplier<List<EnumConstant>> keys) {
     this.kind = kind;
@@ -63,6 +64,11 @@ final class ContainerOutline implements Outline {
   @Override
   public @Nullable String sampledKind() {
     return sampledKind;
+  }
+
+  @Override
+  public @Nullable String entryValue() {
+    return entryValue;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.leasehold.internal.codec.json;
 
+import dev.leasehold.internal.codec.Structure;
+import com.fasterxml.jackson.databind.ser.impl.MapEntrySerializer;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializationConfig;
@@ -167,9 +169,13 @@ final class LeafOutlines {
     type.getBindings()
         .getTypeParameters()
         .forEach(each -> parameters.put("parameter " + (parameters.size() + 1), each));
-    return writer.getClass().getName().startsWith("com.fasterxml.")
+    Outline outline = writer.getClass().getName().startsWith("com.fasterxml.")
         ? parts(leaf, parameters, site)
         : leaf;
+    if (writer instanceof MapEntrySerializer && Structure.isOfJdk(type.getRawClass()) && outline instanceof ContainerOutline entry) {
+      entry.entryValue = "in parameter 2";
+    }
+    return outline;
   }
 
   /**

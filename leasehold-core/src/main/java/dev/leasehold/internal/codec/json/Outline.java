@@ -89,6 +89,11 @@ public interface Outline {
     return false;
   }
 
+  /** Returns the member that is a map entry's value, which stands under its key, or null. */
+  default @Nullable String entryValue() {
+    return null;
+  }
+
   /** Returns the field beside a one-of that holds its type id, if one does. */
   default @Nullable String outerTypeProperty() {
     return null;
