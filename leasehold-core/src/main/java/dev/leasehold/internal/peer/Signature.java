@@ -57,7 +57,7 @@ public record Signature(String name, int version, Kind kind, Terms terms) {
     Terms terms = signature.terms;
     Wire.putNumber(out, terms.isNone() ? number : number | HAS_TERMS);
     if (!terms.isNone()) {
-      Wire.putList(out.writeLong(terms.argument()), terms.unseen(), Wire::putString);
+      Terms.put(out, terms);
     }
   }
 
@@ -71,6 +71,6 @@ public record Signature(String name, int version, Kind kind, Terms terms) {
         kind < KINDS.size() ? KINDS.get((int) kind) : Kind.UNSTATED,
         (number & HAS_TERMS) == 0
             ? Terms.NONE
-            : new Terms(in.readLong(), Wire.getList(in, Wire::getString)));
+            : Terms.get(in));
   }
 }

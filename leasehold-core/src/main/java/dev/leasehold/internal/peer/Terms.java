@@ -1,5 +1,7 @@
 package dev.leasehold.internal.peer;
 
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.DeclaredTypes;
@@ -29,9 +31,35 @@ import org.jspecify.annotations.Nullable;
  *     that the argument lacks for unset, and might store it in place of an object that has it set
  * @param unseen the fields without which the caller's program has been shown objects of the keys'
  *     types. It may have decided on the call from those, so the keys must keep all that they hold
+ * @param namesakes empty, or for each key where the caller's own classes have such names
  */
-public record Terms(long argument, List<String> unseen) {
+public record Terms(long argument, List<String> unseen, List<String> namesakes) {
   public static final Terms NONE = new Terms(0, List.of());
+
+  /**
+   * Marks the namesakes, which are sent among the unseen fields. Release 0.9.0 takes each for a field
+   * that no value has, and so keeps all fields of the missed names.
+   */
+  private static final String NAMESAKES = "\0namesakes.";
+
+  public Terms(long argument, List<String> unseen) {
+    this(argument, unseen, List.of());
+  }
+
+  static void put(Buffer out, Terms terms) {
+    List<String> texts = new ArrayList<>(terms.unseen);
+    terms.namesakes.forEach(ways -> texts.add(NAMESAKES + ways));
+    Wire.putList(out.writeLong(terms.argument), texts, Wire::putString);
+  }
+
+  static Terms get(Buffer in) {
+    long argument = in.readLong();
+    List<String> texts = Wire.getList(in, Wire::getString);
+    return new Terms(
+        argument,
+        texts.stream().filter(text -> !text.startsWith(NAMESAKES)).toList(),
+        texts.stream().filter(text -> text.startsWith(NAMESAKES)).map(text -> text.substring(NAMESAKES.length())).toList());
+  }
 
   /** Returns this process's terms for a call, or null if no other member could check them. */
   public static @Nullable Terms of(Codec<?> argument, List<Codec<?>> tables) {
@@ -46,7 +74,13 @@ public record Terms(long argument, List<String> unseen) {
             : List.of();
     return digest.isEmpty() || unseen.contains(Setting.UNNAMED.field())
         ? null
-        : new Terms(digest.getAsLong(), unseen);
+        : new Terms(digest.getAsLong(), unseen, namesakesOf(unseen, tables));
+  }
+
+  private static List<String> namesakesOf(List<String> unseen, List<Codec<?>> tables) {
+    return unseen.isEmpty() ? List.of() : tables.stream()
+        .map(table -> table instanceof JsonCodec<?> json ? JsonSettings.namesakes(json, unseen) : "")
+        .toList();
   }
 
   /** An application's codec does not say what it holds, so it may hold anything. */
@@ -85,7 +119,7 @@ public record Terms(long argument, List<String> unseen) {
    * it expire sooner.
    */
   public void requireUnseenKept(ScratchCells cells, List<Codec<?>> tables) {
-    requireKept(cells, (i, value) -> setIn(tables.get(i), value, unseen));
+    requireKept(cells, (i, value) -> setIn(tables.get(i), value, i < namesakes.size() ? namesakes.get(i) : ""));
   }
 
   /** The same for whatever {@code settings} finds in the value of the key with an index. */
@@ -113,13 +147,13 @@ public record Terms(long argument, List<String> unseen) {
     }
   }
 
-  private static List<Setting> setIn(Codec<?> codec, Value value, List<String> unseen) {
+  private List<Setting> setIn(Codec<?> codec, Value value, String ways) {
     byte[] bytes = value.bare().bytes();
     if (bytes == null || unseen.isEmpty() || !(codec instanceof Schema<?> schema)) {
       return List.of();
     }
     return codec instanceof JsonCodec<?> json
-        ? JsonSettings.in(json, bytes, unseen)
+        ? JsonSettings.in(json, bytes, unseen, ways)
         : schema.settings(bytes, unseen);
   }
 }

@@ -1,5 +1,7 @@
 package dev.leasehold.internal.schema;
 
+import java.util.WeakHashMap;
+import java.util.Collections;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import java.io.IOException;
@@ -19,10 +21,28 @@ import java.util.stream.Stream;
 public final class JsonSettings {
   private record Part(Line line, String path, Span span) {}
 
+  /** An entry holds only texts, so this keeps no codec alive. */
+  private static final Map<JsonCodec<?>, SchemaEntry> ENTRIES = Collections.synchronizedMap(new WeakHashMap<>());
+
   private final SchemaEntry entry;
 
   public JsonSettings(JsonCodec<?> codec) {
-    entry = new BuildFields(codec).entry;
+    entry = entryOf(codec);
+  }
+
+  private static SchemaEntry entryOf(JsonCodec<?> codec) {
+    SchemaEntry known = ENTRIES.get(codec);
+    if (known == null) {
+      // This may run the application's constructors, and so must not hold the lock.
+      known = new BuildFields(codec).entry;
+      ENTRIES.put(codec, known);
+    }
+    return known;
+  }
+
+  /** Returns the ways to a codec's {@link Namesakes} of some missed fields, or "" if it has none. */
+  public static String namesakes(JsonCodec<?> codec, Collection<String> missed) {
+    return Namesakes.waysIn(entryOf(codec), missed);
   }
 
   /** See {@link dev.leasehold.internal.codec.Schema#settingsBeyond}. */
@@ -80,8 +100,8 @@ public final class JsonSettings {
         .collect(Collectors.toSet());
   }
 
-  /** Returns what is set under some names. Bytes that are not JSON have none. */
-  public static List<Setting> in(JsonCodec<?> codec, byte[] bytes, Collection<String> names) {
+  /** Returns what is set under some names, except in a caller's {@link #namesakes}. Bytes that are not JSON have none. */
+  public static List<Setting> in(JsonCodec<?> codec, byte[] bytes, Collection<String> names, String namesakes) {
     Span value;
     try {
       value = Span.of(bytes);
@@ -89,13 +109,19 @@ public final class JsonSettings {
       return List.of();
     }
     Set<Integer> unordered = new HashSet<>();
+    SchemaEntry entry = entryOf(codec);
+    Predicate<Line> callerHas = namesakes.isEmpty() ? line -> false : Namesakes.among(entry, namesakes);
+    Set<Integer> seen = new HashSet<>();
     StoredFields.Visitor noting =
         (line, path, part) -> {
+          if (callerHas.test(line)) {
+            seen.add(part.start());
+          }
           if (isUnordered(line)) {
             unordered.add(part.start());
           }
         };
-    StoredFields stored = new StoredFields(new BuildFields(codec).entry, bytes, noting);
+    StoredFields stored = new StoredFields(entry, bytes, noting);
     Set<Integer> unset = unsetIn(stored);
     Map<Integer, String> named = new HashMap<>();
     for (StoredFields.Field field : stored.fields) {
@@ -110,6 +136,7 @@ public final class JsonSettings {
     return value
         .all()
         .filter(span -> names.contains(nameOf.apply(span)) && !unset.contains(span.start()))
+        .filter(span -> !seen.contains(span.start()))
         .map(span -> new Setting(nameOf.apply(span), contentOf(span, unordered)))
         .toList();
   }

@@ -71,4 +71,13 @@ class TermsTest {
     assertThat(((Ask.Run) ((Forward) call.at(Level.V0_8)).ask()).procedure())
         .isEqualTo(Signature.NONE);
   }
+
+  @Test
+  void namesakesAreSentAsFieldsThatNoValueHas() {
+    Terms terms = new Terms(7, List.of("x"), List.of("", "{}"));
+    byte[] sent = Wire.toBytes(out -> Terms.put(out, terms));
+    assertThat(Terms.get(new Buffer(sent))).isEqualTo(terms);
+    Terms asIn090 = new Terms(7, List.of("x", "\0namesakes.", "\0namesakes.{}"));
+    assertThat(Wire.toBytes(out -> Terms.put(out, asIn090))).isEqualTo(sent);
+  }
 }

@@ -338,7 +338,7 @@ class FieldsInLeavesTest {
     assertThat(text(set.without("$[2]"))).isEqualTo("[1,77]");
     assertThat(
             JsonSettings.in(
-                (JsonCodec<?>) Codecs.json(Triple.class), json("[1,0,9]"), List.of("1", "2")))
+                (JsonCodec<?>) Codecs.json(Triple.class), json("[1,0,9]"), List.of("1", "2"), ""))
         .extracting(Setting::field)
         .containsExactly("2");
   }
