@@ -69,8 +69,6 @@ public record Signature(String name, int version, Kind kind, Terms terms) {
         name,
         (int) number,
         kind < KINDS.size() ? KINDS.get((int) kind) : Kind.UNSTATED,
-        (number & HAS_TERMS) == 0
-            ? Terms.NONE
-            : Terms.get(in));
+        (number & HAS_TERMS) == 0 ? Terms.NONE : Terms.get(in));
   }
 }

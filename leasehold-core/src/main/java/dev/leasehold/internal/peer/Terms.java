@@ -1,7 +1,5 @@
 package dev.leasehold.internal.peer;
 
-import dev.leasehold.internal.wire.Wire;
-import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.DeclaredTypes;
@@ -12,6 +10,8 @@ import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.schema.JsonSettings;
 import dev.leasehold.internal.value.ScratchCells;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Wire;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -37,8 +37,8 @@ public record Terms(long argument, List<String> unseen, List<String> namesakes) 
   public static final Terms NONE = new Terms(0, List.of());
 
   /**
-   * Marks the namesakes, which are sent among the unseen fields. Release 0.9.0 takes each for a field
-   * that no value has, and so keeps all fields of the missed names.
+   * Marks the namesakes, which are sent among the unseen fields. Release 0.9.0 takes each for a
+   * field that no value has, and so keeps all fields of the missed names.
    */
   private static final String NAMESAKES = "\0namesakes.";
 
@@ -58,7 +58,10 @@ public record Terms(long argument, List<String> unseen, List<String> namesakes) 
     return new Terms(
         argument,
         texts.stream().filter(text -> !text.startsWith(NAMESAKES)).toList(),
-        texts.stream().filter(text -> text.startsWith(NAMESAKES)).map(text -> text.substring(NAMESAKES.length())).toList());
+        texts.stream()
+            .filter(text -> text.startsWith(NAMESAKES))
+            .map(text -> text.substring(NAMESAKES.length()))
+            .toList());
   }
 
   /** Returns this process's terms for a call, or null if no other member could check them. */
@@ -78,9 +81,13 @@ public record Terms(long argument, List<String> unseen, List<String> namesakes) 
   }
 
   private static List<String> namesakesOf(List<String> unseen, List<Codec<?>> tables) {
-    return unseen.isEmpty() ? List.of() : tables.stream()
-        .map(table -> table instanceof JsonCodec<?> json ? JsonSettings.namesakes(json, unseen) : "")
-        .toList();
+    return unseen.isEmpty()
+        ? List.of()
+        : tables.stream()
+            .map(
+                table ->
+                    table instanceof JsonCodec<?> json ? JsonSettings.namesakes(json, unseen) : "")
+            .toList();
   }
 
   /** An application's codec does not say what it holds, so it may hold anything. */
@@ -119,7 +126,9 @@ public record Terms(long argument, List<String> unseen, List<String> namesakes) 
    * it expire sooner.
    */
   public void requireUnseenKept(ScratchCells cells, List<Codec<?>> tables) {
-    requireKept(cells, (i, value) -> setIn(tables.get(i), value, i < namesakes.size() ? namesakes.get(i) : ""));
+    requireKept(
+        cells,
+        (i, value) -> setIn(tables.get(i), value, i < namesakes.size() ? namesakes.get(i) : ""));
   }
 
   /** The same for whatever {@code settings} finds in the value of the key with an index. */

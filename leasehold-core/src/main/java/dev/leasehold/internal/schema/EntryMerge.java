@@ -205,7 +205,9 @@ final class EntryMerge {
     Set<String> retired = build.retired(pair.own);
     return switch (line.step()) {
       case FIELD -> retired.contains(line.name());
-      case COLUMN -> build.dropsColumn(pair.own, line) || column(pair, line).filter(own -> retired.contains(own.name())).isPresent();
+      case COLUMN ->
+          build.dropsColumn(pair.own, line)
+              || column(pair, line).filter(own -> retired.contains(own.name())).isPresent();
       default -> above;
     };
   }
@@ -232,7 +234,8 @@ final class EntryMerge {
   /** A build that drops a place would go on doing so until it had heard of the new name. */
   private void requireNotDropped(Pair pair, Line known, String path) {
     if (!known.aliases().isEmpty()
-        && known.aliases().stream().allMatch(name -> entry.find(pair.known, Step.DROPPED, name) != null)) {
+        && known.aliases().stream()
+            .allMatch(name -> entry.find(pair.known, Step.DROPPED, name) != null)) {
       throw refusal(
           "An earlier build lists %s in @Retired, and would drop %s. Bring that field back, and give a new one a new last place",
           String.join(" and ", new TreeSet<>(known.aliases())), path);

@@ -1,17 +1,17 @@
 package dev.leasehold.internal.schema;
 
-import java.util.WeakHashMap;
-import java.util.Collections;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -22,7 +22,8 @@ public final class JsonSettings {
   private record Part(Line line, String path, Span span) {}
 
   /** An entry holds only texts, so this keeps no codec alive. */
-  private static final Map<JsonCodec<?>, SchemaEntry> ENTRIES = Collections.synchronizedMap(new WeakHashMap<>());
+  private static final Map<JsonCodec<?>, SchemaEntry> ENTRIES =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
   private final SchemaEntry entry;
 
@@ -40,7 +41,9 @@ public final class JsonSettings {
     return known;
   }
 
-  /** Returns the ways to a codec's {@link Namesakes} of some missed fields, or "" if it has none. */
+  /**
+   * Returns the ways to a codec's {@link Namesakes} of some missed fields, or "" if it has none.
+   */
   public static String namesakes(JsonCodec<?> codec, Collection<String> missed) {
     return Namesakes.waysIn(entryOf(codec), missed);
   }
@@ -100,8 +103,12 @@ public final class JsonSettings {
         .collect(Collectors.toSet());
   }
 
-  /** Returns what is set under some names, except in a caller's {@link #namesakes}. Bytes that are not JSON have none. */
-  public static List<Setting> in(JsonCodec<?> codec, byte[] bytes, Collection<String> names, String namesakes) {
+  /**
+   * Returns what is set under some names, except in a caller's {@link #namesakes}. Bytes that are
+   * not JSON have none.
+   */
+  public static List<Setting> in(
+      JsonCodec<?> codec, byte[] bytes, Collection<String> names, String namesakes) {
     Span value;
     try {
       value = Span.of(bytes);
@@ -110,7 +117,8 @@ public final class JsonSettings {
     }
     Set<Integer> unordered = new HashSet<>();
     SchemaEntry entry = entryOf(codec);
-    Predicate<Line> callerHas = namesakes.isEmpty() ? line -> false : Namesakes.among(entry, namesakes);
+    Predicate<Line> callerHas =
+        namesakes.isEmpty() ? line -> false : Namesakes.among(entry, namesakes);
     Set<Integer> seen = new HashSet<>();
     StoredFields.Visitor noting =
         (line, path, part) -> {

@@ -63,7 +63,11 @@ final class Namesakes {
   private static List<Line> stepsFrom(
       SchemaEntry build, int place, Collection<String> missed, Set<Integer> goals) {
     return build.at(place).stream()
-        .filter(line -> line.step() == Step.MAP_VALUE || (line.isField() && missed.contains(line.name())) || goals.contains(line.holds()))
+        .filter(
+            line ->
+                line.step() == Step.MAP_VALUE
+                    || (line.isField() && missed.contains(line.name()))
+                    || goals.contains(line.holds()))
         // Only a field that is read has a default. One that is only written can be missed.
         .filter(line -> !line.isField() || build.find(place, Step.DEFAULT, line.name()) != null)
         .toList();
@@ -77,7 +81,8 @@ final class Namesakes {
     try {
       Namesakes walk = new Namesakes(own, Span.of(ways.getBytes(StandardCharsets.UTF_8)));
       walk.visit(SchemaEntry.TOP, SchemaEntry.TOP);
-      return line -> (line.isField() || line.step() == Step.MAP_VALUE) && !walk.lacked.contains(line);
+      return line ->
+          (line.isField() || line.step() == Step.MAP_VALUE) && !walk.lacked.contains(line);
     } catch (IOException | NumberFormatException unreadable) {
       return line -> false;
     }

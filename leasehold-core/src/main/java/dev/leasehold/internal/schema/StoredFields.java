@@ -204,7 +204,9 @@ public final class StoredFields {
     int place = line.holds();
     String path = line.pathBelow(above);
     Line entryValue = first(place, Step.ENTRY_VALUE);
-    if (entryValue != null && value.token() == JsonToken.START_OBJECT && value.parts().size() == 1) {
+    if (entryValue != null
+        && value.token() == JsonToken.START_OBJECT
+        && value.parts().size() == 1) {
       enter(entry.find(place, Step.PART, entryValue.name()), path, value.parts().get(0), List.of());
       return;
     }

@@ -1,8 +1,5 @@
 package dev.leasehold.internal.schema;
 
-import dev.leasehold.Retired;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Set;
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
 import static dev.leasehold.internal.schema.Builds.json;
 import static dev.leasehold.internal.schema.Builds.text;
@@ -29,6 +26,7 @@ import com.fasterxml.jackson.databind.type.TypeFactory;
 import com.fasterxml.jackson.databind.util.StdConverter;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
+import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.Value;
@@ -37,12 +35,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The entry also has the fields of what Jackson writes by itself. */
 class FieldsInLeavesTest {

@@ -1,8 +1,8 @@
 package dev.leasehold.internal.schema;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.leasehold.Codecs;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.JsonCodec;
@@ -23,7 +23,8 @@ class JsonSettingsTest {
     return JsonSettings.in(
         (JsonCodec<?>) Codecs.json(Player.class),
         Builds.json(json),
-        List.of("badges", "scores", "path"), "");
+        List.of("badges", "scores", "path"),
+        "");
   }
 
   @Test
@@ -46,14 +47,19 @@ class JsonSettingsTest {
   private static List<String> missedLevels(Class<?> caller, Class<?> runner, String json) {
     List<String> missed = List.of("level");
     String namesakes = JsonSettings.namesakes((JsonCodec<?>) Codecs.json(caller), missed);
-    return JsonSettings.in((JsonCodec<?>) Codecs.json(runner), Builds.json(json), missed, namesakes).stream()
-        .map(set -> set.content().replaceAll(".*:|\\[]", "")).toList();
+    return JsonSettings.in((JsonCodec<?>) Codecs.json(runner), Builds.json(json), missed, namesakes)
+        .stream()
+        .map(set -> set.content().replaceAll(".*:|\\[]", ""))
+        .toList();
   }
 
   @Test
   void whatTheCallerHasUnderAMissedNameIsNotMissedAtAnyDepth() {
-    assertThat(missedLevels(Old.class, New.class,
-        "{'level':1,'item':{'level':2},'stats':{'level':3},'pets':[{'pets':[{'level':4,'item':{'level':5}}]}]}"))
+    assertThat(
+            missedLevels(
+                Old.class,
+                New.class,
+                "{'level':1,'item':{'level':2},'stats':{'level':3},'pets':[{'pets':[{'level':4,'item':{'level':5}}]}]}"))
         .containsExactly("2", "5");
   }
 
@@ -63,7 +69,9 @@ class JsonSettingsTest {
 
   @Test
   void unlessTheCallerLacksItInAnotherPlaceOfThatClass() {
-    assertThat(missedLevels(TwoClasses.class, OneClass.class, "{'left':{'level':1},'right':{'level':2}}"))
+    assertThat(
+            missedLevels(
+                TwoClasses.class, OneClass.class, "{'left':{'level':1},'right':{'level':2}}"))
         .containsExactly("1", "2");
   }
 

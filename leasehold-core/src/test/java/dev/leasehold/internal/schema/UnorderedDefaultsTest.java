@@ -106,6 +106,7 @@ class UnorderedDefaultsTest {
   }
 
   private static <R> String asResult(Class<R> type, R result) {
-    return new String(Value.encode(((JsonCodec<R>) Codecs.json(type)).forResults(), result).bytes(), UTF_8);
+    return new String(
+        Value.encode(((JsonCodec<R>) Codecs.json(type)).forResults(), result).bytes(), UTF_8);
   }
 }

@@ -43,7 +43,8 @@ public record Guest(String json, @Nullable String ownName, boolean isDropped) {
   }
 
   boolean isUnsetAs(Node stored) {
-    return isDropped || stored.isWrittenAs(json.getBytes(StandardCharsets.UTF_8))
+    return isDropped
+        || stored.isWrittenAs(json.getBytes(StandardCharsets.UTF_8))
         // JDKs print some fractions with different digits.
         || (stored.kind == Node.Kind.NUMBER
             && stored.text.contains("E")

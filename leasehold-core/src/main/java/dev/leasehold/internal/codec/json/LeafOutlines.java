@@ -1,7 +1,5 @@
 package dev.leasehold.internal.codec.json;
 
-import dev.leasehold.internal.codec.Structure;
-import com.fasterxml.jackson.databind.ser.impl.MapEntrySerializer;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializationConfig;
@@ -13,12 +11,14 @@ import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
 import com.fasterxml.jackson.databind.ser.BeanSerializerFactory;
 import com.fasterxml.jackson.databind.ser.ContainerSerializer;
+import com.fasterxml.jackson.databind.ser.impl.MapEntrySerializer;
 import com.fasterxml.jackson.databind.ser.std.BeanSerializerBase;
 import com.fasterxml.jackson.databind.ser.std.JsonValueSerializer;
 import com.fasterxml.jackson.databind.ser.std.ReferenceTypeSerializer;
 import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
 import com.fasterxml.jackson.databind.util.Converter;
 import com.fasterxml.jackson.databind.util.NameTransformer;
+import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.json.MapperShapes.Site;
 import java.io.IOException;
 import java.util.HashMap;
@@ -169,10 +169,13 @@ final class LeafOutlines {
     type.getBindings()
         .getTypeParameters()
         .forEach(each -> parameters.put("parameter " + (parameters.size() + 1), each));
-    Outline outline = writer.getClass().getName().startsWith("com.fasterxml.")
-        ? parts(leaf, parameters, site)
-        : leaf;
-    if (writer instanceof MapEntrySerializer && Structure.isOfJdk(type.getRawClass()) && outline instanceof ContainerOutline entry) {
+    Outline outline =
+        writer.getClass().getName().startsWith("com.fasterxml.")
+            ? parts(leaf, parameters, site)
+            : leaf;
+    if (writer instanceof MapEntrySerializer
+        && Structure.isOfJdk(type.getRawClass())
+        && outline instanceof ContainerOutline entry) {
       entry.entryValue = "in parameter 2";
     }
     return outline;
