@@ -160,6 +160,7 @@ final class BuildFields {
       places.get(place).add(Forms.lineOf(name, form));
     }
     if (missing != null) {
+      missing.findForEntry();
       Line remark = Defaults.remarkOn(name, missing.initialJson(), missing.code());
       places.get(place).add(remark);
       fields.put(List.of(place, step, name), new Field(new Defaults(line, remark), missing));

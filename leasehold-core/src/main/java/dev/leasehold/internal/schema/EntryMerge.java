@@ -327,9 +327,8 @@ final class EntryMerge {
     BuildFields.Field field = build.field(pair.own, own);
     if (former == null && own.isField() && pair.known != SchemaEntry.NOTHING) {
       requireNoRename(pair, own, above);
-      if (field != null && field.missing().isOnlyCopied()) {
-        // No stored value has had this field filled, so every build can be held to its default.
-        line = line.withDefault(field.missing().initialJson(), line.notes());
+      if (field != null) {
+        line = line.withDefault(field.missing().constantIfAdded(), line.notes());
       }
       line = asGuest(line.with(Note.ADDED));
     }

@@ -41,6 +41,16 @@ public final class ClassFiles {
   private final Map<Class<?>, Optional<ClassNode>> read = new HashMap<>();
   private final Map<List<Object>, Optional<Flow>> flows = new HashMap<>();
 
+  /** Whether a static final field is judged by the object in it, and not only by its type. */
+  boolean seesConstants;
+
+  /** Returns one that looks at the objects in static final fields, and so initialises classes. */
+  public static ClassFiles seeingConstants() {
+    ClassFiles files = new ClassFiles();
+    files.seesConstants = true;
+    return files;
+  }
+
   /** Returns what a method or a constructor does to an object of exactly this class. */
   public Flow flowOf(Class<?> self, Executable code) {
     return flowOf(self, find(code instanceof Method ? self : code.getDeclaringClass(), code));

@@ -49,7 +49,7 @@ public final class PartialRun {
     }
   }
 
-  final ClassFiles files = new ClassFiles();
+  final ClassFiles files;
 
   /** The objects that are known only in part, and what has been assigned to their fields. */
   private final IdentityHashMap<Object, Map<Field, @Nullable Object>> partial =
@@ -59,7 +59,9 @@ public final class PartialRun {
   private int depth;
   private int steps;
 
-  private PartialRun() {}
+  private PartialRun(ClassFiles files) {
+    this.files = files;
+  }
 
   /**
    * Returns a script's result, or {@link #UNKNOWN}.
@@ -67,8 +69,9 @@ public final class PartialRun {
    * @throws InvocationTargetException if the code throws whatever the unknown values are
    * @throws ReflectiveOperationException otherwise, if it cannot be followed
    */
-  public static @Nullable Object of(Script script) throws ReflectiveOperationException {
-    for (PartialRun run = new PartialRun(); ; ) {
+  public static @Nullable Object of(ClassFiles files, Script script)
+      throws ReflectiveOperationException {
+    for (PartialRun run = new PartialRun(files); ; ) {
       try {
         Object result = script.play(run);
         return run.isKnown(result) ? result : UNKNOWN;

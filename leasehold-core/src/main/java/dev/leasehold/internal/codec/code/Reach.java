@@ -1,5 +1,6 @@
 package dev.leasehold.internal.codec.code;
 
+import dev.leasehold.internal.codec.Immutability;
 import dev.leasehold.internal.codec.Structure;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -179,7 +180,17 @@ final class Reach {
     Flow flow = files.flowOf(owner, initialiser);
     return Flow.outsideIn(Flow.closure(field, flow.writes())) == null
         && (cannotChange(field.getType())
-            || Set.of(Flow.Origin.UNMODIFIABLE).equals(flow.assigned().get(field)));
+            || Set.of(Flow.Origin.UNMODIFIABLE).equals(flow.assigned().get(field))
+            || (files.seesConstants && holdsImmutable(field)));
+  }
+
+  private static boolean holdsImmutable(Field constant) {
+    try {
+      Object held = constant.trySetAccessible() ? constant.get(null) : null;
+      return held != null && Immutability.holdsFor(held);
+    } catch (IllegalAccessException | LinkageError unreadable) {
+      return false;
+    }
   }
 
   private static boolean cannotChange(Class<?> type) {

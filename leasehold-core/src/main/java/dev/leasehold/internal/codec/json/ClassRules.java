@@ -132,13 +132,8 @@ final class ClassRules {
           shape.feedsUnstored.add(field);
         }
       }
-      FieldDefault.Proof proof = FieldDefault.Proof.DERIVED;
-      if (property.backing.stream().anyMatch(field -> construction.outside(field) != null)) {
-        proof = FieldDefault.Proof.UNSTEADY;
-      } else if (!property.isDeclaredConversion
-          && property.backing.stream()
-              .allMatch(field -> construction.isConstantWithout(field, taker, parameter))) {
-        proof = FieldDefault.Proof.CONSTANT;
+      FieldDefault.Proof proof = proofOf(construction, creator, property);
+      if (proof == FieldDefault.Proof.CONSTANT) {
         property.isAssignedAsGiven =
             assigned && property.parameter >= 0 && creator.withDefaults == null;
       }
@@ -214,22 +209,42 @@ final class ClassRules {
     return creator.withDefaults != null ? creator.withDefaults : creator.code;
   }
 
-  private Construction check(Class<?> type, Creator creator, List<Property> all) {
+  static FieldDefault.Proof proofOf(Construction construction, Creator creator, Property property) {
+    Method setter = property.setterMethod;
+    Executable taker = setter != null ? setter : takerOf(creator);
+    int parameter = setter != null ? 0 : property.parameter;
+    if (property.backing.stream().anyMatch(field -> construction.outside(field) != null)) {
+      return FieldDefault.Proof.UNSTEADY;
+    }
+    return !property.isDeclaredConversion
+            && property.backing.stream()
+                .allMatch(field -> construction.isConstantWithout(field, taker, parameter))
+        ? FieldDefault.Proof.CONSTANT
+        : FieldDefault.Proof.DERIVED;
+  }
+
+  static Construction constructionOf(
+      ClassFiles files, Class<?> type, Creator creator, List<Property> all) {
     Construction construction = new Construction(files, type);
-    boolean direct = creator.build == null && creator.code instanceof Constructor;
     if (creator.build != null) {
       List<Executable> code = new ArrayList<>(List.of(creator.code));
       code.addAll(settersOf(all));
       code.add(creator.build);
       construction.addIndirect(code);
     } else {
-      if (direct) {
+      if (creator.code instanceof Constructor) {
         construction.add(takerOf(creator), creator.absent.length);
       } else {
         construction.addIndirect(List.of(creator.code));
       }
       settersOf(all).forEach(setter -> construction.add(setter, setter.getParameterCount()));
     }
+    return construction;
+  }
+
+  private Construction check(Class<?> type, Creator creator, List<Property> all) {
+    Construction construction = constructionOf(files, type, creator, all);
+    boolean direct = creator.build == null && creator.code instanceof Constructor;
     Set<Field> stored = new HashSet<>();
     for (Property property : all) {
       for (Field field : property.backing) {

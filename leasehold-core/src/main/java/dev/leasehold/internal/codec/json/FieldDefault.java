@@ -5,6 +5,7 @@ import dev.leasehold.internal.codec.Contents;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Snapshots;
 import dev.leasehold.internal.codec.code.ClassFiles;
+import dev.leasehold.internal.codec.code.Construction;
 import dev.leasehold.internal.codec.code.PartialRun;
 import java.io.IOException;
 import java.lang.reflect.Executable;
@@ -13,6 +14,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -66,6 +68,9 @@ public final class FieldDefault {
   /** Found at its first use, since a codec is often made before its class has been initialised. */
   private volatile @Nullable Initial initial;
 
+  /** The same for a default that the class files alone take for one from outside. */
+  private volatile @Nullable Initial shared;
+
   private volatile @Nullable String code;
 
   FieldDefault(ObjectShape holder, Property property, Filling own) {
@@ -98,8 +103,42 @@ public final class FieldDefault {
     return known == null || !known.isJson() ? null : known.json();
   }
 
+  /**
+   * Returns the JSON that every build can be held to if the field is being added, or null. No
+   * stored value has had it filled then, so this asks less than {@link #constant}.
+   */
+  public @Nullable String constantIfAdded() {
+    DefaultValue held = sharedValue();
+    if (held != null && held.isJson()) {
+      return held.json();
+    }
+    return isOnlyCopied() ? initialJson() : constant();
+  }
+
+  /** Returns it if all that it takes from outside is immutable objects in static final fields. */
+  private @Nullable DefaultValue sharedValue() {
+    if (own.proof != Proof.UNSTEADY
+        || holder.mergedInto != null
+        || property.backing.stream().anyMatch(holder.binding.filledByHolders::containsKey)) {
+      return null;
+    }
+    Initial known = shared;
+    if (known == null) {
+      ClassFiles files = ClassFiles.seeingConstants();
+      Construction construction =
+          ClassRules.constructionOf(files, holder.type, holder.creator, List.of(holder.properties));
+      known =
+          ClassRules.proofOf(construction, holder.creator, property) == Proof.CONSTANT
+                  && initial().isFollowed
+              ? find(files)
+              : new Initial(null, true);
+      shared = known;
+    }
+    return known.value;
+  }
+
   /** Whether it would be a constant but for holders that copy its objects, or make new ones. */
-  public boolean isOnlyCopied() {
+  private boolean isOnlyCopied() {
     return own.proof == Proof.CONSTANT
         && proof() == Proof.DERIVED
         && initialValue() != null
@@ -171,7 +210,7 @@ public final class FieldDefault {
     if (json.equals(initialJson())) {
       return Likeness.SAME;
     }
-    DefaultValue mine = initialValue();
+    DefaultValue mine = initialValue() != null ? initialValue() : sharedValue();
     if (mine != null && json.equals(DefaultValue.digestOf(mine.value()))) {
       return Likeness.SAME;
     }
@@ -221,9 +260,10 @@ public final class FieldDefault {
     }
   }
 
-  /** Finds it ahead of {@link #asInEntry}, which runs no constructor. */
-  void findForEntry() {
+  /** Finds it now, so that neither a write nor the engine has to run constructors. */
+  public void findForEntry() {
     var unused = initialJson();
+    var unusedShared = sharedValue();
   }
 
   /**
@@ -231,7 +271,8 @@ public final class FieldDefault {
    * build that lacks the field knows the default only by the text in the table's entry.
    */
   @Nullable Node asInEntry(@Nullable Object value) throws IOException {
-    Initial found = initial;
+    Initial found = shared;
+    found = found == null || found.value == null ? initial : found;
     DefaultValue known = found == null ? null : found.value;
     if (known == null || known.inAnyOrder() == null || !known.is(value)) {
       return null;
@@ -280,18 +321,23 @@ public final class FieldDefault {
   private Initial initial() {
     Initial known = initial;
     if (known == null) {
-      known = property.required ? new Initial(null, true) : find();
-      if (known.value != null && known.value.inAnyOrder() != null) {
-        holder.binding.hasUnorderedDefaults = true;
-      }
+      known = find(new ClassFiles());
       initial = known;
     }
     return known;
   }
 
-  private Initial find() {
+  private Initial find(ClassFiles files) {
+    Initial found = property.required ? new Initial(null, true) : follow(files);
+    if (found.value != null && found.value.inAnyOrder() != null) {
+      holder.binding.hasUnorderedDefaults = true;
+    }
+    return found;
+  }
+
+  private Initial follow(ClassFiles files) {
     try {
-      Object value = new FieldRun(holder, property).ifMissing();
+      Object value = new FieldRun(holder, property).ifMissing(files);
       return PartialRun.UNKNOWN.equals(value)
           ? new Initial(null, own.proof != Proof.CONSTANT)
           : new Initial(DefaultValue.ofAny(value, holder.binding, property.shape), true);

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.codec.json;
 
 import dev.leasehold.internal.codec.Structure;
+import dev.leasehold.internal.codec.code.ClassFiles;
 import dev.leasehold.internal.codec.code.PartialRun;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -26,7 +27,7 @@ final class FieldRun {
   }
 
   /** Returns what it holds if nothing is stored for it, as {@link PartialRun#of} does. */
-  @Nullable Object ifMissing() throws IOException, ReflectiveOperationException {
+  @Nullable Object ifMissing(ClassFiles files) throws IOException, ReflectiveOperationException {
     DefaultValue first =
         holder.mergedInto == null ? null : holder.mergedInto.missing.initialValue();
     Object merged = first == null ? null : first.value();
@@ -38,6 +39,7 @@ final class FieldRun {
       return property.valueIn(creator.create(creator.absent, null));
     }
     return PartialRun.of(
+        files,
         run -> {
           Object made = make(run, null);
           return property.field != null
@@ -56,7 +58,8 @@ final class FieldRun {
       }
       return Structure.read(backing, made);
     }
-    return PartialRun.of(run -> run.read(make(run, property.shape.empty()), backing));
+    return PartialRun.of(
+        new ClassFiles(), run -> run.read(make(run, property.shape.empty()), backing));
   }
 
   private @Nullable Object make(PartialRun run, @Nullable Object stored)
