@@ -58,6 +58,9 @@ final class Database {
     /** Hears that the other end has closed a connection, which says nothing against its host. */
     default void dropped() {}
 
+    /** Has the next search for the primary wait for each host in turn, however slow it is. */
+    default void passOverNoHost() {}
+
     /** Returns which of the hosts a session's connector chose last. */
     default int host() {
       return 0;

@@ -202,6 +202,13 @@ class Link implements AutoCloseable {
     }
   }
 
+  /** Drops the connection, and connects to the next host that calls itself a primary. */
+  void connectToNextPrimary() throws SQLException {
+    discard();
+    connector.passOverNoHost();
+    connect();
+  }
+
   private Connection connection() throws SQLException {
     Connection open = connection;
     if (open != null && System.nanoTime() - usedNanos > IDLE_NANOS && !answers(open)) {

@@ -204,9 +204,8 @@ public final class PostgresStore implements Store.Provider {
   }
 
   private static boolean reconnects(Session session) {
-    session.discard();
     try {
-      session.connect();
+      session.connectToNextPrimary();
       return true;
     } catch (SQLException noOtherPrimary) {
       return false;

@@ -4,9 +4,19 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Properties;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 
@@ -21,6 +31,9 @@ final class Primary implements Database.Connector {
 
   /** A pooler greets for a server that is gone, and then keeps the question waiting. */
   private static final int ANSWER_MILLIS = 2000;
+
+  /** How long a search waits for one host before it asks the next one too. */
+  private static final int HEAD_START_MILLIS = 250;
 
   private final List<Database.Connector> hosts;
   private final boolean mayPrepareBehindPooler;
@@ -60,11 +73,16 @@ final class Primary implements Database.Connector {
 
   /**
    * One session's search. After a refusal or silence it goes on from the next host. A deposed
-   * primary that still runs can then not keep it from the true one.
+   * primary that still runs can then not keep it from the true one. Each host has a head start on
+   * the next, and the first primary to answer is taken.
    */
   private final class Search implements Database.Connector {
+    /** Dials that earlier searches did not wait for. A host is not dialled again beside one. */
+    private final List<Dial> abandoned = new ArrayList<>();
+
     private int host = -1;
     private boolean wasDropped;
+    private boolean waitsForEachHost;
 
     @Override
     public void dropped() {
@@ -72,20 +90,67 @@ final class Primary implements Database.Connector {
     }
 
     @Override
+    public void passOverNoHost() {
+      waitsForEachHost = true;
+    }
+
+    @Override
     public Connection connect() throws SQLException {
       int first = host < 0 ? Math.max(0, lastFound) : wasDropped ? host : host + 1;
+      List<Dial> late = abandoned.stream().filter(Dial::hasEnded).toList();
+      abandoned.removeAll(late);
+      // The true primary may be slower than a deposed one, and must not lose to it every time.
+      boolean inTurn = waitsForEachHost || late.stream().anyMatch(Dial::foundPrimary);
       wasDropped = false;
+      waitsForEachHost = false;
+      List<Integer> order =
+          IntStream.range(first, first + hosts.size())
+              .mapToObj(each -> each % hosts.size())
+              .filter(each -> inTurn || abandoned.stream().noneMatch(dial -> dial.host == each))
+              .toList();
+      List<Dial> pending = new ArrayList<>(hosts.size());
+      try {
+        return firstPrimary(order, inTurn ? Long.MAX_VALUE : HEAD_START_MILLIS, pending);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new SQLException("The search for the primary was interrupted.", "08001", e);
+      } finally {
+        pending.forEach(Dial::abandon);
+        abandoned.addAll(pending);
+      }
+    }
+
+    /** Fails once each host has said no. While one is silent, the others are asked again. */
+    private Connection firstPrimary(List<Integer> order, long headStartMillis, List<Dial> pending)
+        throws SQLException, InterruptedException {
+      BlockingQueue<Dial> ended = new ArrayBlockingQueue<>(hosts.size());
+      Executor dialler = hosts.size() == 1 ? Runnable::run : Link.HELPERS;
       SQLException failure = new SQLException("None of the store's hosts is a primary.", "08001");
-      for (int i = 0; i < hosts.size(); i++) {
-        int next = (first + i) % hosts.size();
+      Queue<Integer> due = new ArrayDeque<>(order);
+      List<Integer> declined = new ArrayList<>();
+      Set<Integer> unheard = new HashSet<>(order);
+      while (!unheard.isEmpty()) {
+        if (!due.isEmpty()) {
+          Dial next = new Dial(due.remove(), Primary.this::openIfPrimary, ended);
+          dialler.execute(next);
+          pending.add(next);
+        }
+        Dial dial = ended.poll(headStartMillis, TimeUnit.MILLISECONDS);
+        if (dial == null) {
+          due.addAll(declined);
+          declined.clear();
+          continue;
+        }
+        pending.remove(dial);
+        unheard.remove(dial.host);
+        declined.add(dial.host);
         try {
-          Opened opened = open(next);
-          if (opened.takesWrites) {
-            host = next;
-            lastFound = next;
-            return opened.connection;
+          Connection connection = dial.result();
+          if (connection != null) {
+            host = dial.host;
+            lastFound = dial.host;
+            return connection;
           }
-          Link.discard(opened.connection);
         } catch (SQLException e) {
           failure = e;
         }
@@ -97,6 +162,15 @@ final class Primary implements Database.Connector {
     public int host() {
       return host;
     }
+  }
+
+  private @Nullable Connection openIfPrimary(int host) throws SQLException {
+    Opened opened = open(host);
+    if (opened.takesWrites) {
+      return opened.connection;
+    }
+    Link.discard(opened.connection);
+    return null;
   }
 
   private record Opened(Connection connection, boolean takesWrites) {}

@@ -3,18 +3,40 @@ package dev.leasehold.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Which host a session tries after a failure. Any other host may be silent, and cost seconds. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PrimaryTest {
   @RegisterExtension static final TestServer SERVER = new TestServer();
 
-  private final List<String> tried = new ArrayList<>();
+  private final List<String> tried = new CopyOnWriteArrayList<>();
+  private final List<Connection> late = new CopyOnWriteArrayList<>();
+  private volatile CompletableFuture<Void> thawed = new CompletableFuture<>();
+
+  @AfterEach
+  void thaw() {
+    thawed.complete(null);
+  }
+
+  private Database.Connector frozen(String name) {
+    return () -> {
+      Connection connection = host(name).connect();
+      late.add(connection);
+      thawed.join();
+      return connection;
+    };
+  }
 
   private Database.Connector host(String name) {
     return () -> {
@@ -24,11 +46,12 @@ class PrimaryTest {
   }
 
   private void failAndReconnect(String statement) throws SQLException {
-    try (Link link =
-        new Link(new Primary(List.of(host("a"), host("b")), false).forSession(), false)) {
+    Database.Connector search = new Primary(List.of(host("a"), host("b")), false).forSession();
+    try (Link link = new Link(search, false)) {
+      // A connection that is slow by chance would have the next host dialled too.
+      search.passOverNoHost();
       assertThatThrownBy(() -> link.execute(statement)).isInstanceOf(SQLException.class);
-      link.discard();
-      link.connect();
+      link.connectToNextPrimary();
     }
   }
 
@@ -42,5 +65,49 @@ class PrimaryTest {
   void aHostThatRefusesACallIsLeft() throws SQLException {
     failAndReconnect("select 1 / 0");
     assertThat(tried).containsExactly("a", "b");
+  }
+
+  @Test
+  void aFrozenHostHoldsUpNoSearchAndIsAskedOnlyOnce() throws SQLException {
+    Database.Connector search = new Primary(List.of(host("a"), frozen("b")), false).forSession();
+
+    for (int failures = 0; failures < 3; failures++) {
+      search.connect().close();
+      assertThat(search.host()).isZero();
+    }
+
+    assertThat(tried).containsOnlyOnce("b");
+  }
+
+  @Test
+  void aPrimaryThatReturnsIsFoundWhileAnotherHostIsFrozen() throws SQLException {
+    Database.Connector restarting =
+        () -> {
+          if (!tried.contains("b")) {
+            throw new SQLException("Connection refused");
+          }
+          return host("a").connect();
+        };
+    Database.Connector search = new Primary(List.of(restarting, frozen("b")), false).forSession();
+
+    search.connect().close();
+
+    assertThat(search.host()).isZero();
+  }
+
+  @Test
+  void aSlowPrimaryIsFoundBesideAQuickDeposedOne() throws Exception {
+    Database.Connector search = new Primary(List.of(host("a"), frozen("b")), false).forSession();
+    search.connect().close();
+    search.connect().close();
+    thawed.complete(null);
+    while (late.isEmpty() || !late.get(0).isClosed()) {
+      Thread.sleep(10);
+    }
+
+    thawed = new CompletableFuture<Void>().completeOnTimeout(null, 1, TimeUnit.SECONDS);
+    search.connect().close();
+
+    assertThat(search.host()).isOne();
   }
 }
