@@ -135,6 +135,19 @@ public record Plan(RangeMap map, SortedMap<Integer, List<Address>> changes, @Nul
     return plan.staying().isEmpty() ? new Plan(newer, new TreeMap<>(), null) : plan;
   }
 
+  /**
+   * Returns the plan without the additions that cannot be made. A coordinator that is back on
+   * earlier folders may hold that of a group which another has since added and removed.
+   */
+  Plan withoutRemovedGroups() {
+    SortedMap<Integer, List<Address>> left = new TreeMap<>(changes);
+    if (!left.keySet().removeIf(group -> map.removed(group) && !isLeaving(group))) {
+      return this;
+    }
+    // A move that has begun is not lost: no other begins until every group reports calm.
+    return new Plan(map, left, null).at(map);
+  }
+
   /** Returns the plan one step on. No move may be under way. */
   Plan next(IntPredicate needed) {
     List<List<Address>> groups = new ArrayList<>(map.groups());

@@ -140,7 +140,12 @@ public final class Reshaper {
       return Math.min(nextSurveyNanos, nextTellNanos);
     }
     nextSurveyNanos = now + SURVEY_GAP_NANOS;
-    survey(plan);
+    Plan possible = plan.withoutRemovedGroups();
+    if (possible.equals(plan)) {
+      survey(plan);
+    } else {
+      decide(possible, () -> {});
+    }
     return nextTellNanos;
   }
 

@@ -66,6 +66,16 @@ final class Operator {
     return changing == 0;
   }
 
+  /**
+   * Follows the present coordinator's plan to its end. One on other folders may have answered
+   * meanwhile, and shown a change as forgotten that went on once the true folders were back.
+   */
+  void followUnconfirmedAdditions() {
+    if (knownShards < cluster.servers.listedShards.size()) {
+      change(Tier.SHARDS, new TreeMap<>());
+    }
+  }
+
   /** Returns the cluster file's shards, without those whose addition was refused. */
   List<List<Address>> acceptedShards() {
     return cluster.servers.listedShards.subList(0, knownShards);
@@ -102,7 +112,7 @@ final class Operator {
                 }));
   }
 
-  private void change(Tier tier, SortedMap<Integer, List<Address>> changes) {
+  void change(Tier tier, SortedMap<Integer, List<Address>> changes) {
     world.trace(() -> "RESHAPE " + tier + " " + changes);
     changing++;
     ask(tier, changes);

@@ -224,6 +224,7 @@ public final class Simulation {
         !mix.gentle() || cluster.servers.ownership.expiries() == 0,
         "availability",
         () -> "a member expired with no fault");
+    operator.followUnconfirmedAdditions();
     world.require(
         world.runUntil(operator::idle, 60 * SECOND),
         "recovery",

@@ -4,12 +4,15 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Rules;
 import dev.leasehold.sim.log.Replica;
 import dev.leasehold.sim.world.Network;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** The races of a change of shape, one at a time. The seeds mix them with every other fault. */
@@ -110,6 +113,31 @@ class ReshapeTest extends Stage {
     operator.removeShards(List.of(2, 3));
     finish();
     assertThat(read(b)).isNull();
+  }
+
+  @Test
+  void earlierFoldersDoNotAddAShardThatHasSinceBeenRemoved() {
+    Servers servers = cluster.servers;
+    cluster.network.separate(servers.coordinatorMachines, servers.storeMachines, 3 * SECOND);
+    servers.rebuildCoordinator(2);
+    Coordinator abandoned = servers.coordinator;
+    operator.addShards(1);
+    world.runFor(2 * SECOND);
+    servers.rebuildCoordinator(2);
+    finish();
+    operator.change(Tier.SHARDS, new TreeMap<>(Map.of(2, servers.listedShards.get(2))));
+    finish();
+    operator.removeShards(List.of(2));
+    finish();
+    world.runFor(3 * SECOND);
+
+    servers.switchCoordinator(abandoned);
+    world.runFor(5 * SECOND);
+    operator.removeShards(List.of(home));
+
+    finish();
+    assertThat(servers.shardGroups).containsOnlyKeys(1 - home);
+    write(b);
   }
 
   @Test
