@@ -41,4 +41,5 @@ One run, with seven servers and the member on four cores: a shard of 400 MB grew
 
 A group of three with a dead server needs that server once more if another restarts, and `replace` has by then taken it out of the file. Its successor cannot answer for it, since the old one may only be cut off.
 A line in the file would be refused by earlier releases. So a server that the file lacks asks the listed ones, and runs if their logs still name it (`OutgoingServer`).
-A status shows only the newer of two lists, so between them the earlier file is still needed.
+Up to 0.9.0 a status showed only the newer of two lists, so between them the earlier file was still needed. The question now names the server, in a field that earlier releases ignore, and is answered with the older list if that has it.
+A new message would have needed a level, and the restart rule's poll, which has both lists, is open only to the group's own Raft ports. `OutgoingServerTest` writes both lists into two stopped logs, and failed without that.

@@ -2,27 +2,42 @@ package dev.leasehold.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.OutgoingServer;
 import dev.leasehold.server.process.Server;
+import dev.leasehold.server.replication.log.FileLog;
+import java.io.IOException;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class OutgoingServerTest extends ServersOnFolders {
-  @Test
-  void aStuckReplaceIsFinishedWithTheEditedFileAlone() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStuckReplaceIsFinishedWithTheEditedFileAlone(boolean betweenItsLists) throws Exception {
     startCluster(3, 0);
     put("kept");
     Address dead = shard.get(0);
     Address successor = TestPorts.servers(1).get(0);
     cluster = cluster.edit(root.resolve("cluster"), file -> file.replacing(dead, successor));
     stop(shard);
+    if (betweenItsLists) {
+      logBothLists(shard.get(1));
+      logBothLists(shard.get(2));
+    }
     start(cluster.shards().get(0));
 
     ClusterFile own = OutgoingServer.fileFor(dead, cluster);
+    assertThat(own.shards()).containsExactly(shard);
+    assertThat(OutgoingServer.fileFor(TestPorts.servers(1).get(0), cluster)).isEqualTo(cluster);
     servers.put(dead, Server.start(own, dead, root.resolve("empty")));
 
     assertThat(run("replace", "--old=" + dead, "--new=" + successor)).isZero();
@@ -30,5 +45,22 @@ class OutgoingServerTest extends ServersOnFolders {
     assertThat(get()).isEqualTo("kept");
     assertThat(OutgoingServer.fileFor(dead, cluster)).as("once it is replaced").isEqualTo(cluster);
     assertThat(OutgoingServer.fileFor(TestPorts.servers(1).get(0), cluster)).isEqualTo(cluster);
+  }
+
+  /** Leaves a stopped replica's log as a crash in the middle of the change would. */
+  private void logBothLists(Address replica) throws IOException {
+    FileLog log =
+        new FileLog(data(replica).resolve("shard-0/log"), 1 << 20, Runnable::run, Assertions::fail);
+    LogId last = log.getEntry(log.getLastLogIndex()).getId();
+    LogEntry both = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
+    both.setId(new LogId(last.getIndex() + 1, last.getTerm()));
+    both.setOldPeers(peers(shard));
+    both.setPeers(peers(cluster.shards().get(0)));
+    assertThat(log.appendEntry(both)).isTrue();
+    log.shutdown();
+  }
+
+  private static List<PeerId> peers(List<Address> replicas) {
+    return replicas.stream().map(each -> new PeerId(each.host(), each.port())).toList();
   }
 }

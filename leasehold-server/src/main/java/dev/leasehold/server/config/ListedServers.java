@@ -23,10 +23,15 @@ public record ListedServers(Map<Address, ReplicaStatus> answers) {
   private static final int ROUNDS = 3;
 
   public static ListedServers ask(ReplicaClient client, Collection<Address> replicas) {
+    return ask(client, replicas, List.of());
+  }
+
+  static ListedServers ask(
+      ReplicaClient client, Collection<Address> replicas, List<Address> outgoing) {
     Map<Address, ReplicaStatus> heard = new LinkedHashMap<>();
     List<Address> missing = new ArrayList<>(replicas);
     for (int round = 0; round < ROUNDS; round++) {
-      client.statuses(missing).forEach(status -> heard.put(status.replica(), status));
+      client.statuses(missing, outgoing).forEach(status -> heard.put(status.replica(), status));
       missing.removeAll(heard.keySet());
     }
     return new ListedServers(heard);

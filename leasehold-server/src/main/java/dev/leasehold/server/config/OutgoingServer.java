@@ -32,7 +32,8 @@ public final class OutgoingServer {
     Collection<ReplicaStatus> answers;
     try (ReplicaClient client = cluster.client()) {
       List<Address> replicas = groups.stream().flatMap(group -> group.replicas().stream()).toList();
-      answers = ListedServers.ask(client, replicas).answers().values();
+      List<Address> own = groups.stream().map(group -> group.replicaIn(server)).distinct().toList();
+      answers = ListedServers.ask(client, replicas, own).answers().values();
     }
     for (Group group : groups) {
       List<ReplicaStatus> known =

@@ -86,7 +86,7 @@ final class Reception implements Actor {
       if (request.seen() != null) {
         host.check(request.seen());
       }
-      obey(order, () -> env.send(from, new Reply(request.call(), host.status())));
+      obey(order, () -> env.send(from, new Reply(request.call(), answerTo(order))));
     } else if (message instanceof Request request && request.body() instanceof BeginHistory order) {
       obey(from, request.call(), order);
     } else if (message instanceof Request request && request.body() instanceof BeginGroup order) {
@@ -210,6 +210,12 @@ final class Reception implements Actor {
         }
       }
     }
+  }
+
+  private ReplicaStatus answerTo(ReplicaOrder order) {
+    return order.kind() == ReplicaOrder.Kind.STATUS && !order.replicas().isEmpty()
+        ? host.statusForOutgoing(order.replicas())
+        : host.status();
   }
 
   private boolean holdsCalls() {

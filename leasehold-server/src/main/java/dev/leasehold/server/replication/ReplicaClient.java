@@ -53,6 +53,11 @@ public final class ReplicaClient implements AutoCloseable {
     return ask(replicas, ReplicaOrder.STATUS, ANSWER);
   }
 
+  /** The same, with the older list of any group that one of {@code outgoing} is just leaving. */
+  public List<ReplicaStatus> statuses(List<Address> replicas, List<Address> outgoing) {
+    return ask(replicas, new ReplicaOrder(ReplicaOrder.Kind.STATUS, outgoing), ANSWER);
+  }
+
   /** Returns the replica that leads in the highest term, if any says that it leads. */
   public Optional<Address> leader(List<Address> group) {
     return statuses(group).stream()

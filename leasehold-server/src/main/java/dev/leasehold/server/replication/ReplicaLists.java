@@ -19,6 +19,10 @@ final class ReplicaLists {
     lock.lock();
     try {
       ConfigurationEntry entry = (ConfigurationEntry) field(raft, "conf");
+      if (entry == null) {
+        // The node has not loaded its disk yet.
+        return List.of(List.of());
+      }
       List<Address> newest = Peers.addresses(entry.getConf());
       return entry.isStable()
           ? List.of(newest)

@@ -9,7 +9,9 @@ import java.util.List;
 /**
  * An operator's message to one replica, which answers with its {@link ReplicaStatus}.
  *
- * @param replicas the group's new replicas, for {@link Kind#SET_REPLICAS}
+ * @param replicas the group's new replicas, for {@link Kind#SET_REPLICAS}. For {@link Kind#STATUS},
+ *     any that may be leaving: in the middle of a change, the answer has the older list if that
+ *     names one. Releases before 0.9.1 always answer with the newer.
  */
 @Tag(116)
 public record ReplicaOrder(Kind kind, List<Address> replicas) implements Message {

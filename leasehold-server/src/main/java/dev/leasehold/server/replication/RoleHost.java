@@ -12,6 +12,7 @@ import dev.leasehold.internal.rpc.LogMark;
 import dev.leasehold.internal.wire.Level;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -270,14 +271,27 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
         status(), working && isReady(), working ? role().figures() : List.of(), env.detours());
   }
 
+  /** Returns the status with the older of two lists, if one of these replicas is in that. */
+  ReplicaStatus statusForOutgoing(List<Address> outgoing) {
+    return statusWith(
+        ReplicaLists.of(raft).stream()
+            .skip(1)
+            .filter(older -> !Collections.disjoint(older, outgoing))
+            .findAny()
+            .orElse(replicas));
+  }
+
   ReplicaStatus status() {
+    return statusWith(replicas);
+  }
+
+  private ReplicaStatus statusWith(List<Address> list) {
     ReplicaStatus.State state =
         !serves() || (leading == null && role().isPreparing())
             ? ReplicaStatus.State.CATCHING_UP
             : leading == null ? ReplicaStatus.State.FOLLOWER : ReplicaStatus.State.LEADER;
     long term = disk.isRefilling() ? 0 : disk.term();
-    return new ReplicaStatus(
-        settings.group(), settings.self(), state, term, appliedIndex, replicas);
+    return new ReplicaStatus(settings.group(), settings.self(), state, term, appliedIndex, list);
   }
 
   /** Returns when another turn is needed. */
