@@ -1,5 +1,6 @@
 package dev.leasehold.sim.check;
 
+import dev.leasehold.sim.check.Position.Path;
 import java.nio.IntBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,8 +16,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +41,9 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>Quicker searches go first, which compare positions by how many uncertain steps they used, and
- * not by which. They can miss an order, so they are believed only when they find one.
+ * not by which. They can miss an order, so they are believed only when they find one. So is one
+ * that leaves out most uncertain steps. It and the first full search also drop each position that a
+ * {@link SingleKey} rules out, which is costly.
  */
 public final class Serializer {
   private static final int MAX_POSITIONS = 300_000;
@@ -77,8 +82,9 @@ public final class Serializer {
   private final Precedence precedence;
   private final Position start;
   private Position farthest;
+  private long positionsTried;
 
-  private Serializer(List<Step> steps, int keys) {
+  Serializer(List<Step> steps, int keys) {
     start = new Position(new BitSet(), new BitSet(), new int[keys], null);
     certain =
         steps.stream().filter(Step::certain).sorted(Comparator.comparingLong(Step::start)).toList();
@@ -119,8 +125,12 @@ public final class Serializer {
 
   /** Searches, with all keys absent at the start. */
   public static Verdict judge(List<Step> steps, int keys) {
+    return judge(steps, keys, Serializer::searchInTurn);
+  }
+
+  static Verdict judge(List<Step> steps, int keys, Function<Serializer, Verdict> search) {
     Serializer serializer = new Serializer(steps, keys);
-    Verdict verdict = serializer.searchInTurn();
+    Verdict verdict = search.apply(serializer);
     if (verdict.passed()) {
       Optional<String> flaw = Replay.flaw(steps, serializer.farthest.order(), keys);
       if (flaw.isPresent()) {
@@ -136,29 +146,56 @@ public final class Serializer {
 
   private Verdict searchInTurn() {
     for (List<Choice> plan : PLANS) {
-      Verdict quick = search(plan, (some, others) -> some.cardinality() <= others.cardinality());
+      Verdict quick = search(start, plan, Serializer::isNoLarger, List.of());
       if (quick.passed()) {
         return quick;
       }
     }
-    for (List<Choice> plan : PLANS) {
-      Verdict full = search(plan, Serializer::isSubset);
-      if (full.finished) {
-        return full;
-      }
+    Serializer likely = withoutUncertainValues();
+    if (likely.searchWithSingleKeys().passed()) {
+      farthest = likely.farthest;
+      return new Verdict(true, null);
     }
-    return new Verdict(false, null);
+    Verdict full = searchWithSingleKeys();
+    for (int i = 1; i < PLANS.size() && !full.finished; i++) {
+      full = search(start, PLANS.get(i), Serializer::isSubset, List.of());
+    }
+    return full;
+  }
+
+  /** A value that neither a caller nor the store has shown was most likely never written. */
+  private Serializer withoutUncertainValues() {
+    Stream<Step> deletes =
+        uncertain.stream()
+            .filter(step -> step.accesses().stream().allMatch(at -> at.wrote() <= Step.ABSENT));
+    return new Serializer(Stream.concat(certain.stream(), deletes).toList(), start.states.length);
+  }
+
+  Verdict searchWithSingleKeys() {
+    int keys = start.states.length;
+    List<SingleKey> parts =
+        IntStream.range(0, keys).mapToObj(k -> new SingleKey(k, keys, certain, uncertain)).toList();
+    return search(start, PLANS.get(0), Serializer::isSubset, parts);
+  }
+
+  boolean hasNoOrderFrom(Position position) {
+    return search(position, PLANS.get(0), Serializer::isSubset, List.of()).objection != null;
+  }
+
+  long positionsTried() {
+    return positionsTried;
   }
 
   /**
    * Takes the test of whether having used some uncertain steps is as good as having used others.
    */
-  private Verdict search(List<Choice> plan, BiPredicate<BitSet, BitSet> asGood) {
+  private Verdict search(
+      Position from, List<Choice> plan, BiPredicate<BitSet, BitSet> asGood, List<SingleKey> parts) {
     visited.clear();
     // Hundreds of steps may be ready at each position, so each successor is made when it is needed.
     ArrayDeque<Iterator<Position>> open = new ArrayDeque<>();
-    open.push(List.of(start).iterator());
-    int positions = 0;
+    open.push(List.of(from).iterator());
+    long mostTried = positionsTried + MAX_POSITIONS;
     while (!open.isEmpty()) {
       if (!open.element().hasNext()) {
         open.pop();
@@ -171,8 +208,8 @@ public final class Serializer {
       if (position.placed.cardinality() == certain.size()) {
         return new Verdict(true, null);
       }
-      if (visit(position, asGood)) {
-        if (++positions > MAX_POSITIONS) {
+      if (visit(position, asGood) && parts.stream().noneMatch(part -> part.rulesOut(position))) {
+        if (++positionsTried > mostTried) {
           return new Verdict(false, null);
         }
         List<Integer> ready = ready(position.placed);
@@ -415,6 +452,10 @@ public final class Serializer {
     return copy;
   }
 
+  private static boolean isNoLarger(BitSet some, BitSet others) {
+    return some.cardinality() <= others.cardinality();
+  }
+
   private static boolean isSubset(BitSet some, BitSet all) {
     for (int i = some.nextSetBit(0); i >= 0; i = some.nextSetBit(i + 1)) {
       if (!all.get(i)) {
@@ -422,30 +463,5 @@ public final class Serializer {
       }
     }
     return true;
-  }
-
-  private record Path(Step last, @Nullable Path earlier) {}
-
-  /** The certain steps that are placed, the uncertain ones that are used, and what they left. */
-  private static final class Position {
-    final BitSet placed;
-    final BitSet used;
-    final int[] states;
-    final @Nullable Path path;
-
-    Position(BitSet placed, BitSet used, int[] states, @Nullable Path path) {
-      this.placed = placed;
-      this.used = used;
-      this.states = states;
-      this.path = path;
-    }
-
-    List<Step> order() {
-      ArrayDeque<Step> order = new ArrayDeque<>();
-      for (Path at = path; at != null; at = at.earlier) {
-        order.push(at.last);
-      }
-      return List.copyOf(order);
-    }
   }
 }

@@ -28,7 +28,7 @@ class SearchTest {
 
   @Test
   void thatMarketHasNoOrderWithoutTheTransfer() throws IOException {
-    List<Step> steps = market().stream().filter(step -> step.request() != 185).toList();
+    List<Step> steps = without(185, market());
     assertThat(Serializer.judge(steps, KEYS).objection()).isNotNull();
   }
 
@@ -47,6 +47,21 @@ class SearchTest {
           market().stream().map(step -> step.request() == wrong.request() ? wrong : step).toList();
       assertThat(Serializer.judge(steps, KEYS).objection()).as(line).isNotNull();
     }
+  }
+
+  /** This history and the next are those in journal/bugs/seeds-of-0.9.0.md. */
+  @Test
+  void aDeleteThatFitsAtOnceWaitsForAWriteThatWasAnsweredLate() throws IOException {
+    List<Step> steps = read("early-delete.txt");
+    assertThat(Serializer.judge(steps, 6).passed()).isTrue();
+    assertThat(Serializer.judge(without(5, steps), 6, Serializer::searchWithSingleKeys).objection())
+        .isNotNull();
+  }
+
+  /** Request 162 could explain the last read too, but the store never showed its value. */
+  @Test
+  void aDeleteThatFitsAtOnceIsKeptForTheLastRead() throws IOException {
+    assertThat(Serializer.judge(without(162, read("late-delete.txt")), 5).passed()).isTrue();
   }
 
   @Test
@@ -86,9 +101,15 @@ class SearchTest {
       Serializer.Verdict verdict = Serializer.judge(steps, KEYS);
       assertThat(verdict.finished()).isTrue();
       assertThat(verdict.passed()).as("%s", steps).isEqualTo(exists);
+      Serializer.Verdict byKeys = Serializer.judge(steps, KEYS, Serializer::searchWithSingleKeys);
+      assertThat(byKeys.passed()).as("%s", steps).isEqualTo(exists);
       sound += exists ? 1 : 0;
     }
     assertThat(sound).isBetween(histories / 5, histories * 4 / 5);
+  }
+
+  private static List<Step> without(int request, List<Step> steps) {
+    return steps.stream().filter(step -> step.request() != request).toList();
   }
 
   private static boolean anyOrder(List<Step> left, int[] states) {
@@ -150,7 +171,11 @@ class SearchTest {
 
   /** The history in journal/bugs/search-missed-an-order.md. */
   private static List<Step> market() throws IOException {
-    try (InputStream in = SearchTest.class.getResourceAsStream("erased-market.txt")) {
+    return read("erased-market.txt");
+  }
+
+  private static List<Step> read(String file) throws IOException {
+    try (InputStream in = SearchTest.class.getResourceAsStream(file)) {
       String text = new String(Objects.requireNonNull(in).readAllBytes(), UTF_8);
       return text.lines().map(SearchTest::parse).toList();
     }
