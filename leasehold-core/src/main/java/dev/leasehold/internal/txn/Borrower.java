@@ -47,14 +47,40 @@ public final class Borrower {
   public interface Reply {
     /** Both are null if the loan was refused, or did not come in time. */
     void lent(@Nullable Address lender, @Nullable Loan loan);
+
+    /** Whether a request that has no answer is worth making again. */
+    default boolean isAwaited() {
+      return true;
+    }
   }
 
   /** A key that transactions are waiting for, with one request for all that may share its loan. */
   private record Wanted(@Nullable Key soleLead, boolean leadIsBorrowed, Key key) {}
 
   /** The transactions that share one request. */
-  private static final class Line {
+  private final class Line implements Reply {
     final List<Job> sharers = new ArrayList<>();
+    private final Wanted wanted;
+
+    Line(Wanted wanted) {
+      this.wanted = wanted;
+    }
+
+    @Override
+    public void lent(@Nullable Address lender, @Nullable Loan loan) {
+      if (!endWait(wanted, this)) {
+        giveBackUnused(lender, loan, sharers.get(0));
+      } else if (shareOut(lender, loan, sharers)) {
+        resumeInOrder(sharers);
+      } else {
+        sharers.forEach(sharer -> jobs.answer(sharer, Result.Plain.OVERLOADED));
+      }
+    }
+
+    @Override
+    public boolean isAwaited() {
+      return waiting.get(wanted) == this;
+    }
   }
 
   private static final int UNHELD_WAITS = 3;
@@ -134,7 +160,7 @@ public final class Borrower {
             if (--job.triesOut == 0) {
               jobs.resume(job);
             }
-            // This try has passed an earlier request, which may be lost and is never sent again.
+            // This try has passed an earlier request, which may be lost.
             // The key is here now, so those that wait for it share this loan, or ask anew.
             if (loan != null && earlier != null && endWait(wanted, earlier)) {
               resumeInOrder(earlier.sharers);
@@ -163,23 +189,10 @@ public final class Borrower {
       others.sharers.add(job);
       return;
     }
-    Line line = new Line();
+    Line line = new Line(wanted);
     line.sharers.add(job);
     waiting.put(wanted, line);
-    requests.borrow(
-        key,
-        job.caller(),
-        Ask.Plain.BORROW,
-        deadline(job),
-        (lender, loan) -> {
-          if (!endWait(wanted, line)) {
-            giveBackUnused(lender, loan, job);
-          } else if (shareOut(lender, loan, line.sharers)) {
-            resumeInOrder(line.sharers);
-          } else {
-            line.sharers.forEach(sharer -> jobs.answer(sharer, Result.Plain.OVERLOADED));
-          }
-        });
+    requests.borrow(key, job.caller(), Ask.Plain.BORROW, deadline(job), line);
   }
 
   private void giveBackUnused(@Nullable Address lender, @Nullable Loan loan, Job job) {
