@@ -52,7 +52,6 @@ public final class Jobs {
   private final EndedWrites ended = new EndedWrites();
 
   private final Queue<Job> resumed = new ArrayDeque<>();
-  private final Quota count;
   private final Quota bytes;
   private final Quota ownWriteBytes;
   private Consumer<Job> onMiss = job -> {};
@@ -63,7 +62,6 @@ public final class Jobs {
     this.peers = peers;
     loans = new Loans(context);
     partners = new Partners(keys, agenda);
-    count = new Quota(context.shards, 2L * context.settings.maxInFlight());
     bytes = new Quota(context.shards, context.settings.bytesHeld());
     ownWriteBytes = new Quota(context.shards, 2 * context.settings.bytesHeld());
     roomForKeys = new Quota(context.shards, context.settings.bytesHeld() / 2);
@@ -76,8 +74,7 @@ public final class Jobs {
 
   /** Whether there is no room for another member's call on a key. */
   public boolean isFull(Key key) {
-    int shard = shardOf(key);
-    return count.isFull(shard) || bytes.isFull(shard);
+    return bytes.isFull(shardOf(key));
   }
 
   /**
@@ -89,10 +86,10 @@ public final class Jobs {
   }
 
   private void count(Job job, int change) {
-    count.add(job.shard, change);
-    bytes.add(job.shard, (long) change * job.carriedBytes);
+    long addedBytes = (long) change * (JOB_BYTES + job.carriedBytes);
+    bytes.add(job.shard, addedBytes);
     if (job.ask() instanceof Ask.Write && context.isSelf(job.from)) {
-      ownWriteBytes.add(job.shard, (long) change * (JOB_BYTES + job.carriedBytes));
+      ownWriteBytes.add(job.shard, addedBytes);
     }
   }
 
@@ -101,7 +98,7 @@ public final class Jobs {
   }
 
   public boolean isEmpty() {
-    return count.total() == 0;
+    return bytes.total() == 0;
   }
 
   /** Takes a call. Unless it is answered at once, {@link #expireIfWaiting} must follow. */

@@ -3,7 +3,6 @@ package dev.leasehold.sim;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.leasehold.MovePolicy;
 import dev.leasehold.RefusedException;
@@ -13,10 +12,7 @@ import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
 import dev.leasehold.sim.world.World;
 import java.time.Instant;
-import java.util.IntSummaryStatistics;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,28 +29,16 @@ class TwoBanksTest {
     assertThat(run(seed, 100)).isGreaterThan(10 * CALLS_A_SECOND * 95 / 100);
   }
 
-  /**
-   * Every run should reach the bar. That is a known issue: one answers 47 to 60%, by the order of
-   * its messages alone. So that part is expected to fail, and the mean is held to the bar
-   * meanwhile.
-   */
-  @Test
-  void halfOfThemAreAnsweredOnAStoreThatIsFarSlower() {
-    int bar = 10 * CALLS_A_SECOND * 50 / 100;
-    IntSummaryStatistics runs =
-        IntStream.rangeClosed(1, 12).map(seed -> run(seed, 600)).summaryStatistics();
-
-    assertThat(runs.getAverage()).isGreaterThan(bar);
-    Throwable miss = catchThrowable(() -> assertThat(runs.getMin()).isGreaterThan(bar));
-    System.out.println(
-        miss != null
-            ? "Fails as expected: the worst run on a slow store answered " + runs.getMin()
-            : "Every run on a slow store reached the bar this time");
+  /** The owner then holds more calls than twice its own limit, since each member has that limit. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void norAreTheyOnAStoreThatIsFarSlower(int seed) {
+    assertThat(run(seed, 600)).isGreaterThan(10 * CALLS_A_SECOND * 95 / 100);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void farMoreAreIfMembersHaveTheirUsualRoomForCalls(int seed) {
+  void norAreTheyIfMembersHaveTheirUsualRoomForCalls(int seed) {
     maxInFlight = 32_768;
     assertThat(run(seed, 600)).isGreaterThan(10 * CALLS_A_SECOND * 95 / 100);
   }
