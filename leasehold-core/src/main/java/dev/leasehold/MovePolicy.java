@@ -4,7 +4,11 @@ package dev.leasehold;
 public enum MovePolicy {
   /** The owner learns from the key's traffic and its own load. This is the default. */
   ADAPTIVE,
-  /** Every call from another process moves the key. It is there to compare against. */
+  /**
+   * Every call from another process moves the key, unless many calls wait on it for transactions or
+   * for the store. Keys that transactions keep using together meet at one owner. It is there to
+   * compare against.
+   */
   ALWAYS_MOVE,
   /** No call but {@link Table#prefer} moves a key. Its owner may still give it up, or fail. */
   NEVER_MOVE

@@ -208,6 +208,15 @@ public final class Traffic {
   }
 
   /**
+   * Whether it has led for so long that its first calls have faded. No burst can do that, and calls
+   * that were held up come in bursts from one member. A transaction votes only at its lead, so the
+   * vote says nothing of a key that is mostly a partner.
+   */
+  public boolean hasLastingMajority(long member) {
+    return hasMajority(member) && lead > 2L * recentCalls && meetings <= 2L * recentCalls;
+  }
+
+  /**
    * Starts a new window if this one is over. If others made most of the key's calls in it, it
    * returns their share of all that the owner served meanwhile; else 0.
    *

@@ -146,7 +146,7 @@ public final class Meetings {
   }
 
   private boolean mayInvite(Key key, long nowNanos) {
-    if (context.settings.movePolicy() != MovePolicy.ADAPTIVE || !mover.canTakeKeys(nowNanos)) {
+    if (context.settings.movePolicy() == MovePolicy.NEVER_MOVE || !mover.canTakeKeys(nowNanos)) {
       return false;
     }
     return invited.contains(key)
@@ -174,7 +174,7 @@ public final class Meetings {
     if (entry == null
         || !entry.loaded()
         || entry.standsIn()
-        || context.settings.movePolicy() != MovePolicy.ADAPTIVE
+        || context.settings.movePolicy() == MovePolicy.NEVER_MOVE
         || !context.hearsCoordinator(nowNanos)) {
       return;
     }

@@ -210,7 +210,7 @@ public final class Mover {
       return canServe(forward) && entry.loaded() ? Reason.LOAD : null;
     }
     return switch (context.settings.movePolicy()) {
-      case ALWAYS_MOVE -> Reason.ALWAYS_MOVE;
+      case ALWAYS_MOVE -> isInMarket(entry, traffic, forward, nowNanos) ? null : Reason.ALWAYS_MOVE;
       case NEVER_MOVE -> null;
       case ADAPTIVE -> {
         if (entry.loaded() && isTooSlowFor(traffic, forward)) {
@@ -220,7 +220,7 @@ public final class Mover {
           }
           yield Reason.LOAD;
         } else if (behind
-            || (traffic.isTied(nowNanos) && !traffic.hasMajority(forward.fromMember()))) {
+            || (traffic.isTied(nowNanos) && !traffic.hasLastingMajority(forward.fromMember()))) {
           yield null;
         } else if (won) {
           yield Reason.TRAFFIC;
@@ -230,6 +230,22 @@ public final class Mover {
             : null;
       }
     };
+  }
+
+  /**
+   * Whether transactions keep a key busy. Each move would send all that wait for it round again,
+   * and part it from their other keys, so hardly any would end.
+   */
+  private static boolean isInMarket(
+      Entry entry, Traffic traffic, PeerMessage.Forward forward, long nowNanos) {
+    KeyState state = entry.state();
+    return traffic.recentCalls() >= BUSY_KEY_CALLS
+        && (traffic.isTied(nowNanos)
+            || (forward.ask() instanceof Ask.Run run && run.keys().size() > 1)
+            || (state != null
+                && (state.lent() != null
+                    || state.queue.borrowers() > 0
+                    || state.queue.backlog() > state.queue.size())));
   }
 
   /**

@@ -12,6 +12,10 @@ import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
 import dev.leasehold.sim.world.World;
 import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,6 +25,7 @@ class SmallMarketTest {
   private static final int MEMBERS = 4;
   private static final int CALLS_A_SECOND = 250;
 
+  private boolean withOtherCalls;
   private int failed;
   private int unanswered;
 
@@ -28,22 +33,57 @@ class SmallMarketTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void keysGatherThoughMostOfTheirTransfersTimeOut(int seed) {
-    World world = new World(seed, null);
-    try (Cluster cluster =
-        new Cluster(world, Mix.plain(MEMBERS, KEYS, MovePolicy.ADAPTIVE, true))) {
-      for (int key = 0; key < KEYS; key++) {
-        Service owner = cluster.services.get(key % MEMBERS);
-        cluster.await(owner, cluster.request(Kind.PUT, Temper.WILLING, key), null);
-        cluster.await(owner, cluster.request(Kind.PREFER, Temper.WILLING, key), null);
-      }
-      cluster.slowStore(40 * MILLISECOND, World.FOREVER);
+    recovers(seed, MovePolicy.ADAPTIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void theyGatherThoughEachCallWouldMoveAnyOtherKey(int seed) {
+    withOtherCalls = true;
+    recovers(seed, MovePolicy.ALWAYS_MOVE);
+  }
+
+  /** Once the keys have met, each member sends all the calls that had waited. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void aMembersBurstTakesNoKeyAwayAgain(int seed) {
+    try (Cluster cluster = scattered(seed, MovePolicy.ADAPTIVE, 150)) {
+      Set<Service> owners = new HashSet<>();
+      cluster.network.watch(
+          unused -> {
+            List<Service> now =
+                IntStream.range(0, KEYS).mapToObj(cluster::ownerOf).distinct().toList();
+            if (now.size() == 1 || !owners.isEmpty()) {
+              owners.addAll(now);
+            }
+          },
+          15 * SECOND);
+      offer(cluster, 15);
+
+      assertThat(owners).hasSize(1);
+    }
+  }
+
+  private void recovers(int seed, MovePolicy policy) {
+    try (Cluster cluster = scattered(seed, policy, 40)) {
       offer(cluster, 10);
       failed = 0;
       offer(cluster, 5);
 
-      assertThat(world.runUntil(() -> unanswered == 0, 4 * SECOND)).isTrue();
+      assertThat(cluster.world.runUntil(() -> unanswered == 0, 4 * SECOND)).isTrue();
       assertThat(failed).isZero();
     }
+  }
+
+  private static Cluster scattered(int seed, MovePolicy policy, int storeMillis) {
+    Cluster cluster = new Cluster(new World(seed, null), Mix.plain(MEMBERS, KEYS, policy, true));
+    for (int key = 0; key < KEYS; key++) {
+      Service owner = cluster.services.get(key % MEMBERS);
+      cluster.await(owner, cluster.request(Kind.PUT, Temper.WILLING, key), null);
+      cluster.await(owner, cluster.request(Kind.PREFER, Temper.WILLING, key), null);
+    }
+    cluster.slowStore(storeMillis * MILLISECOND, World.FOREVER);
+    return cluster;
   }
 
   /** The transfers commit refusals, so that the values do not grow. */
@@ -59,6 +99,16 @@ class SmallMarketTest {
       RequestId id = RequestId.of(transfer.number(), Instant.ofEpochMilli(nowMillis));
       call(cluster.services.get(first), transfer, id);
       call(cluster.services.get(second), transfer, id);
+      if (withOtherCalls) {
+        call(
+            world.pick(cluster.services),
+            cluster.request(Kind.COMMAND, Temper.REFUSING, from),
+            null);
+        var unused =
+            cluster
+                .request(Kind.GET, Temper.WILLING, to)
+                .call(world.pick(cluster.services).leasehold(), null);
+      }
       world.runFor(2 * SECOND / CALLS_A_SECOND);
     }
   }
