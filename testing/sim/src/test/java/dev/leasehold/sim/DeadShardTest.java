@@ -22,7 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * One of two shards is out of reach. A member has room for 2,000 jobs, and for 4 MB of each kind.
+ * One of two shards is out of reach. A member has room for 8,000 jobs on 2,000 keys, and for 4 MB
+ * of each kind.
  */
 class DeadShardTest {
   private static final byte[] SMALL = {1};
@@ -72,9 +73,9 @@ class DeadShardTest {
     dead.subList(0, 11).forEach(key -> own(key, SMALL));
     succeeds(other.put(dead.get(10), SMALL));
     killShard();
-    for (int i = 0; i < 2500; i++) {
+    for (int i = 0; i < 10_000; i++) {
       var unused = owner.put(dead.get(i % 10), SMALL);
-      world.runFor(4 * MILLISECOND);
+      world.runFor(MILLISECOND);
     }
     world.runFor(4 * SECOND);
 
