@@ -155,7 +155,7 @@ public final class Traffic {
   }
 
   /** Whether that key had a transaction for every commit, as of this one's last call. */
-  boolean hasBusyCompany() {
+  public boolean hasBusyCompany() {
     return company >= BUSY_COMPANY;
   }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.sim;
 
+import static dev.leasehold.sim.world.World.MICROSECOND;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +12,7 @@ import dev.leasehold.Stats;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
+import dev.leasehold.sim.world.Cores;
 import dev.leasehold.sim.world.World;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -92,6 +94,24 @@ class MarketTest {
     assertThat(ownersOf(IntStream.range(KEYS - 10, KEYS))).hasSize(1);
   }
 
+  /** The owner's thread can do about 7,000 transfers a second. */
+  @Test
+  void aMarketThatIsOfferedTooMuchKeepsItsRate() {
+    start(8);
+    offer(1.5, (call, rank) -> rank);
+    for (Service member : cluster.services) {
+      member
+          .machine()
+          .runOn(new Cores(world, 1, 20 * MICROSECOND, 50 * MICROSECOND), World.FOREVER);
+    }
+    tookNanos.clear();
+    for (int second = 0; second < 10; second++) {
+      startASecond(1.5, (call, rank) -> rank);
+    }
+
+    assertThat(tookNanos.size()).isGreaterThan(10 * 5000);
+  }
+
   private List<Service> ownersOf(IntStream keys) {
     return keys.mapToObj(cluster::ownerOf).distinct().toList();
   }
@@ -106,12 +126,18 @@ class MarketTest {
 
   /** Runs a second of transfers, which commit refusals, so that the values do not grow. */
   private void offer(double skew, IntBinaryOperator keyOfRank) {
+    tookNanos.clear();
+    int calls = startASecond(skew, keyOfRank);
+    world.runUntil(() -> tookNanos.size() == calls, 3 * SECOND);
+    assertThat(tookNanos.size()).isEqualTo(calls);
+  }
+
+  private int startASecond(double skew, IntBinaryOperator keyOfRank) {
     double[] sums = IntStream.rangeClosed(1, KEYS).mapToDouble(n -> Math.pow(n, -skew)).toArray();
     for (int rank = 1; rank < KEYS; rank++) {
       sums[rank] += sums[rank - 1];
     }
     int calls = CALLS_A_MEMBER * cluster.services.size();
-    tookNanos.clear();
     for (int call = 0; call < calls; call++) {
       int from = keyOfRank.applyAsInt(call, drawRank(sums));
       int to = from;
@@ -121,8 +147,7 @@ class MarketTest {
       transfer(world.pick(cluster.services), from, to);
       world.runFor(SECOND / calls);
     }
-    world.runUntil(() -> tookNanos.size() == calls, 3 * SECOND);
-    assertThat(tookNanos.size()).isEqualTo(calls);
+    return calls;
   }
 
   private int drawRank(double[] sums) {
