@@ -42,7 +42,7 @@ Some bytes differ within one build: a cipher's, a hashed order that a getter sho
 | Take any call in another form for the retry | Built first. An order for 5 got the result of one for 1, after a deploy that only added two fields |
 | Leave constructors out of the form | Built first. A constructor that began to put a name in lower case made a true retry "reused" |
 | Digest only the fields that must read back | Built first. With no deploy, a call that differed in a `@JsonIgnore` map behind a `@JsonAnyGetter` got the first result. Fields that a getter stores now count |
-| Those fields in a cipher's canonical sum too | Built, and taken out: `ReleasedCodecTest` showed that retries no longer matched 0.7.2's. So that case is open |
+| Those fields in a cipher's canonical sum too | Built, and taken out: `ReleasedCodecTest` showed that retries no longer matched 0.7.2's. [The proof](#two-digests-where-one-cannot-tell) covers them now |
 | In an unknown form, try the sums without any few fields | Built first. 0.8.0's second sum and `@JsonInclude` leave out unset fields, so a call that set one got the first result |
 | The whole class file in the form | Every added field would hide a reuse |
 | Give the result of any earlier release's receipt | It records no procedure, so a refund could return what a charge had |
@@ -56,8 +56,44 @@ Some bytes differ within one build: a cipher's, a hashed order that a getter sho
 - Code outside the argument's class, such as a builder, counts as the caller's. If it makes another argument, that is another request.
 - Each write of a JSON argument under an id decodes it once, for the state's digest. That has not been measured.
 - Two canonical sums have 28 bits, where plain arguments had 32.
-- An argument with a part that reflection cannot read has no digest of its state, and goes by its bytes.
+- An argument with a part that reflection cannot read has no digest of its state, and goes by its bytes. If code of the application's wrote those, other bytes prove nothing.
 
 A write under an id no longer builds a tree of its JSON argument, unless that has a set or a map. It encodes it a second time only where the application's code takes part.
 
 `LastingForm`, `Trimming` and `ShownSets` are gone. `SampledDefault` stays, since the canonical bytes of a class with `@JsonInclude` depend on it.
+
+## Two digests where one cannot tell
+
+0.9.0 took equal digests for "the same" and different ones for "another". Each was wrong somewhere.
+
+| Wrong answer | Cause |
+|---|---|
+| `ReuseWithIgnoredSecretPassesAsRetry` | A cipher's sum leaves out ignored fields, and an owner looked no further than the sum |
+| The same with no cipher, for a `transient` field that only a serializer or an own codec stores | The state's digest leaves it out, and so does an own codec's sum beside a set |
+| `RetryAfterChangedLimitIsCalledReused` | The form has a constructor's instructions, but not the static fields that they read |
+| The same if a condition only skips an assignment | The form lacks such code altogether |
+| The true retry of an encrypted argument with a part that reflection cannot read was "reused" | Its bytes stood for its state |
+
+"The same" needs every field that may be stored, and "another" may use only those that the caller alone decides (`ArgumentFields`). For most arguments these are one set, and their receipts are bit for bit those of 0.9.0.
+The others get a mark of a third kind, and a `TwoSidedProof` in the same 8 bytes. An owner answers such a request from a receipt only if the proofs are equal too, and otherwise the caller judges. If neither digest decides, the call hears the first outcome with no result.
+
+The canonical sum is unchanged, so every release still knows a retry by it. The new mark has bit 63 without bit 32, which 0.9.0 takes for a receipt of 0.8.0: it ignores the proof, and never says "reused" by it. So no message changed, and no level was needed.
+`ReleasedProofsTest` runs both directions.
+
+| Weighed, not built | Why not |
+|---|---|
+| Put the static fields' values in the form | A setting can be fetched by a call, or change while the process runs |
+| Say "already applied" for any difference in such a class | An order for 5 under the id of one for 1 would no longer be called reused, because its note is cut |
+| Let the caller read the receipt after each such write | It would work with owners of 0.9.0, but each write would wait for one more read, and one that had been applied could end as unknown |
+| A wider digest under the old mark | A caller of 0.9.0 would compare it with its own, and call a true retry reused |
+
+What it costs and leaves:
+
+- A reuse that differs only in such a field hears "already applied". If a static factory of the class reads a setting, that is so for all of its fields.
+- A true retry gets no result if its bytes vary and no digest covers all that may be stored: the receipt is an earlier release's or has lost its proof, or a `transient` field differs with each decoding.
+- An owner or a caller of 0.9.0 or earlier still takes a cipher's matching sum for a retry.
+- A getter that encrypts even the field's default gives each JVM another form, in 0.9.0 too. A reuse through another process then hears "already applied".
+- Not seen: a `transient` field of a collection's own subclass, and the JVM's default locale in a constructor's `toLowerCase()`.
+- Each write under an id walks its argument once more, and one with the new mark decodes it twice more. That has not been measured.
+
+Two tests required "reused" of encrypted arguments that cannot be read, which was also what their true retries heard. They now require that none passes for a retry. [The programs](receipts-programs.patch) are kept as a patch.

@@ -143,7 +143,7 @@ public final class Gate {
       throw new IllegalArgumentException(
           "Request id " + id + " is dated more than an hour ahead of this machine's clock");
     }
-    return new Stamp(id, true, arguments.fingerprint(), null, arguments.proof());
+    return arguments.stamp(id);
   }
 
   /** Whether this process has registered other code under a procedure's name and version. */

@@ -39,7 +39,7 @@ public final class Receipts {
    */
   public static Result replay(Stamp stamp, Receipt receipt, Value present) {
     if (!IssueTimes.match(stamp.id(), receipt.id())
-        || !Fingerprints.match(stamp.fingerprint(), receipt.fingerprint())) {
+        || !Fingerprints.showRetry(stamp.fingerprint(), stamp.proof(), receipt)) {
       return new Result.Reused(receipt.effect());
     }
     Value kept = Value.of(receipt.result());
