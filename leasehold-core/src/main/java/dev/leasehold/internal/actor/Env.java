@@ -73,6 +73,11 @@ public interface Env extends Executor {
   @Override
   void execute(Runnable task);
 
+  /** Like {@link #execute}, but wakes nobody. The caller must know that a turn will come. */
+  default void executeWithNextTurn(Runnable task) {
+    execute(task);
+  }
+
   /** Names the thread that is calling. Any thread may ask. */
   default long callingThread() {
     return Thread.currentThread().getId();

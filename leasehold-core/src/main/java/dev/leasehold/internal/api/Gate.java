@@ -9,6 +9,7 @@ import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.member.MemberSettings;
+import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.value.UserCode;
 import dev.leasehold.internal.value.Value;
@@ -40,6 +41,9 @@ public final class Gate {
 
     /** See {@link Router#room}. */
     int room(Key key, boolean writes);
+
+    /** See {@link Router#holdsCalls}. */
+    boolean holdsCalls(Key key, boolean writes);
 
     /** Returns the engine's side of the watches, on its thread. */
     Watches watches();
@@ -238,7 +242,8 @@ public final class Gate {
     if (limited) {
       calls.onTheirWay.incrementAndGet();
     }
-    env.runOrExecute(
+    handOver(
+        call,
         () -> {
           if (limited) {
             calls.onTheirWay.decrementAndGet();
@@ -249,6 +254,21 @@ public final class Gate {
           }
         });
     return future;
+  }
+
+  /** A call that would only wait in line is not worth a turn, unless its timeout is short. */
+  private void handOver(PreparedCall<?, ?> call, Runnable admit) {
+    Key key = call.key();
+    boolean writes = call.stamp() != null;
+    if (key == null || timeoutNanos < Tuning.SHEDDING_NANOS || !entrance.holdsCalls(key, writes)) {
+      env.runOrExecute(admit);
+      return;
+    }
+    env.executeWithNextTurn(admit);
+    if (!entrance.holdsCalls(key, writes)) {
+      // The line has gone meanwhile, and with it the promise of a turn.
+      env.execute(() -> {});
+    }
   }
 
   private int roomFor(PreparedCall<?, ?> call) {

@@ -85,6 +85,16 @@ final class FlowControl {
     return write && shard.outage.isFull() ? 0 : (write ? shard.writes : shard.reads).room();
   }
 
+  /** See {@link Lane#holdsCalls}. */
+  boolean holdsCalls(Key key, boolean write) {
+    int number = context.shards.lastKnownOf(key);
+    if (number >= shards.size()) {
+      return false;
+    }
+    Shard shard = shards.get(number);
+    return (write ? shard.writes : shard.reads).holdsCalls();
+  }
+
   ShardOutage outageOf(Key key) {
     return shardOf(key).outage;
   }

@@ -107,6 +107,7 @@ final class Lane implements Lines.Line {
   private int capacity;
 
   private volatile int room = Router.UNLIMITED;
+  private volatile boolean holdsCalls;
 
   Lane(
       Context context,
@@ -124,6 +125,14 @@ final class Lane implements Lines.Line {
   /** Returns how many more calls may come before the rest are refused. Any thread may ask. */
   int room() {
     return room;
+  }
+
+  /**
+   * Whether a new call would only join the line. The engine then has a turn by its next shared
+   * wake-up, and whenever an answer makes room. Any thread may ask.
+   */
+  boolean holdsCalls() {
+    return holdsCalls;
   }
 
   /** Whether it neither holds a call back nor would. */
@@ -203,6 +212,7 @@ final class Lane implements Lines.Line {
             ? capacity + Math.max(SHORT_LINE, capacity / 8) - window.underWay() - line.size()
             : Router.UNLIMITED;
     room = left;
+    holdsCalls = !line.isEmpty() && window.isFull();
     if (left <= 0) {
       noteShortage(nowNanos);
     }
@@ -212,7 +222,7 @@ final class Lane implements Lines.Line {
           recheck,
           waitsForCallbacks
               ? nowNanos + 2 * Tuning.FIRST_PAUSE_NANOS
-              : TimerWheel.looselyAfter(nowNanos + Tuning.STANDING_NANOS / 2));
+              : TimerWheel.looselyAfter(nowNanos));
     }
     return any;
   }

@@ -7,6 +7,7 @@ import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.lease.Locator;
+import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
@@ -200,6 +201,9 @@ public final class ReadCall extends PendingCall {
       } else {
         succeed(stored);
       }
+    } else if (!askedOwner && stored == null && router.flow.outageOf(key).isCrowded()) {
+      // Every read waits as long, and to ask about each would overrun the directory as well.
+      askOtherNanos = TimerWheel.looselyAfter(nowNanos + Tuning.RESEND_NANOS);
     } else if (!askedOwner) {
       askOtherNanos = Long.MAX_VALUE;
       if (stored == null) {

@@ -94,6 +94,11 @@ public final class Router {
     return flow.room(key, write);
   }
 
+  /** Whether such a call would only join a line. Any thread may ask. */
+  public boolean holdsCalls(Key key, boolean write) {
+    return flow.holdsCalls(key, write);
+  }
+
   /** Takes a call of this process's, and starts it when there is room. */
   public void admit(PendingCall call, long startNanos, long deadlineNanos) {
     call.startNanos = startNanos;

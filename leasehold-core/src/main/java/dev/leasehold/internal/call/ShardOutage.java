@@ -100,6 +100,11 @@ final class ShardOutage {
     return !isLate() && readQueuedNanos < nanos;
   }
 
+  /** Whether a queue that has been measured, there or here, explains why its answers are slow. */
+  boolean isCrowded() {
+    return !isDown() && readQueuedNanos + context.env.queuedNanos() > Tuning.STARVED_NANOS;
+  }
+
   boolean wasLateSince(long nanos) {
     return isLate() || lateUntilNanos >= nanos;
   }

@@ -170,10 +170,15 @@ public final class Peers {
     return wasSilent;
   }
 
-  /** See {@link Peer#queuedNanos}. */
+  /** Returns the queue that a peer has reported, or for how long it has owed any answer. */
   public long queuedNanos(Address address, long nowNanos) {
     Peer peer = peers.get(address);
-    return peer == null ? 0 : peer.queuedNanos(nowNanos);
+    if (peer == null) {
+      return 0;
+    }
+    long owedNanos =
+        peer.isAwaited() ? nowNanos - Math.max(peer.awaitedSinceNanos, peer.heardNanos) : 0;
+    return Math.max(owedNanos, peer.queuedNanos(nowNanos));
   }
 
   /** Returns how much longer than among quick peers an answer may take. */
@@ -217,7 +222,9 @@ public final class Peers {
 
   void watch(Peer peer, long nowNanos) {
     if (peer.awaited > 0 && nowNanos >= peer.trustedUntilNanos) {
-      long patienceNanos = Tuning.SILENT_NANOS + slownessNanos(nowNanos);
+      // An overrun owner's next turn is longer than its last, and must not pass for silence.
+      long turnNanos = Math.min(3 * peer.queuedNanos(nowNanos), Tuning.RESEND_NANOS);
+      long patienceNanos = Tuning.SILENT_NANOS + Math.max(turnNanos, slownessNanos(nowNanos));
       peer.quietLooks++;
       if (probe(peer, Math.max(peer.awaitedSinceNanos, peer.trustedUntilNanos), nowNanos)
               > patienceNanos

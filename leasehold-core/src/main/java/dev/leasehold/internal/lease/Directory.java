@@ -14,6 +14,7 @@ import dev.leasehold.internal.lease.DirectoryMessages.Vacant;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Routes;
 import dev.leasehold.internal.rpc.Rpc;
@@ -75,7 +76,10 @@ public final class Directory {
   /** The same groups again, so that no acquire queues behind a mass release. */
   private final Routes noticePartitions;
 
+  private final Rpc rpc;
   private int notices;
+  private long queuedNanos;
+  private long answeredNanos;
 
   /** The epochs of the releases that have yet to be answered. */
   private final Map<Key, Long> releasing = new HashMap<>();
@@ -84,10 +88,29 @@ public final class Directory {
    * Calls through {@code rpc}, which must be {@linkplain Rpc#close closed} with the incarnation.
    */
   public Directory(Rpc rpc, Layout layout, Member self, Listener listener) {
+    this.rpc = rpc;
     this.self = self;
     this.listener = listener;
     this.partitions = new Routes(rpc, layout, Tier.PARTITIONS);
     this.noticePartitions = new Routes(rpc, layout, Tier.PARTITIONS);
+  }
+
+  /** Returns how long the last answer had queued, unless that queue may have gone by now. */
+  public long queuedNanos() {
+    return queuedNanos > 0 && rpc.now() - answeredNanos < Timing.SECOND_NANOS + queuedNanos
+        ? queuedNanos
+        : 0;
+  }
+
+  private Call call(Key key, Message request, Consumer<Message> reply) {
+    return partitions.call(
+        key,
+        request,
+        answer -> {
+          queuedNanos = rpc.queuedNanos();
+          answeredNanos = rpc.now();
+          reply.accept(answer);
+        });
   }
 
   /**
@@ -98,7 +121,7 @@ public final class Directory {
   public Call acquire(Key key, Terms terms, Consumer<Placement> reply) {
     Acquire acquire = new Acquire(key, self, terms);
     if (terms.silentMember() == 0) {
-      return partitions.call(key, acquire, answer -> reply.accept(placementIn(answer)));
+      return call(key, acquire, answer -> reply.accept(placementIn(answer)));
     }
     AtomicBoolean waiting = new AtomicBoolean(true);
     Call parked =
@@ -124,7 +147,7 @@ public final class Directory {
    * such that nobody will ever show the key under it or an earlier one.
    */
   public Call look(Key key, Consumer<Placement> reply, LongConsumer vacant) {
-    return partitions.call(
+    return call(
         key,
         new Look(new Acquire(key, self, Terms.PLAIN)),
         answer -> {

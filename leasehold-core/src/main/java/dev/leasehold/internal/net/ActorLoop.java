@@ -156,6 +156,12 @@ final class ActorLoop implements Executor {
     }
   }
 
+  void executeWithNextTurn(Runnable task) {
+    if (!stopped) {
+      tasks.add(task);
+    }
+  }
+
   /** Takes a turn for the task on this thread if the actor is idle, or else queues it. */
   void runOrExecute(Runnable task) {
     if (inTurn()

@@ -249,6 +249,11 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
+    public void executeWithNextTurn(Runnable task) {
+      loop.executeWithNextTurn(task);
+    }
+
+    @Override
     public void takeTurn(BooleanSupplier claim, Runnable first) {
       loop.takeTurn(claim, first);
     }

@@ -78,7 +78,9 @@ public final class ColdKeys {
   private void want(Key key) {
     // No window counts these keys, so behind a queue they would crowd out the calls that one does.
     // The share that is taken falls as the queue grows.
-    long queuedNanos = context.storeQueuedNanos() + context.env.queuedNanos();
+    long atDirectoryNanos = context.joined() ? context.incarnation().directory().queuedNanos() : 0;
+    long queuedNanos =
+        Math.max(context.storeQueuedNanos(), atDirectoryNanos) + context.env.queuedNanos();
     earned += (double) Tuning.STARVED_NANOS / Math.max(Tuning.STARVED_NANOS, queuedNanos);
     if (earned >= 1 && wanted.size() < MOST_UNDER_WAY) {
       earned = 0;

@@ -52,7 +52,8 @@ public final class ReplicaGroup {
   private final Rpc rpc;
   private final GroupId id;
   private final Replicas replicas;
-  private final Probe probe;
+  private final Probes probes;
+  private final RoundTrip anyRoundTrip = new RoundTrip();
   private final Window window;
   private final CallList active = new CallList();
   private final CallList queued = new CallList();
@@ -74,9 +75,21 @@ public final class ReplicaGroup {
   /** When the leader last sent anything, if only the answer to a probe. */
   private long heardNanos = -ELECTION_NANOS;
 
+  /**
+   * Whether a full window's call was cancelled while the leader was mute. The leader still has it,
+   * so nothing is sent in its place until the leader is heard again.
+   */
+  private boolean awaitsWord;
+
   private long probedNanos = -ELECTION_NANOS;
+  private long triedNanos = -ELECTION_NANOS;
   private long followedNanos = Long.MIN_VALUE;
   private long usualReplyNanos;
+
+  /** How long the leader's recent answers show that a call may wait there, and until when. */
+  private long delayNanos;
+
+  private long delayUntilNanos = Long.MIN_VALUE;
 
   /** When the newest call that has been answered was sent. Older ones may have been lost. */
   private long overtakingNanos;
@@ -93,7 +106,7 @@ public final class ReplicaGroup {
     this.id = id;
     this.replicas = new Replicas(rpc.book, id, replicas);
     this.window = new Window(rpc.leastWindow);
-    this.probe = new Probe(rpc.nextId(), id);
+    this.probes = new Probes(rpc.env, id, rpc.nextId(), longestSearchGapNanos());
     List<Address> present = rpc.book.of(id, replicas);
     this.leader = present.get(0);
     this.anyReplica = present.get(rpc.env.random().nextInt(present.size()));
@@ -193,7 +206,7 @@ public final class ReplicaGroup {
 
   void findLeader() {
     if (leader != null) {
-      rpc.env.send(leader, probe);
+      probes.send(leader, rpc.now());
     }
   }
 
@@ -220,7 +233,24 @@ public final class ReplicaGroup {
     return call;
   }
 
-  void end(WaitingCall call) {
+  void cancel(WaitingCall call) {
+    awaitsWord |=
+        call.list == active
+            && queued.size > 0
+            && call.sentTo != null
+            && heardNanos <= call.sentNanos;
+    end(call);
+  }
+
+  private void heard(long now) {
+    heardNanos = now;
+    if (awaitsWord) {
+      awaitsWord = false;
+      rpc.checkBy(now);
+    }
+  }
+
+  private void end(WaitingCall call) {
     if (call.list == null) {
       return;
     }
@@ -243,7 +273,7 @@ public final class ReplicaGroup {
       List<Address> all = replicas.all();
       anyReplica = all.get(rpc.env.random().nextInt(all.size()));
     }
-    Address to = call.kind == Kind.ANY ? anyReplica : leader;
+    Address to = call.kind == Kind.ANY ? anyReplica : awaitsWord ? null : leader;
     call.sentTo = to;
     if (to == null) {
       return;
@@ -251,10 +281,11 @@ public final class ReplicaGroup {
     long lostNanos =
         switch (call.kind) {
           case LEADER -> Math.max(LOST_NANOS, 4 * usualReplyNanos);
-          case ANY -> SILENCE_NANOS;
+          case ANY -> Math.max(SILENCE_NANOS, anyRoundTrip.patienceNanos());
           case PARKED -> PARKED_LOST_NANOS;
         };
     call.sentNanos = now;
+    call.firstSentNanos = Math.min(call.firstSentNanos, now);
     if (call.heldNanos <= now) {
       // The wait for a leader was no queue.
       call.queuedNanos = now - Math.max(call.heldNanos, followedNanos);
@@ -281,11 +312,14 @@ public final class ReplicaGroup {
       }
       if (call.kind == Kind.LEADER) {
         window.answered();
+        reportedQueue(from, reply);
       }
       end(call);
-      if (call.kind != Kind.ANY) {
+      if (call.kind == Kind.ANY) {
+        anyRoundTrip.took(now - call.firstSentNanos, now);
+      } else {
         progressNanos = now;
-        heardNanos = now;
+        heard(now);
         replyOwed = active.size > 0;
       }
       if (call.kind == Kind.LEADER) {
@@ -308,7 +342,7 @@ public final class ReplicaGroup {
       } else if (answer instanceof NotLeader notLeader) {
         deposed(from, notLeader.leader(), now);
       } else {
-        heardNanos = now;
+        heard(now);
         refused(call, now);
       }
     }
@@ -336,24 +370,44 @@ public final class ReplicaGroup {
   }
 
   void probeAnswered(Address from, Answer answer) {
-    if (answer.call() != probe.call()) {
+    long now = rpc.now();
+    if (!probes.isAnsweredBy(answer, now)) {
       return;
     }
-    long now = rpc.now();
+    long patienceNanos = probes.answered(from, answer, now);
     if (answer instanceof NotLeader notLeader) {
       Address hint = notLeader.leader();
       if (from.equals(leader)) {
         deposed(from, hint, now);
       } else if (hint != null) {
         if (replicas.learn(hint)) {
-          rpc.env.send(hint, probe);
+          probes.send(hint, now);
         }
         rpc.env.offerDetour(hint, from);
       }
     } else if (from.equals(leader)) {
-      heardNanos = now;
+      heard(now);
+      allowFor(patienceNanos, now);
     } else if (leader == null || now - progressNanos >= SILENCE_NANOS) {
       follow(from, now);
+    }
+  }
+
+  /** Hears a reply, even one that has come too late for its call. */
+  void reportedQueue(Address from, Reply reply) {
+    if (reply.queuedMillis() > 0 && from.equals(leader)) {
+      long now = rpc.now();
+      long queuedNanos = reply.queuedMillis() * Timing.MILLISECOND_NANOS;
+      allowFor(2 * queuedNanos, now);
+      window.queued(active.size, queuedNanos, now);
+    }
+  }
+
+  private void allowFor(long nanos, long now) {
+    long untilNanos = now + Math.min(nanos, LONGEST_PAUSE_NANOS);
+    if (untilNanos > delayUntilNanos) {
+      delayUntilNanos = untilNanos;
+      delayNanos = untilNanos - now;
     }
   }
 
@@ -361,8 +415,9 @@ public final class ReplicaGroup {
     leader = newLeader;
     replicas.ledBy(newLeader);
     progressNanos = now;
-    heardNanos = now;
+    heard(now);
     followedNanos = now;
+    delayUntilNanos = now;
     window.restart();
     while (active.size > window.size()) {
       WaitingCall later = queued.takeBack(active);
@@ -381,7 +436,7 @@ public final class ReplicaGroup {
     loseLeader();
     if (hint != null && !hint.equals(former)) {
       replicas.learn(hint);
-      rpc.env.send(hint, probe);
+      probes.send(hint, now);
     }
     probedNanos = now;
     rpc.checkBy(probeNanos());
@@ -389,6 +444,7 @@ public final class ReplicaGroup {
 
   void disconnected(Address peer) {
     long now = rpc.now();
+    probes.disconnected(peer);
     if (peer.equals(leader)) {
       loseLeader();
       rpc.checkBy(probeNanos());
@@ -445,42 +501,56 @@ public final class ReplicaGroup {
     }
     leaveReplacedLeader();
     if (now >= probeNanos()) {
-      // A parked call is no sign of trouble, so the others are asked only if the leader is mute.
-      boolean leaderOnly =
-          (active.size == 0 && heardNanos >= probedNanos)
-              || (elects
-                  && now - heardNanos < ELECTION_NANOS
-                  && (active.size == 0 || now - progressNanos < ELECTION_NANOS));
-      for (Address replica : leader != null && leaderOnly ? List.of(leader) : replicas.all()) {
-        rpc.env.send(replica, probe);
-      }
-      if ((leader == null || !leaderOnly) && now >= tellAllNanos) {
-        tellAllNanos = now + TELL_ALL_GAP_NANOS;
-        rpc.book.sightings().tell(rpc.env, replicas.all(), true);
-      }
-      if (leader == null || !leaderOnly || heardNanos < probedNanos) {
-        whenSilent.run();
-      }
-      probedNanos = now;
+      probe(now);
+      triedNanos = now;
     }
     rpc.checkBy(probeNanos());
     if (now - guessesSinceNanos >= SILENCE_NANOS) {
       guessesSinceNanos = now;
       guesses = 0;
     }
-    if (leader != null) {
+    if (leader != null && !awaitsWord) {
       resend(active, now);
       resend(parked, now);
     }
   }
 
+  private void probe(long now) {
+    // A parked call is no sign of trouble, so the others are asked only if the leader is mute.
+    boolean leaderOnly =
+        (active.size == 0 && heardNanos >= probedNanos)
+            || (elects
+                && now - heardNanos < ELECTION_NANOS
+                && (active.size == 0 || now - progressNanos < ELECTION_NANOS));
+    if (!probes.sendDue(leader != null && leaderOnly ? List.of(leader) : replicas.all(), now)) {
+      return;
+    }
+    if ((leader == null || !leaderOnly) && now >= tellAllNanos) {
+      tellAllNanos = now + TELL_ALL_GAP_NANOS;
+      rpc.book.sightings().tell(rpc.env, replicas.all(), true);
+    }
+    if (leader == null || !leaderOnly || heardNanos < probedNanos) {
+      whenSilent.run();
+    }
+    probedNanos = now;
+  }
+
+  /** Leases run out if their group is found late. Other calls only wait a little longer. */
+  private long longestSearchGapNanos() {
+    return (id.equals(GroupId.LEASES) ? 1 : 2) * OUTAGE_SEARCH_NANOS;
+  }
+
   private long probeNanos() {
+    return Math.max(
+        wantedProbeNanos(), Math.max(triedNanos + SEARCH_NANOS, probes.nextNanos(replicas.all())));
+  }
+
+  private long wantedProbeNanos() {
     // An outage that outlasts an election is not ended sooner by a thousand members probing.
     long outageNanos = probedNanos - Math.max(progressNanos, heardNanos);
     if (outageNanos > OUTAGE_NANOS) {
-      // Leases run out if their group is found late. Other calls only wait a little longer.
-      boolean slowly = outageNanos > 2 * OUTAGE_NANOS && !id.equals(GroupId.LEASES);
-      return probedNanos + (slowly ? 2 : 1) * OUTAGE_SEARCH_NANOS;
+      return probedNanos
+          + (outageNanos > 2 * OUTAGE_NANOS ? longestSearchGapNanos() : OUTAGE_SEARCH_NANOS);
     }
     if (leader == null) {
       return probedNanos + SEARCH_NANOS;
@@ -490,7 +560,11 @@ public final class ReplicaGroup {
         Math.max(
             calm ? PARKED_SILENCE_NANOS : SILENCE_NANOS,
             Math.min(2 * usualReplyNanos, LONGEST_SILENCE_NANOS));
-    return Math.max(progressNanos, probedNanos) + silenceNanos;
+    long dueNanos = Math.max(progressNanos, probedNanos) + silenceNanos;
+    // A leader that has reported a queue is not silent until that has had time to pass.
+    return id.equals(GroupId.LEASES)
+        ? dueNanos
+        : Math.max(dueNanos, Math.min(delayUntilNanos, heardNanos + OUTAGE_NANOS));
   }
 
   private void resend(CallList calls, long now) {
@@ -510,6 +584,9 @@ public final class ReplicaGroup {
   private boolean seemsLost(WaitingCall call, long now) {
     // A leader that has been mute since the last copy would only pile this one on top.
     if (heardNanos <= call.sentNanos || guesses >= MOST_GUESSES) {
+      return false;
+    }
+    if (now < delayUntilNanos && now - call.sentNanos < delayNanos) {
       return false;
     }
     // Probes pass a large message, so their answers do not show that it has arrived.

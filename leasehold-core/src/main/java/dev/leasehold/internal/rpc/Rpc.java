@@ -144,8 +144,12 @@ public final class Rpc implements Actor {
     WaitingCall call = waiting.get(answer.call());
     if (call != null) {
       call.group.answered(call, from, answer);
-    } else if (!(answer instanceof Reply)) {
-      for (ReplicaGroup group : groups) {
+      return;
+    }
+    for (ReplicaGroup group : groups) {
+      if (answer instanceof Reply late) {
+        group.reportedQueue(from, late);
+      } else {
         group.probeAnswered(from, answer);
       }
     }

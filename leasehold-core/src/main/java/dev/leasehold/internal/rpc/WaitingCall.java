@@ -25,6 +25,7 @@ final class WaitingCall implements Call {
   /** The mark that the last copy showed. */
   @Nullable LogMark shown;
 
+  long firstSentNanos = Long.MAX_VALUE;
   long sentNanos;
   long resendNanos;
   int tries;
@@ -47,6 +48,6 @@ final class WaitingCall implements Call {
 
   @Override
   public void cancel() {
-    group.end(this);
+    group.cancel(this);
   }
 }

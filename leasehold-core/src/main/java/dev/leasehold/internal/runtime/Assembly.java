@@ -199,6 +199,11 @@ public final class Assembly {
     }
 
     @Override
+    public boolean holdsCalls(Key key, boolean writes) {
+      return supervisor.holdsCalls(key, writes);
+    }
+
+    @Override
     public Watches watches() {
       return supervisor.engine().watches;
     }

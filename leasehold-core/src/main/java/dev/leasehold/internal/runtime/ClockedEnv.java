@@ -61,6 +61,11 @@ record ClockedEnv(Env plain, Clock clock) implements Env {
   }
 
   @Override
+  public void executeWithNextTurn(Runnable task) {
+    plain.executeWithNextTurn(task);
+  }
+
+  @Override
   public long callingThread() {
     return plain.callingThread();
   }

@@ -134,6 +134,11 @@ final class Supervisor implements Actor {
     return current == null ? 0 : current.router.room(key, writes);
   }
 
+  boolean holdsCalls(Key key, boolean writes) {
+    Engine current = engine;
+    return current != null && current.router.holdsCalls(key, writes);
+  }
+
   Store bundledStore(Layout layout) {
     return Objects.requireNonNull(engine).bundledStore(layout);
   }

@@ -50,6 +50,8 @@ class RpcTest implements Env, Clock {
     boolean busy;
     boolean answersAsFollower;
     long replyMillis;
+    long lateMillis;
+    int queuedMillis;
     int toLose;
     int requests;
     int probes;
@@ -72,14 +74,14 @@ class RpcTest implements Env, Clock {
         } else if (busy) {
           answer(0, new Busy(request.call()));
         } else {
-          answer(replyMillis, new Reply(request.call(), reply));
+          answer(replyMillis, new Reply(request.call(), reply, null, queuedMillis));
         }
       }
     }
 
     private void answer(long delayMillis, Answer answer) {
       if (!frozen) {
-        after(delayMillis + 1, () -> rpc.receive(address, answer));
+        after(lateMillis + delayMillis + 1, () -> rpc.receive(address, answer));
       }
     }
   }
@@ -399,6 +401,67 @@ class RpcTest implements Env, Clock {
     elect(c);
     run(110);
     assertThat(replies).isOne();
+  }
+
+  @Test
+  void replicasThatAreShortOfCpuAreProbedNoFasterThanTheyAnswer() {
+    replicas.values().forEach(replica -> replica.lateMillis = 600);
+    a.toLose = Integer.MAX_VALUE;
+    call();
+    run(5000);
+    replicas.values().forEach(replica -> replica.probes = 0);
+
+    run(10_000);
+
+    assertThat(replicas.values()).allSatisfy(each -> assertThat(each.probes).isBetween(1, 5));
+  }
+
+  @Test
+  void callsForAnyReplicaAreNotRepeatedWhileAllAreSlow() {
+    replicas.values().forEach(replica -> replica.lateMillis = 600);
+    replicas.values().forEach(replica -> replica.answersAsFollower = true);
+    for (int i = 0; i < 150; i++) {
+      if (i == 50) {
+        replicas.values().forEach(replica -> replica.requests = 0);
+      }
+      group.callAny(BODY, reply -> replies++);
+      run(100);
+    }
+
+    assertThat(a.requests + b.requests + c.requests).isEqualTo(100);
+  }
+
+  @Test
+  void aCallIsNotRepeatedWithinTheQueueThatTheLeaderReports() {
+    for (int i = 0; i < 500; i++) {
+      a.requests = i == 200 ? 0 : a.requests;
+      // Most calls pass the queue, as commits pass reads.
+      a.queuedMillis = i % 20 == 0 ? 900 : 0;
+      a.replyMillis = a.queuedMillis;
+      call();
+      run(10);
+    }
+
+    assertThat(a.requests).isEqualTo(300);
+  }
+
+  @Test
+  void callsThatTimeOutBehindALongQueueMakeNoRoomUntilTheLeaderIsHeard() {
+    rpc = Rpc.yielding(this, new AddressBook());
+    group = rpc.group(GroupId.LEASES, List.copyOf(replicas.keySet()));
+    a.queuedMillis = 3000;
+    call();
+    run(10);
+    a.frozen = true;
+    for (int i = 0; i < 500; i++) {
+      after(1000, call()::cancel);
+      run(10);
+    }
+    assertThat(a.requests).isEqualTo(1 + Window.LEAST);
+
+    a.frozen = false;
+    run(1000);
+    assertThat(replies).isGreaterThan(50);
   }
 
   @Test

@@ -122,7 +122,7 @@ final class Leader implements Leadership {
     this.lockWaits = new LockWaits(state, proposals, handovers, env.clock());
     this.attempts =
         new Attempts(state, proposals, lockWaits, handovers, rpc.book().sightings(), env);
-    this.queries = new Queries(log);
+    this.queries = new Queries(log, env);
     this.rowReads = new RowReads(state, env);
     this.scans = new Scans(state, lockWaits, env);
     this.history = new HistoryRequests(state, proposals, lockWaits, env, () -> leading);

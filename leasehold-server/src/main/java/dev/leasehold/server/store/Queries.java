@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.actor.Env;
 import dev.leasehold.server.replication.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,7 +12,13 @@ final class Queries {
   private static final int MOST_WAITING = 20_000;
 
   /** A mass takeover is taken a share at a time, so that the other keys' commits pass it. */
-  private static final int MOST_IN_A_TURN = 256;
+  private static final int LEAST_SHARE = 256;
+
+  /**
+   * The share grows by one for each of these that a message waits for its turn, which is twice what
+   * a read takes. A server that is short of CPU has few turns, and would spend them all on writes.
+   */
+  private static final long NANOS_PER_FURTHER = 10_000;
 
   private record Confirmed(Runnable answer, long sinceNanos) {}
 
@@ -19,13 +26,15 @@ final class Queries {
   long queuedNanos;
 
   private final ReplicatedLog<?> log;
+  private final Env env;
   private final Queue<Confirmed> confirmed = new ArrayDeque<>();
   private final List<Runnable> justConfirmed = new ArrayList<>();
   private List<Runnable> unconfirmed = new ArrayList<>();
   private int waiting;
 
-  Queries(ReplicatedLog<?> log) {
+  Queries(ReplicatedLog<?> log, Env env) {
     this.log = log;
+    this.env = env;
   }
 
   void add(Caller caller, Runnable answer) {
@@ -45,7 +54,9 @@ final class Queries {
     }
     justConfirmed.forEach(answer -> confirmed.add(new Confirmed(answer, nowNanos)));
     justConfirmed.clear();
-    for (int left = MOST_IN_A_TURN; left > 0 && !confirmed.isEmpty(); left--) {
+    long share =
+        LEAST_SHARE + (confirmed.size() > LEAST_SHARE ? env.queuedNanos() / NANOS_PER_FURTHER : 0);
+    for (long left = share; left > 0 && !confirmed.isEmpty(); left--) {
       waiting--;
       queuedNanos = nowNanos - confirmed.element().sinceNanos;
       confirmed.remove().answer.run();

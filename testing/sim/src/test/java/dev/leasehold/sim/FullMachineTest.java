@@ -1,6 +1,5 @@
 package dev.leasehold.sim;
 
-import static dev.leasehold.sim.KnownIssuesTest.expectedToFail;
 import static dev.leasehold.sim.world.World.FOREVER;
 import static dev.leasehold.sim.world.World.MICROSECOND;
 import static dev.leasehold.sim.world.World.MILLISECOND;
@@ -10,11 +9,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.AsyncTable;
 import dev.leasehold.Codecs;
 import dev.leasehold.MovePolicy;
+import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
+import dev.leasehold.internal.lease.DirectoryMessages.Guess;
 import dev.leasehold.sim.world.Cores;
 import dev.leasehold.sim.world.World;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -31,8 +33,6 @@ class FullMachineTest {
       cluster.services.stream()
           .map(each -> each.leasehold().table("blob", Codecs.int64()).async())
           .toList();
-
-  private boolean collapses;
 
   private final class Calls {
     int answered;
@@ -67,8 +67,7 @@ class FullMachineTest {
   @AfterEach
   void noLeaseWasLost() {
     try (cluster) {
-      assertThat(cluster.services)
-          .allMatch(each -> collapses || each.leasehold().stats().expiries() == 0);
+      assertThat(cluster.services).allMatch(each -> each.leasehold().stats().expiries() == 0);
     }
   }
 
@@ -89,18 +88,16 @@ class FullMachineTest {
     assertThat(afterwards.failed).isZero();
   }
 
-  /** An open bug: the members' probes and their answers take all that the servers get. */
+  /** A turn for each call that only waits, or probes at a fixed rate, would starve the servers. */
   @Test
   void callersThatFillTheCoresByThemselves() {
-    collapses = true;
     Cores cores = new Cores(world, 2, 500 * MICROSECOND, 500 * MICROSECOND);
     cluster.machines().forEach(machine -> machine.runOn(cores, FOREVER));
     int carried = 400;
     assertThat(ownWrites(carried, 5).failed).isZero();
 
     ownWrites(5 * carried, 5);
-    expectedToFail(
-        "most of the rate is kept", ownWrites(5 * carried, 10).answered > 10 * carried * 7 / 10);
+    assertThat(ownWrites(5 * carried, 10).answered).isGreaterThan(10 * carried * 7 / 10);
   }
 
   @Test
@@ -149,16 +146,11 @@ class FullMachineTest {
   /** The store can answer these reads, but not a claim for each of them as well. */
   @Test
   void coldKeysAreNotTakenAtTheCostOfTheirReads() {
-    int keys = 5000;
-    Iterator<Integer> written = IntStream.range(0, keys).iterator();
-    offer(keys, 1, () -> new Calls().add(tables.get(0).put("cold" + written.next(), 1L)));
-    cluster.services.get(0).close(() -> {});
-    world.runFor(3 * SECOND);
+    Iterator<Integer> read = coldKeys(5000);
     Cores core = new Cores(world, 1, 0, MILLISECOND);
     cluster.servers.storeMachines.forEach(machine -> machine.runOn(core, FOREVER));
 
     Calls reads = new Calls();
-    Iterator<Integer> read = IntStream.range(0, keys).iterator();
     offer(
         350,
         14,
@@ -166,6 +158,71 @@ class FullMachineTest {
 
     assertThat(reads.failed).isZero();
     assertThat(reads.longestNanos).isLessThan(500 * MILLISECOND);
+  }
+
+  @Test
+  void readsThatQueueAtTheStoreSendTheDirectoryNoQuestions() {
+    Iterator<Integer> keys = coldKeys(3000);
+    Cores cores = new Cores(world, 16, 200 * MILLISECOND, 0);
+    cluster.servers.storeMachines.forEach(machine -> machine.runOn(cores, FOREVER));
+    readColdKeys(keys, 500, 2);
+
+    AtomicInteger guesses = count(Guess.class);
+    Calls reads = readColdKeys(keys, 500, 4);
+
+    assertThat(reads.answered).isGreaterThan(1500);
+    assertThat(guesses).hasValue(0);
+  }
+
+  @Test
+  void fewColdKeysAreAskedForWhileTheDirectoryHasAQueue() {
+    Iterator<Integer> keys = coldKeys(5000);
+    Cores cores = new Cores(world, 16, 200 * MILLISECOND, 0);
+    cluster.servers.coordinatorMachines.forEach(machine -> machine.runOn(cores, FOREVER));
+    readColdKeys(keys, 500, 5);
+
+    AtomicInteger acquires = count(Acquire.class);
+    readColdKeys(keys, 500, 5);
+
+    assertThat(acquires).hasValueBetween(1, 2500 / 2);
+  }
+
+  /** Each of its turns takes 200 ms, as if it had to wait that long for a core. */
+  @Test
+  void aShardWithFewTurnsAnswersAllTheReadsOfEach() {
+    Iterator<Integer> keys = coldKeys(15_000);
+    Cores cores = new Cores(world, 16, 200 * MILLISECOND, 0);
+    cluster.servers.storeMachines.forEach(machine -> machine.runOn(cores, FOREVER));
+
+    Calls reads = readColdKeys(keys, 15_000, 1);
+    world.runFor(3 * SECOND);
+
+    assertThat(reads.answered).isEqualTo(15_000);
+  }
+
+  /** Stores keys that nobody owns, and returns their numbers. */
+  private Iterator<Integer> coldKeys(int count) {
+    Iterator<Integer> written = IntStream.range(0, count).iterator();
+    offer(count, 1, () -> new Calls().add(tables.get(0).put("cold" + written.next(), 1L)));
+    cluster.services.get(0).close(() -> {});
+    world.runFor(3 * SECOND);
+    return IntStream.range(0, count).iterator();
+  }
+
+  private Calls readColdKeys(Iterator<Integer> keys, int rate, int seconds) {
+    Calls reads = new Calls();
+    offer(
+        rate,
+        seconds,
+        () -> reads.add(tables.get(world.random().nextInt(1, MEMBERS)).get("cold" + keys.next())));
+    return reads;
+  }
+
+  private AtomicInteger count(Class<?> message) {
+    AtomicInteger count = new AtomicInteger();
+    cluster.network.watch(
+        packet -> count.addAndGet(message.isInstance(packet.body()) ? 1 : 0), FOREVER);
+    return count;
   }
 
   private Calls ownWrites(int rate, int seconds) {

@@ -186,10 +186,17 @@ public final class Node implements Env {
     }
   }
 
+  @Override
+  public void executeWithNextTurn(Runnable task) {
+    if (!dead) {
+      inbox.add(task);
+    }
+  }
+
   /** An idle actor's next turn may count as the caller's, and then holds this task alone. */
   @Override
   public void runOrExecute(Runnable task) {
-    inlineNext |= !turnComing && random.nextBoolean();
+    inlineNext |= !turnComing && inbox.isEmpty() && random.nextBoolean();
     execute(task);
   }
 
