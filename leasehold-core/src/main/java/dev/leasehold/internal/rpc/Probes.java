@@ -53,7 +53,7 @@ final class Probes {
     Pace pace = paces.computeIfAbsent(replica, unused -> new Pace());
     pace.owedSinceNanos = Math.min(pace.owedSinceNanos, nowNanos);
     long gapNanos = Math.min(nowNanos - pace.owedSinceNanos, longestGapNanos);
-    pace.nextNanos = nowNanos + Math.max(gapNanos, pace.roundTrip.patienceNanos());
+    pace.nextNanos = nowNanos + Math.max(gapNanos, patienceNanos(pace));
     env.send(replica, new Probe(idAt(nowNanos), group));
   }
 
@@ -91,8 +91,17 @@ final class Probes {
     }
     pace.roundTrip.took((idAt(nowNanos) - answer.call()) * Timing.MILLISECOND_NANOS, nowNanos);
     pace.owedSinceNanos = NEVER;
-    pace.nextNanos = nowNanos + pace.roundTrip.patienceNanos();
-    return pace.roundTrip.patienceNanos();
+    pace.nextNanos = nowNanos + patienceNanos(pace);
+    return patienceNanos(pace);
+  }
+
+  /**
+   * Leases run out if their group is found late. And a member's sightings go with its probes, to
+   * coordinators that listen for only a second after a restart.
+   */
+  private long patienceNanos(Pace pace) {
+    long nanos = pace.roundTrip.patienceNanos();
+    return group.equals(GroupId.LEASES) ? Math.min(nanos, longestGapNanos) : nanos;
   }
 
   /** Hears that the probes which are out have been lost, and that another process may come. */

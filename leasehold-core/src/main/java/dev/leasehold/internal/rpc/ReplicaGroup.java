@@ -75,12 +75,6 @@ public final class ReplicaGroup {
   /** When the leader last sent anything, if only the answer to a probe. */
   private long heardNanos = -ELECTION_NANOS;
 
-  /**
-   * Whether a full window's call was cancelled while the leader was mute. The leader still has it,
-   * so nothing is sent in its place until the leader is heard again.
-   */
-  private boolean awaitsWord;
-
   private long probedNanos = -ELECTION_NANOS;
   private long triedNanos = -ELECTION_NANOS;
   private long followedNanos = Long.MIN_VALUE;
@@ -233,24 +227,7 @@ public final class ReplicaGroup {
     return call;
   }
 
-  void cancel(WaitingCall call) {
-    awaitsWord |=
-        call.list == active
-            && queued.size > 0
-            && call.sentTo != null
-            && heardNanos <= call.sentNanos;
-    end(call);
-  }
-
-  private void heard(long now) {
-    heardNanos = now;
-    if (awaitsWord) {
-      awaitsWord = false;
-      rpc.checkBy(now);
-    }
-  }
-
-  private void end(WaitingCall call) {
+  void end(WaitingCall call) {
     if (call.list == null) {
       return;
     }
@@ -273,7 +250,7 @@ public final class ReplicaGroup {
       List<Address> all = replicas.all();
       anyReplica = all.get(rpc.env.random().nextInt(all.size()));
     }
-    Address to = call.kind == Kind.ANY ? anyReplica : awaitsWord ? null : leader;
+    Address to = call.kind == Kind.ANY ? anyReplica : leader;
     call.sentTo = to;
     if (to == null) {
       return;
@@ -319,7 +296,7 @@ public final class ReplicaGroup {
         anyRoundTrip.took(now - call.firstSentNanos, now);
       } else {
         progressNanos = now;
-        heard(now);
+        heardNanos = now;
         replyOwed = active.size > 0;
       }
       if (call.kind == Kind.LEADER) {
@@ -342,7 +319,7 @@ public final class ReplicaGroup {
       } else if (answer instanceof NotLeader notLeader) {
         deposed(from, notLeader.leader(), now);
       } else {
-        heard(now);
+        heardNanos = now;
         refused(call, now);
       }
     }
@@ -386,7 +363,7 @@ public final class ReplicaGroup {
         rpc.env.offerDetour(hint, from);
       }
     } else if (from.equals(leader)) {
-      heard(now);
+      heardNanos = now;
       allowFor(patienceNanos, now);
     } else if (leader == null || now - progressNanos >= SILENCE_NANOS) {
       follow(from, now);
@@ -396,16 +373,14 @@ public final class ReplicaGroup {
   /** Hears a reply, even one that has come too late for its call. */
   void reportedQueue(Address from, Reply reply) {
     if (reply.queuedMillis() > 0 && from.equals(leader)) {
-      long now = rpc.now();
-      long queuedNanos = reply.queuedMillis() * Timing.MILLISECOND_NANOS;
-      allowFor(2 * queuedNanos, now);
-      window.queued(active.size, queuedNanos, now);
+      allowFor(2 * Timing.MILLISECOND_NANOS * reply.queuedMillis(), rpc.now());
     }
   }
 
   private void allowFor(long nanos, long now) {
     long untilNanos = now + Math.min(nanos, LONGEST_PAUSE_NANOS);
-    if (untilNanos > delayUntilNanos) {
+    // A lease could run out while its lost renewal was being waited for.
+    if (untilNanos > delayUntilNanos && !id.equals(GroupId.LEASES)) {
       delayUntilNanos = untilNanos;
       delayNanos = untilNanos - now;
     }
@@ -415,7 +390,7 @@ public final class ReplicaGroup {
     leader = newLeader;
     replicas.ledBy(newLeader);
     progressNanos = now;
-    heard(now);
+    heardNanos = now;
     followedNanos = now;
     delayUntilNanos = now;
     window.restart();
@@ -509,7 +484,7 @@ public final class ReplicaGroup {
       guessesSinceNanos = now;
       guesses = 0;
     }
-    if (leader != null && !awaitsWord) {
+    if (leader != null) {
       resend(active, now);
       resend(parked, now);
     }
@@ -562,9 +537,7 @@ public final class ReplicaGroup {
             Math.min(2 * usualReplyNanos, LONGEST_SILENCE_NANOS));
     long dueNanos = Math.max(progressNanos, probedNanos) + silenceNanos;
     // A leader that has reported a queue is not silent until that has had time to pass.
-    return id.equals(GroupId.LEASES)
-        ? dueNanos
-        : Math.max(dueNanos, Math.min(delayUntilNanos, heardNanos + OUTAGE_NANOS));
+    return Math.max(dueNanos, Math.min(delayUntilNanos, heardNanos + OUTAGE_NANOS));
   }
 
   private void resend(CallList calls, long now) {

@@ -1,7 +1,5 @@
 package dev.leasehold.internal.rpc;
 
-import dev.leasehold.internal.protocol.Timing;
-
 /**
  * How many calls a leader is asked to work on at once. The rest wait at the caller, where they cost
  * nothing. A thousand members that each repeat thousands of refused calls would leave the leader no
@@ -13,9 +11,6 @@ final class Window {
 
   private static final int AT_A_NEW_LEADER = 64;
   private static final int REPLIES_PER_STEP = 4;
-
-  /** Behind a longer queue calls time out, and so their lanes no longer hear of it. */
-  private static final long LONGEST_QUEUE_NANOS = Timing.SECOND_NANOS;
 
   private final int least;
   private int size = MOST;
@@ -41,14 +36,6 @@ final class Window {
     if (sentNanos > cutNanos) {
       cutNanos = nowNanos;
       size = Math.max(least, Math.min(size, callsOut) / 2);
-    }
-  }
-
-  /** Hears of the leader's queue. One that is far too long counts as a refusal. */
-  void queued(int callsOut, long queuedNanos, long nowNanos) {
-    if (queuedNanos > LONGEST_QUEUE_NANOS) {
-      int fitting = (int) (callsOut * LONGEST_QUEUE_NANOS / queuedNanos);
-      refused(fitting, nowNanos - queuedNanos, nowNanos);
     }
   }
 

@@ -405,6 +405,7 @@ class RpcTest implements Env, Clock {
 
   @Test
   void replicasThatAreShortOfCpuAreProbedNoFasterThanTheyAnswer() {
+    group = rpc.group(GroupId.shard(0), List.copyOf(replicas.keySet()));
     replicas.values().forEach(replica -> replica.lateMillis = 600);
     a.toLose = Integer.MAX_VALUE;
     call();
@@ -433,6 +434,7 @@ class RpcTest implements Env, Clock {
 
   @Test
   void aCallIsNotRepeatedWithinTheQueueThatTheLeaderReports() {
+    group = rpc.group(GroupId.shard(0), List.copyOf(replicas.keySet()));
     for (int i = 0; i < 500; i++) {
       a.requests = i == 200 ? 0 : a.requests;
       // Most calls pass the queue, as commits pass reads.
@@ -446,22 +448,44 @@ class RpcTest implements Env, Clock {
   }
 
   @Test
-  void callsThatTimeOutBehindALongQueueMakeNoRoomUntilTheLeaderIsHeard() {
-    rpc = Rpc.yielding(this, new AddressBook());
-    group = rpc.group(GroupId.LEASES, List.copyOf(replicas.keySet()));
-    a.queuedMillis = 3000;
+  void aLeaderIsNotProbedWithinTheQueueThatItReports() {
+    group = rpc.group(GroupId.shard(0), List.copyOf(replicas.keySet()));
+    a.queuedMillis = 900;
     call();
     run(10);
-    a.frozen = true;
-    for (int i = 0; i < 500; i++) {
-      after(1000, call()::cancel);
-      run(10);
-    }
-    assertThat(a.requests).isEqualTo(1 + Window.LEAST);
-
-    a.frozen = false;
+    a.replyMillis = 900;
+    call();
     run(1000);
-    assertThat(replies).isGreaterThan(50);
+
+    assertThat(replies).isEqualTo(2);
+    assertThat(a.probes).isZero();
+  }
+
+  @Test
+  void theLeaseGroupIsProbedInEverySecondHoweverSlowItHasBeen() {
+    replicas.values().forEach(replica -> replica.lateMillis = 900);
+    a.toLose = Integer.MAX_VALUE;
+    call();
+    run(5000);
+    replicas.values().forEach(replica -> replica.frozen = true);
+
+    for (int second = 0; second < 10; second++) {
+      b.probes = 0;
+      run(1000);
+      assertThat(b.probes).isPositive();
+    }
+  }
+
+  @Test
+  void aLostCallToTheLeaseGroupIsRepeatedSoonWhateverQueueItHasReported() {
+    a.queuedMillis = 2000;
+    call();
+    run(10);
+    a.toLose = 1;
+    call();
+    run(500);
+
+    assertThat(replies).isEqualTo(2);
   }
 
   @Test
