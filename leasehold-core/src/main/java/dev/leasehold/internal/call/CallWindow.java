@@ -58,6 +58,7 @@ final class CallWindow {
   private long neededUntilNanos = Long.MIN_VALUE;
 
   private long clearUntilNanos = Long.MIN_VALUE;
+  private long queuedUntilNanos = Long.MIN_VALUE;
 
   /** Whether an answer has lately met no queue. Calls that wait then wait for something else. */
   boolean isClear(long nowNanos) {
@@ -79,6 +80,11 @@ final class CallWindow {
   /** Sets a limit at once. It goes again soon, unless it is needed. */
   void limitTo(int calls, long nowNanos) {
     limit = Math.max(LEAST, calls);
+    keep(nowNanos);
+  }
+
+  /** Hears that the limit is still needed. */
+  void keep(long nowNanos) {
     neededUntilNanos = nowNanos + Tuning.STANDING_NANOS;
   }
 
@@ -92,7 +98,7 @@ final class CallWindow {
     if (!isFull() || nowNanos >= nextTrialNanos()) {
       return true;
     }
-    neededUntilNanos = nowNanos + Tuning.STANDING_NANOS;
+    keep(nowNanos);
     return false;
   }
 
@@ -136,6 +142,8 @@ final class CallWindow {
         move(0, nowNanos);
         return;
       }
+    } else {
+      queuedUntilNanos = nowNanos + Tuning.STANDING_NANOS + tookNanos;
     }
     double allowedNanos =
         Tuning.QUEUE_NANOS + Tuning.LONE_QUEUE_NANOS / Math.sqrt(Math.min(limit, startedAmong));
@@ -157,6 +165,10 @@ final class CallWindow {
   }
 
   void timedOut(Cause cause, long nowNanos) {
+    if (nowNanos < queuedUntilNanos && !isClear(nowNanos)) {
+      // Other calls' answers say how long the queue is, and a timeout only hints at it.
+      return;
+    }
     switch (cause == Cause.QUEUE && isClear(nowNanos) ? Cause.OTHER : cause) {
       case QUEUE -> narrow(1, LEAST, nowNanos);
       case STORE -> narrow(1, LEAST_WITHOUT_A_KNOWN_QUEUE, nowNanos);
@@ -169,7 +181,7 @@ final class CallWindow {
       crowdedSinceNanos = nowNanos;
     }
     crowding = Math.min(MOST_CROWDING, crowding + 1);
-    neededUntilNanos = nowNanos + Tuning.STANDING_NANOS;
+    keep(nowNanos);
     boolean stands = nowNanos - crowdedSinceNanos >= Tuning.STANDING_NANOS;
     double from = stands ? Math.min(limit, Math.min(startedAmong + 1, 2 * least)) : limit;
     limit = Math.min(limit, Math.max(least, from - step));

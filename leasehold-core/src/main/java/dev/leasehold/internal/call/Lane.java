@@ -5,6 +5,7 @@ import dev.leasehold.internal.member.Lines;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.rpc.RoundTrip;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -58,13 +59,18 @@ final class Lane implements Lines.Line {
       boolean underWay = batch != CallWindow.NO_BATCH;
       boolean tookRoom = leave();
       long nowNanos = context.now();
+      if (holdsCalls) {
+        // However long ago the last turn was, an open window would start the whole line at once.
+        window.keep(nowNanos);
+      }
       if (underWay && !call.ranOutOfTime && nowNanos < Router.startByNanos(call)) {
         long tookNanos = nowNanos - startedNanos;
         long queuedNanos = Math.min(tookNanos, call.queuedNanos + context.env.queuedNanos());
-        if (nowNanos - lastEndNanos >= Tuning.STANDING_NANOS) {
+        if (isPaused(nowNanos)) {
           // A pause has ended. The calls that it held up are a burst, and no overload.
           shortFromNanos = nowNanos;
         }
+        roundTrip.took(tookNanos, nowNanos);
         window.answered(among, tookNanos, queuedNanos, call.timeoutNanos(), nowNanos);
       } else if (tookRoom) {
         window.timedOut(causeOfTimeout.apply(call), nowNanos);
@@ -93,6 +99,7 @@ final class Lane implements Lines.Line {
   private final Callers callers;
   private final BytesUnderWay.Share bytes;
   private final CallWindow window = new CallWindow();
+  private final RoundTrip roundTrip = new RoundTrip();
   private final Queue<Ticket> line = new ArrayDeque<>();
   private final Timer recheck = Timer.of(unused -> {});
 
@@ -204,7 +211,7 @@ final class Lane implements Lines.Line {
         start(next, nowNanos);
       }
     }
-    boolean paused = nowNanos - lastEndNanos >= Tuning.STANDING_NANOS && !window.isOpen();
+    boolean paused = isPaused(nowNanos) && !window.isOpen();
     boolean sheds =
         !paused && nowNanos < shortUntilNanos && nowNanos - shortFromNanos >= Tuning.SHEDDING_NANOS;
     int left =
@@ -225,6 +232,11 @@ final class Lane implements Lines.Line {
               : TimerWheel.looselyAfter(nowNanos));
     }
     return any;
+  }
+
+  /** Whether the answers have stopped. Those of a few slow calls are always far apart. */
+  private boolean isPaused(long nowNanos) {
+    return nowNanos - lastEndNanos >= Math.max(Tuning.STANDING_NANOS, roundTrip.patienceNanos());
   }
 
   /**

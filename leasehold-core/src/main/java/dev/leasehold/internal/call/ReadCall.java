@@ -112,6 +112,9 @@ public final class ReadCall extends PendingCall {
         askOtherNanos += ownersQueueNanos;
       } else if (!(cold && ask == Ask.Plain.READ && askStore())) {
         askedOwner = true;
+        // A second question would only lengthen the store's queue, which every write must pass.
+        askOtherNanos +=
+            Math.min(3 * router.flow.outageOf(key).readQueuedNanos(), Tuning.RESEND_NANOS);
         router.route(this, entry, hinted, false);
       } else if (router.flow.outageOf(key).isDown()) {
         askOtherNanos = Long.MAX_VALUE;

@@ -5,6 +5,7 @@ import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.rpc.LastQueue;
 import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
@@ -34,10 +35,10 @@ final class ShardOutage {
   private final Consumer<WriteCall> release;
   private final Set<WriteCall> waiting = new LinkedHashSet<>();
   private final List<WriteCall> trials = new ArrayList<>();
+  private final LastQueue readQueue = new LastQueue();
 
   private long answeredNanos = Long.MIN_VALUE;
   private long lateUntilNanos = Long.MIN_VALUE;
-  private long readQueuedNanos;
 
   /** When a call first needed the shard after its last answer, and when one last did. */
   private long firstNeededNanos = NEVER;
@@ -92,17 +93,21 @@ final class ShardOutage {
 
   /** Hears that it has answered a caller's read, which had queued for so long. */
   void answeredRead(long queuedNanos, long nowNanos) {
-    readQueuedNanos = queuedNanos;
+    readQueue.reported(queuedNanos, nowNanos);
     answered(nowNanos);
   }
 
+  long readQueuedNanos() {
+    return readQueue.nanos(context.now());
+  }
+
   boolean queuesLessThan(long nanos) {
-    return !isLate() && readQueuedNanos < nanos;
+    return !isLate() && readQueuedNanos() < nanos;
   }
 
   /** Whether a queue that has been measured, there or here, explains why its answers are slow. */
   boolean isCrowded() {
-    return !isDown() && readQueuedNanos + context.env.queuedNanos() > Tuning.STARVED_NANOS;
+    return !isDown() && readQueuedNanos() + context.env.queuedNanos() > Tuning.STARVED_NANOS;
   }
 
   boolean wasLateSince(long nanos) {

@@ -222,9 +222,7 @@ public final class Peers {
 
   void watch(Peer peer, long nowNanos) {
     if (peer.awaited > 0 && nowNanos >= peer.trustedUntilNanos) {
-      // An overrun owner's next turn is longer than its last, and must not pass for silence.
-      long turnNanos = Math.min(3 * peer.queuedNanos(nowNanos), Tuning.RESEND_NANOS);
-      long patienceNanos = Tuning.SILENT_NANOS + Math.max(turnNanos, slownessNanos(nowNanos));
+      long patienceNanos = Tuning.SILENT_NANOS + slownessNanos(nowNanos);
       peer.quietLooks++;
       if (probe(peer, Math.max(peer.awaitedSinceNanos, peer.trustedUntilNanos), nowNanos)
               > patienceNanos

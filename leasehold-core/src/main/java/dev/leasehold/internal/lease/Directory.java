@@ -14,7 +14,7 @@ import dev.leasehold.internal.lease.DirectoryMessages.Vacant;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Tier;
-import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.LastQueue;
 import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Routes;
 import dev.leasehold.internal.rpc.Rpc;
@@ -77,9 +77,8 @@ public final class Directory {
   private final Routes noticePartitions;
 
   private final Rpc rpc;
+  private final LastQueue queue = new LastQueue();
   private int notices;
-  private long queuedNanos;
-  private long answeredNanos;
 
   /** The epochs of the releases that have yet to be answered. */
   private final Map<Key, Long> releasing = new HashMap<>();
@@ -97,9 +96,7 @@ public final class Directory {
 
   /** Returns how long the last answer had queued, unless that queue may have gone by now. */
   public long queuedNanos() {
-    return queuedNanos > 0 && rpc.now() - answeredNanos < Timing.SECOND_NANOS + queuedNanos
-        ? queuedNanos
-        : 0;
+    return queue.nanos(rpc.now());
   }
 
   private Call call(Key key, Message request, Consumer<Message> reply) {
@@ -107,8 +104,7 @@ public final class Directory {
         key,
         request,
         answer -> {
-          queuedNanos = rpc.queuedNanos();
-          answeredNanos = rpc.now();
+          queue.reported(rpc.queuedNanos(), rpc.now());
           reply.accept(answer);
         });
   }

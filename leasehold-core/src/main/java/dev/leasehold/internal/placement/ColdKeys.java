@@ -52,7 +52,7 @@ public final class ColdKeys {
       return;
     }
     boolean sampled = present && ++firstReads > UNSAMPLED_READS && isSample(key);
-    if (present && !sampled && table.reused.isLikely()) {
+    if (present && !sampled && table.reused.isLikely() && canAffordGuess()) {
       want(key);
       return;
     }
@@ -75,15 +75,25 @@ public final class ColdKeys {
     return Math.floorMod((key.hashCode() * 0x9E3779B9) >> 16, SAMPLED) == 0;
   }
 
-  private void want(Key key) {
-    // No window counts these keys, so behind a queue they would crowd out the calls that one does.
-    // The share that is taken falls as the queue grows.
+  /**
+   * Whether a key may be taken on its first use. No window counts the keys that are taken, so the
+   * share falls as the queue grows. A key that is used again is always taken: it is among the
+   * busiest, and only taking those shortens the queue for good.
+   */
+  private boolean canAffordGuess() {
     long atDirectoryNanos = context.joined() ? context.incarnation().directory().queuedNanos() : 0;
     long queuedNanos =
         Math.max(context.storeQueuedNanos(), atDirectoryNanos) + context.env.queuedNanos();
     earned += (double) Tuning.STARVED_NANOS / Math.max(Tuning.STARVED_NANOS, queuedNanos);
-    if (earned >= 1 && wanted.size() < MOST_UNDER_WAY) {
-      earned = 0;
+    if (earned < 1) {
+      return false;
+    }
+    earned = 0;
+    return true;
+  }
+
+  private void want(Key key) {
+    if (wanted.size() < MOST_UNDER_WAY) {
       wanted.add(key);
       rounds.joinNext();
     }

@@ -3,10 +3,10 @@ package dev.leasehold.internal.rpc;
 import dev.leasehold.internal.protocol.Timing;
 
 /**
- * How long a question takes that a server answers at once. That is a millisecond, unless either
- * process is short of CPU. It goes by the quicker of the last two, so one pause counts for nothing.
+ * How long answers usually take. It goes by the quicker of the last two rounds, so one pause counts
+ * for nothing.
  */
-final class RoundTrip {
+public final class RoundTrip {
   private static final long LONGEST_NANOS = Timing.SECOND_NANOS;
   private static final int PATIENCE = 4;
 
@@ -14,7 +14,8 @@ final class RoundTrip {
   private long judgedNanos = Long.MIN_VALUE;
   private long nanos;
 
-  void took(long tookNanos, long nowNanos) {
+  /** Hears of an answer. */
+  public void took(long tookNanos, long nowNanos) {
     // Questions that were out together may have met the same pause.
     if (nowNanos - tookNanos >= judgedNanos) {
       judgedNanos = nowNanos;
@@ -24,8 +25,8 @@ final class RoundTrip {
     lastNanos = tookNanos;
   }
 
-  /** Returns how long to wait before asking again. */
-  long patienceNanos() {
+  /** Returns after how long an answer is overdue. */
+  public long patienceNanos() {
     return PATIENCE * nanos;
   }
 }

@@ -18,6 +18,7 @@ import java.util.Deque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -375,6 +376,56 @@ class LaneTest {
 
     assertThat(run(5_000, 1, 0, 100)).isEqualTo(1);
     assertThat(longestWaitNanos).isZero();
+  }
+
+  /** A turn that comes late hears the answers before it looks at the line. */
+  @Test
+  void itDoesNotStartItsWholeLineAfterALongWaitForItsTurn() {
+    runOnAFullMachine(30);
+    run(1, 300, 0, 0);
+    env.nanos += Tuning.STANDING_NANOS;
+
+    server.remove().ticket.ended();
+    lane.startWaiting();
+
+    assertThat(server).hasSizeLessThan(20);
+  }
+
+  @Test
+  void answersThatAreFarApartSinceAllAreSlowAreNoPause() {
+    starve();
+    for (int round = 0; round < 30; round++) {
+      longestWaitNanos = 0;
+      while (!server.isEmpty() && env.nanos - server.element().admittedNanos >= 600 * MILLISECOND) {
+        end(server.remove());
+      }
+      lane.startWaiting();
+      if (round >= 10) {
+        assertThat(longestWaitNanos).isBetween(1L, TIMEOUT / 3);
+      }
+      run(600, 1, 0, 0);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(CallWindow.Cause.class)
+  void timeoutsDoNotMoveAWindowWhoseAnswersReportTheQueue(CallWindow.Cause cause) {
+    CallWindow window = new CallWindow();
+    window.limitTo(16, 0);
+    long allowedNanos = Tuning.QUEUE_NANOS + Tuning.LONE_QUEUE_NANOS / 4;
+    for (long nanos = 0; nanos < TIMEOUT; nanos += 100 * MILLISECOND) {
+      while (!window.isFull()) {
+        window.take(nanos);
+      }
+      window.keep(nanos);
+      window.answered(16, allowedNanos, allowedNanos, TIMEOUT, nanos);
+      window.timedOut(cause, nanos);
+    }
+    while (!window.isFull()) {
+      window.take(TIMEOUT);
+    }
+
+    assertThat(window.withinLimit()).isEqualTo(16);
   }
 
   private void catchUp() {

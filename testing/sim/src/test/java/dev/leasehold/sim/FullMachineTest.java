@@ -11,6 +11,7 @@ import dev.leasehold.Codecs;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
 import dev.leasehold.internal.lease.DirectoryMessages.Guess;
+import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.sim.world.Cores;
 import dev.leasehold.sim.world.World;
 import java.util.Iterator;
@@ -163,8 +164,7 @@ class FullMachineTest {
   @Test
   void readsThatQueueAtTheStoreSendTheDirectoryNoQuestions() {
     Iterator<Integer> keys = coldKeys(3000);
-    Cores cores = new Cores(world, 16, 200 * MILLISECOND, 0);
-    cluster.servers.storeMachines.forEach(machine -> machine.runOn(cores, FOREVER));
+    giveTheStoreFewTurns();
     readColdKeys(keys, 500, 2);
 
     AtomicInteger guesses = count(Guess.class);
@@ -187,17 +187,51 @@ class FullMachineTest {
     assertThat(acquires).hasValueBetween(1, 2500 / 2);
   }
 
-  /** Each of its turns takes 200 ms, as if it had to wait that long for a core. */
+  @Test
+  void aKeyThatIsReadAgainIsTakenThoughTheStoreHasAQueue() {
+    coldKeys(100);
+    giveTheStoreFewTurns();
+    for (int round = 0; round < 2; round++) {
+      Iterator<Integer> keys = IntStream.range(0, 100).iterator();
+      offer(100, 1, () -> new Calls().add(tables.get(1).get("cold" + keys.next())));
+    }
+    world.runFor(3 * SECOND);
+
+    assertThat(IntStream.range(0, 100)).allMatch(key -> tables.get(1).get("cold" + key).isDone());
+  }
+
+  @Test
+  void aStoreWithAQueueIsNotAlsoAskedForReadsThatTheirOwnerAnswersSooner() {
+    Iterator<Integer> keys = coldKeys(1000);
+    Calls reads = new Calls();
+    offer(2, 3, () -> reads.add(tables.get(1).put("2/0", 1L)));
+    giveTheStoreFewTurns();
+    cluster.services.get(2).machine().runOn(new Cores(world, 4, 150 * MILLISECOND, 0), FOREVER);
+    offer(100, 3, () -> reads.add(tables.get(1).get("cold" + keys.next())));
+
+    AtomicInteger atStore = count(ReadKey.class);
+    CompletableFuture<?> read = tables.get(1).get("2/0");
+    world.runFor(SECOND);
+
+    assertThat(read).isCompleted();
+    assertThat(atStore).hasValue(0);
+  }
+
   @Test
   void aShardWithFewTurnsAnswersAllTheReadsOfEach() {
     Iterator<Integer> keys = coldKeys(15_000);
-    Cores cores = new Cores(world, 16, 200 * MILLISECOND, 0);
-    cluster.servers.storeMachines.forEach(machine -> machine.runOn(cores, FOREVER));
+    giveTheStoreFewTurns();
 
     Calls reads = readColdKeys(keys, 15_000, 1);
     world.runFor(3 * SECOND);
 
     assertThat(reads.answered).isEqualTo(15_000);
+  }
+
+  /** Each of its turns takes 200 ms, as if it had to wait that long for a core. */
+  private void giveTheStoreFewTurns() {
+    Cores cores = new Cores(world, 16, 200 * MILLISECOND, 0);
+    cluster.servers.storeMachines.forEach(machine -> machine.runOn(cores, FOREVER));
   }
 
   /** Stores keys that nobody owns, and returns their numbers. */

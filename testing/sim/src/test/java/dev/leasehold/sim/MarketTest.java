@@ -70,7 +70,10 @@ class MarketTest {
     assertThat(total(Stats::commits) - commits).isLessThan(tookNanos.size() / 5);
     assertThat(percentileMillis(50)).isLessThan(100);
     assertThat(ownersOf(IntStream.range(0, 10))).hasSize(1);
-    assertThat(ownersOf(IntStream.range(KEYS / 2, KEYS))).hasSize(members);
+    // A key that is on its way has no owner.
+    assertThat(ownersOf(IntStream.range(KEYS / 2, KEYS)))
+        .filteredOn(owner -> owner != null)
+        .hasSize(members);
   }
 
   @Test
