@@ -13,6 +13,7 @@ import java.util.Map;
  */
 final class Probes {
   private static final long NEVER = Long.MAX_VALUE;
+  private static final long PROMPT_NANOS = 20 * Timing.MILLISECOND_NANOS;
 
   private static final class Pace {
     final RoundTrip roundTrip = new RoundTrip();
@@ -52,7 +53,9 @@ final class Probes {
   void send(Address replica, long nowNanos) {
     Pace pace = paces.computeIfAbsent(replica, unused -> new Pace());
     pace.owedSinceNanos = Math.min(pace.owedSinceNanos, nowNanos);
-    long gapNanos = Math.min(nowNanos - pace.owedSinceNanos, longestGapNanos);
+    // One that was prompt until it fell silent is down or cut off, and probes cost it nothing.
+    boolean mayBeStarved = pace.roundTrip.patienceNanos() + env.queuedNanos() > PROMPT_NANOS;
+    long gapNanos = mayBeStarved ? Math.min(nowNanos - pace.owedSinceNanos, longestGapNanos) : 0;
     pace.nextNanos = nowNanos + Math.max(gapNanos, patienceNanos(pace));
     env.send(replica, new Probe(idAt(nowNanos), group));
   }
