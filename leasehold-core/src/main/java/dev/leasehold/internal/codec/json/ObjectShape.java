@@ -7,7 +7,6 @@ import com.fasterxml.jackson.core.type.WritableTypeId;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import dev.leasehold.Retired;
-import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Member;
@@ -18,7 +17,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -152,7 +150,7 @@ final class ObjectShape extends Shape {
       json.writeStartObject(value);
       for (Property property : properties) {
         json.writeFieldName(property.quoted);
-        property.writeValue(out, Structure.read(Objects.requireNonNull(property.field), value));
+        property.writeFieldOf(out, value);
       }
 
       json.writeEndObject();

@@ -138,7 +138,24 @@ final class Property extends Slot {
     }
   }
 
-  void writeValue(Encoding out, @Nullable Object value) throws IOException {
+  /** Writes what a holder has in {@link #field}. The usual numbers do without a box. */
+  void writeFieldOf(Encoding out, Object holder) throws IOException {
+    Field stored = Objects.requireNonNull(field);
+    boolean isPlain = shape instanceof ScalarShape && stored.getType() == type;
+    try {
+      if (isPlain && type == int.class) {
+        out.json.writeNumber(stored.getInt(holder));
+      } else if (isPlain && type == long.class) {
+        out.json.writeNumber(stored.getLong(holder));
+      } else {
+        writeValue(out, stored.get(holder));
+      }
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("The field was made accessible: " + stored, e);
+    }
+  }
+
+  private void writeValue(Encoding out, @Nullable Object value) throws IOException {
     // An object with an id is written whole where it comes first, so it cannot be moved.
     Node unset = out.view == null || out.binding.hasObjectIds ? null : missing.asInEntry(value);
     if (unset != null) {
