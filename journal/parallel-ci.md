@@ -58,6 +58,21 @@ Neither was done. Split it first if CI nears 20 minutes again.
 On two cores the lanes run in a row, so expect more than their sum, which is 69 minutes on four cores each. No whole run was made there.
 On two shared cores, and not as root, the build (2:44), the examples (3:49) and the lab (7:33) passed, and so did three small modules.
 
+## The simulation's heap
+
+Before 0.9.0, the simulation's test JVMs reached 12 to 17 GB, and `SlowStoreTest` and `SlowingStoreTest` each overflowed a heap of 4 GB.
+The product did not leak. The checker's search made all successors of each position at once, and each had a copy of 1,500 keys' states.
+[Its replacement](bugs/search-missed-an-order.md) had ended that by the release, but nobody had measured again.
+
+| Run, on two shared cores | Heap | Result |
+|---|---|---|
+| `SlowingStoreTest`, with the old search put back | 1 GB | Out of memory, with 160,298 positions and 965 MB of `int[]` |
+| Both tests, as they are | 1 GB | They pass. `SlowStoreTest` has at most 336 MB after a collection |
+| 128 seeds on 64 threads, as on a large machine | 2 GB | They pass, with at most 607 MB after a collection |
+| The `sim` lane | 2 GB | All 469 tests pass in 26:23. The JVM's resident memory peaks at 1.9 GiB |
+
+That module's test JVMs now get 2 GB. The other modules keep the JVM's default, and were not measured.
+
 ## What went wrong
 
 - **The first run started no test.** Surefire sets `JAVA_HOME` to the folder of the `java` that it is given, so the script that makes the network

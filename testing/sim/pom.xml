@@ -12,6 +12,11 @@
   <artifactId>leasehold-sim</artifactId>
   <description>A seeded simulation of a whole cluster. Not shipped.</description>
 
+  <properties>
+    <!-- With no limit, each test JVM may fill a quarter of the machine's memory with garbage. -->
+    <argLine>-Xmx2g</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.leasehold</groupId>
