@@ -2,16 +2,13 @@ package dev.leasehold.sim;
 
 import static dev.leasehold.sim.world.World.MILLISECOND;
 
-import dev.leasehold.CodecException;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Procedure;
 import dev.leasehold.RequestId;
-import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.RequestOutcome;
 import dev.leasehold.Security;
 import dev.leasehold.Stats;
 import dev.leasehold.TableKey;
-import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.feed.FeedCalls;
 import dev.leasehold.internal.lease.Lease;
@@ -35,13 +32,10 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -50,10 +44,7 @@ import org.jspecify.annotations.Nullable;
 /** One service process: a production member on two simulated threads, and its callers. */
 final class Service implements Observer {
 
-  /** A turn comes up to a millisecond after a pause has ended, and may leave mail for the next. */
-  private static final long SLACK_NANOS = 20 * MILLISECOND;
-
-  private static final String HUNG_FUNCTIONS = "hung functions";
+  static final String HUNG_FUNCTIONS = "hung functions";
 
   /** The lease keeper looks for a stuck function each time that it renews. */
   private static final long LONGEST_HOLD_NANOS =
@@ -66,7 +57,7 @@ final class Service implements Observer {
   private final Node keeper;
   private final Assembly assembly;
   private final boolean hasProcedures;
-  private final Set<Waiting> waiting = new LinkedHashSet<>();
+  private final OpenCalls waiting;
   private @Nullable Store store;
   private boolean admitted;
   private boolean closing;
@@ -83,6 +74,7 @@ final class Service implements Observer {
     this.cluster = cluster;
     this.world = cluster.world;
     this.machine = machine;
+    waiting = new OpenCalls(cluster, machine, this::disturbedUntil);
     hasProcedures = !oldBuild;
     machine.stallInClock(0, 0);
     machine.install(world.chance(cluster.oldReleases) ? Level.OLDEST : Level.CURRENT);
@@ -223,8 +215,7 @@ final class Service implements Observer {
     }
     long interrupted = engine.callingThread();
     world.trace(() -> "CALL " + request + " at " + machine + (id == null ? "" : " as " + id));
-    Waiting call = new Waiting(request, id, then);
-    waiting.add(call);
+    OpenCalls.Call call = waiting.add(request, id, then);
     engine.callFrom(thread);
     cluster.history.called(request, List.of(this, thread));
     try {
@@ -236,9 +227,7 @@ final class Service implements Observer {
     }
     engine.callFrom(interrupted);
     callingThreads.remove(thread);
-    if (waiting.contains(call)) {
-      call.watchDeadline();
-    }
+    call.watchDeadline();
   }
 
   /** Reads a key as mere load. It takes no request number, since high ones make bulky values. */
@@ -344,9 +333,7 @@ final class Service implements Observer {
       keeper.kill();
       count(leasehold().stats());
       cluster.count("throws", engine.mishaps().thrown() + keeper.mishaps().thrown());
-      List<Waiting> orphans = List.copyOf(waiting);
-      waiting.clear();
-      orphans.forEach(call -> world.after(0, () -> call.then.accept(null)));
+      waiting.abandon();
     }
   }
 
@@ -422,81 +409,5 @@ final class Service implements Observer {
             failure -> {
               throw world.fail("outcome", "a call at " + machine + " ended in " + failure);
             });
-  }
-
-  private final class Waiting {
-    final Request request;
-    final Availability availability;
-    final Consumer<@Nullable Answer> then;
-
-    private final boolean hasCallersId;
-
-    /** Whether it was told that a try with another time had run. */
-    private boolean reused;
-
-    Waiting(Request request, @Nullable RequestId id, Consumer<@Nullable Answer> then) {
-      this.hasCallersId = id != null && !id.generated();
-      this.request = request;
-      availability = new Availability(cluster, request);
-      this.then = then;
-    }
-
-    Answer answer(@Nullable String result, @Nullable Throwable failure) {
-      Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-      if (cause instanceof RequestIdReusedException e && cluster.mix.losesTimeOf(request)) {
-        reused = true;
-        return Answer.told(request, e.firstOutcome()).orElseThrow();
-      }
-      if (cause instanceof UpdateFailedException
-          && String.valueOf(cause.getMessage()).endsWith("does not return")
-          && cluster.counts.containsKey(HUNG_FUNCTIONS)) {
-        // The retry of a request whose function hangs fails without having seen its keys.
-        return Answer.told(request, RequestOutcome.FAILED).orElseThrow();
-      }
-      if (hasCallersId
-          && cause instanceof UpdateFailedException
-          && cause.getCause() instanceof CodecException) {
-        // A retry may still run, but no copy of this call may.
-        cluster.count("ids not used up", 1);
-        return new Answer(Answer.Outcome.NOT_APPLIED, cause.toString(), null);
-      }
-      return Answer.of(result, failure);
-    }
-
-    void end(Answer answer) {
-      if (waiting.remove(this)) {
-        world.trace(() -> "CALL " + request + " at " + machine + " ends: " + answer);
-        cluster.count("calls " + answer.outcome().name().toLowerCase(Locale.ROOT), 1);
-        availability.ended(answer);
-        if (answer.untold() && !reused && answer.outcome() == Answer.Outcome.APPLIED) {
-          cluster.history.requireCauseForNoResult(request);
-        }
-        cluster.history.answered(request, answer);
-        world.after(0, () -> then.accept(answer));
-      }
-    }
-
-    /** A process that is stopped cannot answer, and a suspended one does not count the time. */
-    void watchDeadline() {
-      long dueNanos = machine.peekNanos() + cluster.mix.timeoutNanos();
-      world.after(Timing.surelyAfter(cluster.mix.timeoutNanos()), () -> checkDeadline(dueNanos));
-    }
-
-    private void checkDeadline(long dueNanos) {
-      long leftNanos =
-          Math.max(dueNanos - machine.peekNanos(), disturbedUntil() - world.now()) + SLACK_NANOS;
-      if (waiting.contains(this)) {
-        world.require(
-            leftNanos > 0,
-            "deadline",
-            () -> request + " at " + machine + " has outlived its deadline");
-        world.after(leftNanos + MILLISECOND, () -> checkDeadline(dueNanos));
-      }
-    }
-
-    @Override
-    public String toString() {
-      return request.toString();
-    }
   }
 }
