@@ -39,7 +39,6 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -54,9 +53,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("NullAway") // Null stands for an absent value, and for the result of a void call.
 final class TableCalls<V> {
-  /** A write, and what tells it from another under its id. */
-  private record Request(Change change, Arguments arguments) {}
-
   final OwnedTable table;
   final Codec<V> codec;
 
@@ -119,69 +115,8 @@ final class TableCalls<V> {
     }
   }
 
-  /**
-   * Makes a request from what a caller has given. It may have run before this process outdated its
-   * type, so under an id that refusal waits until the owner has found no receipt.
-   */
-  private Request request(@Nullable RequestId id, Supplier<Request> making) {
-    return counting(
-        () -> {
-          try {
-            return making.get();
-          } catch (CodecException refusal) {
-            TableSchema schema = table.schema;
-            if (schema != null && OutdatedTypes.mayBeAny() && schema.mayBeBehind()) {
-              return ifCurrent(OutdatedTypes.excusing(Excuse.ALL, making));
-            } else if (id == null || !OutdatedTypes.mayBeAny()) {
-              throw refusal;
-            }
-            Request request = OutdatedTypes.excusing(Excuse.ALL, making);
-            Change meant = request.change;
-            Logic refusing =
-                cells -> {
-                  throw refusal;
-                };
-            return new Request(
-                Change.running(meant.keys(), codec, meant.stamp(), null, Value.ABSENT, refusing)
-                    .resulting(meant.ifApplied(), meant.ifRefused()),
-                request.arguments);
-          }
-        });
-  }
-
-  /** Leaves a refusal to the engine, which first reads the table's entry. */
-  private Request ifCurrent(Request request) {
-    Change meant = request.change;
-    Arguments arguments = request.arguments;
-    Logic code = meant.logic();
-    Logic checking =
-        cells -> {
-          cells.requireCurrent(0);
-          arguments.values().forEach(value -> encodeAgain(arguments.codec(), value));
-          if (code != null) {
-            return code.run(cells);
-          }
-          cells.put(0, meant.argument());
-          return Value.ABSENT;
-        };
-    return new Request(
-        new Change(
-            meant.keys(),
-            codec,
-            meant.stamp(),
-            null,
-            null,
-            meant.argument(),
-            checking,
-            meant.ifApplied(),
-            meant.ifRefused(),
-            meant.livesMillis(),
-            meant.cause()),
-        arguments);
-  }
-
-  private static <T> void encodeAgain(Codec<T> codec, Value value) {
-    var unused = Value.encode(codec, value.decode(codec));
+  private WriteRequest request(@Nullable RequestId id, Supplier<WriteRequest> making) {
+    return counting(() -> WriteRequest.make(table, codec, id, making));
   }
 
   Key key(String name) {
@@ -213,7 +148,7 @@ final class TableCalls<V> {
   PreparedCall<Value, Void> put(String name, V value, @Nullable RequestId id) {
     Key key = key(name);
     Objects.requireNonNull(value, "A value must not be null; delete removes a key");
-    Request put = request(id, () -> setting(key, Value.encode(codec, value), id));
+    WriteRequest put = request(id, () -> setting(key, Value.encode(codec, value), id));
     return write("put", "", put, unused -> null);
   }
 
@@ -223,7 +158,7 @@ final class TableCalls<V> {
   }
 
   /** The program may have decided on this from the part of a value that it was shown. */
-  private Request deleting(Key key, @Nullable RequestId id) {
+  private WriteRequest deleting(Key key, @Nullable RequestId id) {
     OutdatedTypes.requireNoneIn(codec);
     return setting(key, Value.ABSENT, id);
   }
@@ -248,15 +183,15 @@ final class TableCalls<V> {
     return write("put", "", request(id, () -> setting(key, value, id)), unused -> null);
   }
 
-  private Request setting(Key key, Value value, @Nullable RequestId id) {
+  private WriteRequest setting(Key key, Value value, @Nullable RequestId id) {
     Arguments arguments = new Arguments("=set", List.of(key), codec, List.of(value));
     Stamp stamp = gate.stamp(id, arguments);
     if (value.bytes() == null || (lifeMillis == 0 && !codec.keepsUnknownFields())) {
-      return new Request(Change.setting(key, codec, stamp, value), arguments);
+      return new WriteRequest(Change.setting(key, codec, stamp, value), arguments);
     }
     requireRoomForExpiry(value);
     Change put = running(key, stamp, table.puts().put, value, Puts.putting(value));
-    return new Request(put.resulting(Value.ABSENT, null).by(Cause.PUT), arguments);
+    return new WriteRequest(put.resulting(Value.ABSENT, null).by(Cause.PUT), arguments);
   }
 
   /** Refuses a value with no room for its time now. The time itself is set when the write runs. */
@@ -283,7 +218,7 @@ final class TableCalls<V> {
     return write(call, "", request(id, () -> swapping(key, expected, value, id)), Puts::wasSet);
   }
 
-  private Request swapping(
+  private WriteRequest swapping(
       Key key, @Nullable V expected, @Nullable V value, @Nullable RequestId id) {
     Value before = Value.encode(codec, expected);
     Value after = Value.encode(codec, value);
@@ -294,7 +229,8 @@ final class TableCalls<V> {
     Value pair = Puts.pair(before, Sameness.hasOrder(codec, expected), after);
     Puts puts = table.puts();
     Change change = running(key, stamp, puts.compareAndSet, pair, puts.comparing(pair));
-    return new Request(change.resulting(Puts.YES, Puts.NO).by(Cause.COMPARE_AND_SET), arguments);
+    return new WriteRequest(
+        change.resulting(Puts.YES, Puts.NO).by(Cause.COMPARE_AND_SET), arguments);
   }
 
   PreparedCall<Value, V> update(String name, UnaryOperator<V> update, @Nullable RequestId id) {
@@ -336,16 +272,16 @@ final class TableCalls<V> {
       A argument,
       @Nullable RequestId id) {
     Text.check("A procedure's name", procedure.name(), Limits.MAX_NAME_BYTES);
-    Request request = request(id, () -> calling(procedure, keys, tables, argument, id));
+    WriteRequest request = request(id, () -> calling(procedure, keys, tables, argument, id));
     return write(
         call,
         procedure.name(),
-        lives.isEmpty() ? request.change : request.change.living(lives),
-        request.arguments,
+        lives.isEmpty() ? request.change() : request.change().living(lives),
+        request.arguments(),
         result -> Results.decode(gate, keys, result, procedure.result()));
   }
 
-  private <A, R> Request calling(
+  private <A, R> WriteRequest calling(
       Procedure<A, R> procedure,
       List<Key> keys,
       WrittenTables tables,
@@ -362,7 +298,7 @@ final class TableCalls<V> {
         gate.settings.procedures().contains(procedure)
             ? Logic.ofRegistered(procedure, encoded)
             : Logic.of(procedure, encoded);
-    return new Request(
+    return new WriteRequest(
         Change.running(keys, codec, stamp, signature, encoded, tables.settingNoHeldField(logic))
             .by(Cause.calling(Signature.of(procedure, Terms.NONE), encoded)),
         arguments);
@@ -376,7 +312,7 @@ final class TableCalls<V> {
         limit,
         true,
         holdsBack,
-        item -> new Scanned<>(item.name(), item.row().value(), this));
+        item -> new ScannedItem<>(item.name(), item.row().value(), this));
   }
 
   PreparedCall<Scan.Page, Page<String>> keys(String prefix, @Nullable String after, int limit) {
@@ -407,42 +343,6 @@ final class TableCalls<V> {
         page -> new Page<>(page.items().stream().map(shown).toList(), page.next()));
   }
 
-  /** Holds bytes until it is asked, so that one bad value spoils no page. */
-  private static final class Scanned<V> implements Page.Item<V> {
-    private final String key;
-    private final byte[] bytes;
-    private final TableCalls<V> calls;
-
-    Scanned(String key, byte[] bytes, TableCalls<V> calls) {
-      this.key = key;
-      this.bytes = bytes;
-      this.calls = calls;
-    }
-
-    @Override
-    public String key() {
-      return key;
-    }
-
-    @Override
-    public V value() {
-      return calls.decode(key, Value.of(bytes));
-    }
-
-    @Override
-    public Optional<Instant> expiresAt() {
-      long millis = ExpiryHeader.millis(bytes);
-      return millis == ExpiryHeader.NEVER
-          ? Optional.empty()
-          : Optional.of(Instant.ofEpochMilli(millis));
-    }
-
-    @Override
-    public String toString() {
-      return key;
-    }
-  }
-
   PreparedCall<Value, Void> place(String name, boolean here) {
     Key key = key(name);
     return new PreparedCall<>(
@@ -469,8 +369,8 @@ final class TableCalls<V> {
   }
 
   private <T> PreparedCall<Value, T> write(
-      String name, String procedure, Request request, Function<Value, T> decode) {
-    return write(name, procedure, request.change, request.arguments, decode);
+      String name, String procedure, WriteRequest request, Function<Value, T> decode) {
+    return write(name, procedure, request.change(), request.arguments(), decode);
   }
 
   private <T> PreparedCall<Value, T> write(

@@ -132,7 +132,7 @@ public record Change(
   }
 
   /** Returns this change, as one whose outcome alone tells its result. */
-  public Change resulting(Value applied, @Nullable Value refused) {
+  public Change resulting(@Nullable Value applied, @Nullable Value refused) {
     return new Change(
         keys,
         codec,
