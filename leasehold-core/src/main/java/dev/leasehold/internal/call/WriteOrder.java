@@ -116,6 +116,31 @@ final class WriteOrder implements Lines.Line {
         place.lane = place.earlier.lane != null ? place.earlier.lane : new Lane();
       }
     }
+    if (context.troubles.isStoreLate() && !needsShardThatIsDown(write)) {
+      makeWayFor(write);
+    }
+  }
+
+  /**
+   * Ends the unsent transactions just before a write that wait for a shard which it does not need.
+   * They would pass that shard's outage on to every key that they share with later writes. An
+   * election is over before the store counts as late, and so ends none.
+   */
+  private static void makeWayFor(WriteCall write) {
+    for (Place place : write.places) {
+      while (place.earlier != null
+          && place.earlier.isAt(Step.HELD)
+          && needsShardThatIsDown(write(place.earlier))) {
+        write.router.giveUp(
+            write(place.earlier),
+            "A shard that the transaction needs is not answering, and a later write of its thread waits for "
+                + place.key);
+      }
+    }
+  }
+
+  private static boolean needsShardThatIsDown(WriteCall write) {
+    return write.keys.stream().anyMatch(key -> write.router.flow.outageOf(key).isDown());
   }
 
   /**

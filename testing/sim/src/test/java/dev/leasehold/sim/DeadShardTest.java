@@ -3,6 +3,7 @@ package dev.leasehold.sim;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.AsyncTable;
 import dev.leasehold.Codecs;
@@ -128,6 +129,25 @@ class DeadShardTest {
 
     world.runFor(200 * MILLISECOND);
     assertThat(trade).isCompleted();
+  }
+
+  @Test
+  void aTradeThatWaitsForItMakesWayForItsThreadsNextWrite() {
+    own(healthy.get(0), SMALL);
+    own(dead.get(0), SMALL);
+    killShard();
+    for (String key : dead.subList(1, 3)) {
+      assertThat(ended(owner.put(key, SMALL))).isCompletedExceptionally();
+    }
+    CompletableFuture<?> trade = trade(dead.get(0), healthy.get(0));
+    world.runFor(100 * MILLISECOND);
+    assertThat(trade).isNotDone();
+
+    CompletableFuture<?> put = owner.put(healthy.get(0), SMALL);
+
+    world.runFor(100 * MILLISECOND);
+    assertThat(put).isCompleted();
+    assertThatThrownBy(trade::join).hasCauseInstanceOf(NotAppliedException.class);
   }
 
   @Test
