@@ -72,3 +72,9 @@ A mark that expires would rest on time. One floor for each home would refuse a h
 
 So it is not quite free: about 0.1 µs, where a real leader takes 4 µs for a commit. The likely cause is the further passes over a commit's writes; that was not profiled.
 No thread starts, and no byte is added to a message or the log.
+
+## Erasing a key's timers
+
+An erasure must find its key's names, and the write buffer knows no order. At first it asked the readers' thread and waited, so the whole shard stood behind any poll, which after a burst takes 0.5 s.
+A mark, as history has, would be a new stored form that every poll must check. A second sorted index would still have the shard wait for a sort.
+Now each buffer chains the places of its names by a hash of their key, at 8 B a name. The shard's thread walks one chain of each buffer and makes one seek in RocksDB, as it makes one look-up to set a timer.

@@ -108,6 +108,11 @@ public final class MemoryStorage implements Storage {
   }
 
   @Override
+  public List<byte[]> timerNames(byte[] names) {
+    return List.copyOf(records.subMap(names, TimerLayout.endOf(names)).keySet());
+  }
+
+  @Override
   public long bytesIn(byte[] from, byte[] to) {
     return entries(records.subMap(from, to))
         .mapToLong(e -> (long) e.key().length + e.value().length)

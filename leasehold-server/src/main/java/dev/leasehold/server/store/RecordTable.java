@@ -64,6 +64,10 @@ final class RecordTable {
     return new RecordTable(seed, size);
   }
 
+  int size() {
+    return size;
+  }
+
   boolean isEmpty() {
     return size == 0;
   }
@@ -283,7 +287,7 @@ final class RecordTable {
     slots = larger;
   }
 
-  private int hash(byte[] key) {
+  int hash(byte[] key) {
     return (int) hash(seed, key) | Integer.MIN_VALUE;
   }
 

@@ -301,6 +301,13 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
+  public List<byte[]> timerNames(byte[] names) {
+    return indexes.get(Index.TIMERS.ordinal()).timerNames(database, names).stream()
+        .filter(key -> get(key) != null)
+        .toList();
+  }
+
+  @Override
   public long bytesIn(byte[] from, byte[] to) {
     return database.bytesIn(new Database.Range(from, to));
   }

@@ -88,11 +88,8 @@ final class ShardTimers {
   }
 
   private void erase(Key key) {
-    // This waits for at most one batch of pages. Erasures are too rare to be worth a mark.
-    storage
-        .readSorted(Storage.Index.TIMERS, records -> TimerSearch.namesOf(key, records))
-        .join()
-        .forEach(name -> remove(key, name));
+    byte[] names = TimerLayout.namesOf(key);
+    storage.timerNames(names).forEach(nameKey -> remove(key, TimerLayout.nameIn(nameKey, names)));
   }
 
   private void remove(Key key, String name) {

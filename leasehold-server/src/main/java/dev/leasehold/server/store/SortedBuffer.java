@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * reads them.
  */
 final class SortedBuffer {
+  /** Only the role's thread uses it. */
+  final BufferedTimerNames timerNames;
+
   private final RecordTable table;
 
   private IntStream.Builder noted = IntStream.builder();
@@ -23,11 +26,17 @@ final class SortedBuffer {
 
   SortedBuffer(RecordTable table) {
     this.table = table;
+    this.timerNames = new BufferedTimerNames(table);
   }
 
   /** Writes a record to the buffer, on the role's thread. */
   void put(byte[] key, byte[] value) {
-    noted.add(table.putAnew(key, value));
+    int before = table.size();
+    int place = table.putAnew(key, value);
+    noted.add(place);
+    if (table.size() > before && TimerLayout.isName(key)) {
+      timerNames.add(key, place);
+    }
   }
 
   /** Returns the task by which the reading thread takes up all that has been put so far. */

@@ -4,6 +4,8 @@ import dev.leasehold.server.store.Storage.Entry;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -75,6 +77,22 @@ final class SortedReads {
             .whenComplete((found, failure) -> database.unpin(pinned));
     lastRead = result.handle((found, failure) -> true);
     return result;
+  }
+
+  /** Does as {@link Storage#timerNames}, but also returns some that have been deleted. */
+  Set<byte[]> timerNames(Database database, byte[] names) {
+    Set<byte[]> found = new TreeSet<>(Arrays::compareUnsigned);
+    // The buffers come first, as in a read.
+    buffers.forEach(buffer -> buffer.timerNames.forEach(names, found::add));
+    return database.scan(
+        new Database.Range(names, TimerLayout.endOf(names)),
+        null,
+        stored -> {
+          for (Entry entry = stored.get(); entry != null; entry = stored.get()) {
+            found.add(entry.key());
+          }
+          return found;
+        });
   }
 
   /** Returns when no read uses the database any more. */

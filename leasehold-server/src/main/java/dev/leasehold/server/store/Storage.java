@@ -82,6 +82,12 @@ public interface Storage extends AutoCloseable {
    */
   <T> CompletableFuture<T> readSorted(Index index, Function<Sorted, T> reader);
 
+  /**
+   * Returns the keys of the records that start with a {@link TimerLayout#namesOf}, in order. Like
+   * {@link #get}, it waits for no other thread.
+   */
+  List<byte[]> timerNames(byte[] names);
+
   /** Returns about how much room a range takes, without reading it. It may miss recent changes. */
   long bytesIn(byte[] from, byte[] to);
 

@@ -20,6 +20,9 @@ final class TimerLayout {
   /** The length of what all keys of a queue start with. */
   private static final int QUEUE_BYTES = 2;
 
+  /** Follows a prefix, and is above every name as it is written. */
+  private static final byte[] AFTER_ALL_NAMES = {-1, -1, -1, -1, -1};
+
   private TimerLayout() {}
 
   /** Which timer has a name, and where it is in the queues. */
@@ -50,6 +53,10 @@ final class TimerLayout {
     return Records.indexOf(recordKey) == Storage.Index.TIMERS;
   }
 
+  static boolean isName(byte[] recordKey) {
+    return recordKey[0] == Records.TIMER_NAMES[0];
+  }
+
   static boolean isQueued(byte[] recordKey) {
     return recordKey[0] == Records.TIMER_QUEUES[0];
   }
@@ -57,6 +64,20 @@ final class TimerLayout {
   /** Returns what the keys of a key's names start with. */
   static byte[] namesOf(Key key) {
     return Records.written(names(key));
+  }
+
+  /** Returns the {@link #namesOf} that a name's key starts with. */
+  static byte[] namesIn(byte[] nameKey) {
+    return namesOf(keyOf(nameKey));
+  }
+
+  /** Returns the end of the range that starts at a {@link #namesOf}. */
+  static byte[] endOf(byte[] names) {
+    return Records.written(Records.scratch().writeBytes(names).writeBytes(AFTER_ALL_NAMES));
+  }
+
+  static String nameIn(byte[] nameKey, byte[] names) {
+    return Wire.getString(new Buffer(nameKey).skipBytes(names.length));
   }
 
   static byte[] nameKey(Key key, String name) {

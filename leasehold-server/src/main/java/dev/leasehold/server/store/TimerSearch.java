@@ -1,7 +1,5 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Timer;
@@ -21,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class TimerSearch {
   /** How many timers of other ranges a page may pass over. */
   private static final int MOST_PASSED = 20_000;
-
-  /** Follows a prefix, and is above every name as it is written. */
-  private static final byte[] AFTER_ALL_NAMES = {-1, -1, -1, -1, -1};
 
   /** The gaps that it has found. */
   final Map<byte[], byte[]> gaps = new TreeMap<>(Arrays::compareUnsigned);
@@ -45,22 +40,15 @@ final class TimerSearch {
     this.limit = limit;
   }
 
-  /** Returns the names of all of a key's timers. */
-  static List<String> namesOf(Key key, Storage.Sorted records) {
-    List<String> names = new ArrayList<>();
-    byte[] prefix = TimerLayout.namesOf(key);
-    records.forEach(
-        prefix, joined(prefix, AFTER_ALL_NAMES), record -> names.add(nameIn(record, prefix)));
-    return names;
-  }
-
   TimerQuery.Page ofKey(TimerQuery.OfKey query) {
     byte[] prefix = TimerLayout.namesOf(query.key());
-    byte[] end = joined(prefix, AFTER_ALL_NAMES);
+    byte[] end = TimerLayout.endOf(prefix);
     unseen = startOf(query, prefix, prefix);
     if (TimerGaps.isBelow(unseen, end)) {
       records.forEach(
-          unseen, end, record -> takeNamed(query.key(), nameIn(record, prefix), record));
+          unseen,
+          end,
+          record -> takeNamed(query.key(), TimerLayout.nameIn(record.key(), prefix), record));
     }
     return page(prefix);
   }
@@ -149,10 +137,6 @@ final class TimerSearch {
     byte[] start = after == null ? first : joined(prefix, Arrays.copyOf(after, after.length + 1));
     // A cursor of the caller's own making may be too short to hold a time.
     return Arrays.copyOf(start, Math.max(start.length, first.length));
-  }
-
-  private static String nameIn(Entry record, byte[] prefix) {
-    return Wire.getString(new Buffer(record.key()).skipBytes(prefix.length));
   }
 
   private static byte[] joined(byte[] prefix, byte[] rest) {

@@ -99,6 +99,11 @@ final class WatchedStorage implements Storage {
   }
 
   @Override
+  public List<byte[]> timerNames(byte[] names) {
+    return storage.timerNames(names);
+  }
+
+  @Override
   public long bytesIn(byte[] from, byte[] to) {
     return storage.bytesIn(from, to);
   }
