@@ -45,6 +45,18 @@ A page is held back for 50 ms, as a scan's is. Otherwise a handler could read a 
 
 An item's id has its time besides its version. After `trust-disk` versions come again, and a receiver would drop a new purchase as a repeat.
 
+## A handler that hangs
+
+It keeps its parts, and no design can do better without being told how long a handler may take. One that hangs and one that is loading a warehouse look the same until the second returns.
+
+| Option | Why not |
+|---|---|
+| Hand all parts on after some time | A slow batch is then handled twice at once, with no fault. If every handler is that slow, no cursor moves. If an item causes the hang, it stops each subscription in turn, and so all 16 parts |
+| Interrupt it, or start another thread | The same guess. A read of a socket ignores interrupts, and a second thread breaks "one call at a time" |
+| Hand on only the parts that are not in its batch | Safe, but under steady traffic a batch has pages of nearly all. Slow handlers would pass parts to and fro, and each time lose what they had read ahead |
+
+The service knows its own bound. `lag()` shows the wait, and `close()` hands the parts on whether or not the handler returns.
+
 ## A reader's first place
 
 A store reports a gap only after a cursor of its own. For a reader with none, the guess was that nothing can be missed until the feed's time has passed since its start.

@@ -80,7 +80,7 @@ Splitting each argument into one share for each key would have made that atomic,
 | A restore can be checked for expiry at its caller | Real processes: the retry of an applied one was refused | The owner checks, after the receipts |
 | Asking the store first changes nothing | Real processes: on PostgreSQL it raised the format, and so shut 0.8.0 out | Only a real setting does |
 | The reader's clock is enough against a slow store | Real processes: not once the time has been lengthened | A change of the time also moves the history's start |
-| A commit's budget can go by the new value's size | Real processes: 19 to 34% of 1,000 deletes of 400 KB ended as unknown | The old value counts too. None then failed in the embedded cluster; the first run was not repeated |
+| A commit's budget can go by the new value's size | Real processes: 19 to 34% of 1,000 deletes of 400 KB ended as unknown | The old value counts too. None then failed in the embedded cluster. Repeated for 0.9.1 on three cores of a busy machine, where 400 MB take longer than the timeout: at the owner 8 ended as unknown, against 12 of as many puts. Through another member 244, 209, 42 and 0 did, and a count after the last three found none of those applied. By the code, a write that waits at its owner is sent again, and is in doubt from then on, with or without history |
 | The search for arguments can start anew for each 128 | Real processes: 15 s for 100,000 transactions, and over 100 s for 400,000 | It goes on from the last. That was not timed |
 
 ## What it costs
