@@ -22,8 +22,7 @@ Only a change by a borrower or an earlier owner reaches the store's check. A run
 
 At the sender's key, each run would be a transaction that borrows the sender, so a guild would be lent a thousand times. A relay between shards needs about four rounds to be safe against late copies.
 So the sender's commit files it at the receiver's shard, with no lock. Running is then a write of one key, and erasing the receiver removes it.
-The price is that the sender needs that shard. While it is down, a timer that sends there also delays its key's other timers. That is open.
-The owner could turn such a write away while it knows the shard to be down. A commit that was sent just before would still hold its key, so a whole fix must also take that back. Neither is built.
+The price is that the sender needs that shard. So a timer that sends there [waits for its answer first](bugs/send-to-down-shard.md).
 
 ## Who looks
 
@@ -37,6 +36,9 @@ That the cluster has timers is logged. Kept only in the leader's memory, it woul
 A restored store has a new coordinator, so members also ask the store once as they join. Offers list commands and tables, so "nobody has registered it" is the coordinator's answer, and needs no search.
 
 Failing timers have a queue of their own, so that no pass over due ones steps through them.
+
+While only members without commands lived, nobody looked, and no metric moved. They could be runners, but would postpone each timer by up to 5 minutes, which it would still wait
+once the game was back. A gauge at the shards would leave PostgreSQL out. So each such member reads the head of both queues every 5 s, and only reports it.
 
 ## Pace
 

@@ -25,7 +25,8 @@ package dev.leasehold;
  * @param historyBytes about how many bytes those held
  * @param timersRun timers that this process has started, and that have returned or refused
  * @param timersFailed tries of timers that have failed, and will be repeated
- * @param timersLateMillis how overdue the earliest timer is that this process has yet to finish
+ * @param timersLateMillis how overdue the earliest timer is that this process has yet to finish, or
+ *     the cluster's earliest if this process runs none
  * @param feedBytes about how many bytes this process has committed to {@linkplain Feed feeds}
  * @param feedHandled items that this process's handlers have finished
  * @param feedFailed calls in which one of those handlers threw

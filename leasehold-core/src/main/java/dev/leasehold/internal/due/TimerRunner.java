@@ -40,6 +40,7 @@ public final class TimerRunner extends Timer {
   private final TimerPermit permit;
   private final TimerWrites writes;
   private final Delegates delegates;
+  private final OverdueGauge gauge;
   private final List<Integer> commands;
   private final List<Call> probes = new ArrayList<>();
   private final Map<DueLane.Range, DueLane> lanes = new LinkedHashMap<>();
@@ -56,6 +57,7 @@ public final class TimerRunner extends Timer {
     permit = router.host.timers.permit;
     writes = new TimerWrites(context, router);
     delegates = new Delegates(context, writes);
+    gauge = new OverdueGauge(context);
     commands =
         context.settings.procedures().stream()
             .filter(Command.class::isInstance)
@@ -100,12 +102,14 @@ public final class TimerRunner extends Timer {
     }
     context.timers.cancel(this);
     permit.reset();
+    gauge.setOn(false);
     hold(0);
   }
 
   /** Starts to offer, if it is time to. */
   public void reconsider() {
     boolean offers = permit.hasTimersToOffer() || (permit.isLogged() && !commands.isEmpty());
+    gauge.setOn(!offers && permit.isLogged() && context.store().keepsTimers());
     if (offers && context.joined() && offer == null && !isSet()) {
       context.timers.set(this, context.now());
     }

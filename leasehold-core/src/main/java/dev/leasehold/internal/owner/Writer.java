@@ -59,6 +59,7 @@ final class Writer {
   private final Meetings meetings;
   private final Recorder recorder;
   private final TimerChanges timers;
+  private final Receivers receivers;
 
   Writer(
       Context context,
@@ -85,6 +86,7 @@ final class Writer {
     this.turnGuard = turnGuard;
     this.repeats = repeats;
     this.meetings = meetings;
+    receivers = new Receivers(context, jobs);
   }
 
   /** Whether a job may start in a turn that a caller's thread takes, which it must not hold up. */
@@ -381,6 +383,12 @@ final class Writer {
       Result refusal = timers.permit.refusalOf(effect.intents());
       if (refusal != null) {
         jobs.answer(job, refusal);
+        return;
+      }
+      if (stamp.timer() != null && !receivers.admit(job, effect.intents())) {
+        if (!job.isAnswered()) {
+          job.ranAside(List.of(drafts.get(0).value), effect);
+        }
         return;
       }
       timers.add(stamp.timer(), effect, i -> drafts.get(i).openTimers());

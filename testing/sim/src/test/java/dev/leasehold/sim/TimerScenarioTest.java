@@ -12,7 +12,9 @@ import dev.leasehold.Transfer;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.sim.game.TimerRules;
+import dev.leasehold.sim.world.Machine;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -120,6 +122,57 @@ class TimerScenarioTest extends Stage {
     world.runFor(2 * SECOND);
     finished(table(b).apply("c0", rules.one, "set:p:n:0")).join();
     assertThat(world.runUntil(() -> runsCommitted() == 1, 2 * SECOND)).isTrue();
+  }
+
+  @Test
+  void aTimerThatSendsToADownShardLetsItsKeysWritesAndTimersGoOn() {
+    String id = TimerRules.SENDS_ON;
+    String receiver = TimerRules.KEYS.get(id.hashCode() % TimerRules.KEYS.size());
+    int down = new Key(TimerRules.TABLE, receiver).slot(2);
+    String sender =
+        MANY_KEYS.stream()
+            .filter(key -> new Key(TimerRules.TABLE, key).slot(2) != down)
+            .findFirst()
+            .orElseThrow();
+    finished(table(a).prefer(sender)).join();
+    finished(table(a).apply(sender, rules.one, "set:" + id + ":pay:1000")).join();
+    List<Machine> store = cluster.servers.storeMachines;
+    List<Machine> dead = store.subList(down * store.size() / 2, (down + 1) * store.size() / 2);
+    List<Machine> rest = new ArrayList<>(cluster.machines());
+    rest.removeAll(dead);
+    cluster.network.separate(dead, rest, 40 * SECOND);
+    world.runFor(1500 * MILLISECOND);
+    CompletableFuture<Void> write = table(b).apply(sender, rules.one, "cancel:x:none");
+    world.runFor(500 * MILLISECOND);
+    assertThat(write).isCompleted();
+    world.runFor(2 * SECOND);
+
+    for (int i = 0; i < 60; i++) {
+      var unused = table(b).apply(sender, rules.one, "set:p" + i + ":local:0");
+      world.runFor(500 * MILLISECOND);
+      assertThat(runsCommitted()).isEqualTo(i + 1);
+    }
+
+    world.runFor(60 * SECOND);
+    assertThat(finished(table(b).get(receiver)).join()).isEqualTo("ran:p" + id);
+  }
+
+  @Test
+  void membersWithNoCommandsShowHowOverdueTimersAreAndPostponeNone() {
+    setMany(a, 2000);
+    for (Service service : List.of(a, b, c)) {
+      service.crash();
+      cluster.replace(service, true);
+    }
+    Service watcher = cluster.services.get(0);
+    world.runFor(32 * SECOND);
+    assertThat(watcher.leasehold().stats().timersLateMillis()).isBetween(24_000L, 31_000L);
+
+    cluster.services.get(1).crash();
+    TimerRules.open(cluster.replace(cluster.services.get(1), false).leasehold());
+    assertThat(world.runUntil(() -> runsCommitted() == MANY_KEYS.size(), 4 * SECOND)).isTrue();
+    world.runFor(6 * SECOND);
+    assertThat(watcher.leasehold().stats().timersLateMillis()).isZero();
   }
 
   private void setMany(Service through, int millis) {
