@@ -22,3 +22,5 @@ The horizon is now the latest date among the dropped records, so a reader compar
 The price: a step in the log every 10 s while history is kept, and a restored backup keeps its records for the rest of their time, however old it is. Once a record
 that is dated next year has been dropped, its shard's horizon is next year. I tried on paper to lower that by later records' dates, and by the reader's clock less the counted age.
 Each gives a wrong value when the clock is slow at the time of the read, so the horizon stays.
+Nor can `at` pass the horizon for a key that has a kept record from before the time asked for. After a move such a record can be left over behind a gap, which its checksum misses if the value came back.
+That would turn an error into a wrong value.
