@@ -4,6 +4,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Daemons;
 import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.value.Effect;
+import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
@@ -134,7 +135,10 @@ public final class SideThread {
     return leftBehind.bars(invocation) && !hasLeftBehind(invocation);
   }
 
-  /** A failure is the request's outcome for good, so a run that may only be slow causes none. */
+  /**
+   * A failure is the request's outcome for good, so a run that may only be slow causes none. Nor
+   * does a put, which has no function of its caller's to blame.
+   */
   private boolean mustWait(Run run) {
     if (large.runs(run.invocation) || small.runs(run.invocation)) {
       return true;
@@ -143,6 +147,7 @@ public final class SideThread {
     return earlier == null
         ? leftBehind.bars(run.invocation)
         : !run.failsIfHung
+            || run.invocation.function().equals(Logic.PUT)
             || !earlier.hangs()
             || earlier.seenNanos < Math.max(run.allowedNanos, earlier.run.allowedNanos);
   }

@@ -63,11 +63,13 @@ public final class Puts {
   }
 
   public static Logic putting(Value value) {
-    return cells -> {
-      cells.dropExpiry(0);
-      cells.put(0, value);
-      return Value.ABSENT;
-    };
+    return new Logic.Named(
+        Logic.PUT,
+        cells -> {
+          cells.dropExpiry(0);
+          cells.put(0, value);
+          return Value.ABSENT;
+        });
   }
 
   /** Returns the argument of a {@code compareAndSet}. See {@link Sameness#matches}. */

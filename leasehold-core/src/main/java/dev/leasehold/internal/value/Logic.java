@@ -9,6 +9,9 @@ import java.util.function.Consumer;
 /** The user's code for one write, with its argument bound. */
 @FunctionalInterface
 public interface Logic {
+  /** The {@link #function} of a {@code put}, which is the library's own. */
+  String PUT = "=put";
+
   /** Reads and changes the keys, and returns the encoded result. */
   Value run(ScratchCells cells);
 
@@ -17,7 +20,7 @@ public interface Logic {
     return getClass().getName();
   }
 
-  /** Logic that calls a function of the user's. */
+  /** Logic under its function's name. */
   record Named(String function, Logic logic) implements Logic {
     @Override
     public Value run(ScratchCells cells) {

@@ -3,6 +3,7 @@ package dev.leasehold.internal.member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
@@ -20,6 +21,7 @@ class SideThreadTest {
   private final Context context = env.newContext();
   private final SideThread sideThread = new SideThread(context);
   private final List<Integer> ended = new ArrayList<>();
+  private String function = "reward";
   private long allowedNanos;
   private int payments;
 
@@ -61,6 +63,20 @@ class SideThreadTest {
     late.run();
     runTasks();
     assertThat(copy).containsExactly(Receipt.Outcome.APPLIED);
+  }
+
+  @Test
+  void theRetryOfAStalledPutWaitsForIt() {
+    function = Puts.putting(Value.ABSENT).living(List.of(1L)).function();
+    Runnable late = startAndStall("ada");
+    passTime(Tuning.HUNG_NANOS + Timing.SECOND_NANOS);
+
+    List<Receipt.Outcome> retry = outcomeOn("ada");
+    assertThat(retry).isEmpty();
+
+    late.run();
+    runTasks();
+    assertThat(retry).containsExactly(Receipt.Outcome.APPLIED);
   }
 
   @ParameterizedTest
@@ -175,7 +191,7 @@ class SideThreadTest {
     sideThread.run(
         new SideThread.Run(
             new Invocation(
-                "reward",
+                function,
                 List.of(new Key("t", key)),
                 Value.ABSENT,
                 new RequestId("daily-reward", 0, 0, 1)),
