@@ -166,22 +166,7 @@ public final class Worker {
    */
   public long meetHosts(int meeting, int host, int hosts, Duration patience)
       throws InterruptedException {
-    long now = System.currentTimeMillis();
-    int firstKey = world.keys() + meeting * hosts;
-    backend.load(firstKey + host, new Value(new State(now, 0, 0), "")).join();
-    long latest = now;
-    for (int other = 0; other < hosts; ) {
-      Value arrival = backend.read(firstKey + other).exceptionally(failure -> null).join();
-      if (arrival != null) {
-        latest = Math.max(latest, arrival.state().balance());
-        other++;
-      } else if (System.currentTimeMillis() - now > patience.toMillis()) {
-        throw new IllegalStateException("Host " + other + " did not catch up in " + patience);
-      } else {
-        Thread.sleep(10 * POLL_MILLIS);
-      }
-    }
-    return latest;
+    return new Meeting(backend, world.keys() + meeting * hosts, hosts).attend(host, patience);
   }
 
   /** Makes room for the records of this member's share of that many operations. */

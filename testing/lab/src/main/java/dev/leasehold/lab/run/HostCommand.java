@@ -112,6 +112,8 @@ public final class HostCommand implements Callable<Integer> {
       }
       // Now, so that no host is late for the start.
       fleet.prepare((double) load.operations());
+      // The first meeting can take so long that a start which it set would have passed.
+      fleet.meetHosts(PATIENCE);
       long readyMillis = fleet.meetHosts(PATIENCE) + MARGIN_MILLIS + hosts * MILLIS_PER_HOST;
       // The traffic's seconds are then the wall clock's, at one of which others may kill servers.
       long beginMillis = (readyMillis / 1000 + 1) * 1000;
