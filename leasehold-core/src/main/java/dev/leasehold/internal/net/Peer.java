@@ -45,7 +45,14 @@ final class Peer {
     return link != null
         ? link.isSilent(nowNanos)
         : (failures > 0 && nowNanos - failedNanos < Silence.PATIENCE_NANOS)
-            || (dialling && nowNanos - dialledNanos >= Silence.PATIENCE_NANOS);
+            || (dialling && nowNanos - awaitedSinceNanos(nowNanos) >= Silence.PATIENCE_NANOS);
+  }
+
+  /** A new JVM's handshakes queue for seconds, and a detour would only add one to them. */
+  private long awaitedSinceNanos(long nowNanos) {
+    return opening == null || opening.connection.isClosed()
+        ? dialledNanos
+        : Math.max(dialledNanos, opening.connection.ownStepNanos(nowNanos));
   }
 
   long unsentBytes() {

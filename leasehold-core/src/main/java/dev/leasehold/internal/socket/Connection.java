@@ -218,6 +218,11 @@ public final class Connection implements Poller.Handler {
     return tls == null ? List.of() : tls.peerCertificates();
   }
 
+  /** Returns until when the handshake waited for a step of this end's, or the earliest time. */
+  public long ownStepNanos(long nowNanos) {
+    return tls == null ? Long.MIN_VALUE : tls.ownStepNanos(nowNanos);
+  }
+
   public long unsentBytes() {
     return unsentBytes;
   }

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.socket;
 
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.wire.Buffer;
 import java.io.EOFException;
@@ -36,6 +37,7 @@ final class Tls {
   private @Nullable Buffer encrypted;
   private @Nullable Buffer decrypted;
   private int recordBytes;
+  private long computedNanos = Long.MIN_VALUE;
   private boolean heard;
   private boolean established;
 
@@ -73,6 +75,10 @@ final class Tls {
       stage++;
       engine.beginHandshake();
     }
+  }
+
+  long ownStepNanos(long nowNanos) {
+    return computing ? nowNanos : computedNanos;
   }
 
   List<X509Certificate> peerCertificates() throws SSLPeerUnverifiedException {
@@ -172,6 +178,7 @@ final class Tls {
 
   private void resume() {
     computing = false;
+    computedNanos = Clock.SYSTEM.nanos();
     try {
       advance();
     } catch (IOException | RuntimeException | Error e) {

@@ -2,13 +2,18 @@ package dev.leasehold.internal.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Address;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +72,48 @@ class DetourTest {
     Station.Arrival answer = Station.next(caller.arrivals);
     assertThat(answer.from()).isEqualTo(listed);
     assertThat(answer.note().body()).isEqualTo(large);
+  }
+
+  @Test
+  void aHandshakeThatWaitsForTheCallersOwnStepOpensNoDetour() throws Exception {
+    CompletableFuture<Void> cpu = new CompletableFuture<>();
+    @SuppressWarnings("serial")
+    SecureRandom starved =
+        new SecureRandom() {
+          @Override
+          public void nextBytes(byte[] bytes) {
+            if (Thread.currentThread().getName().startsWith("leasehold-handshake")) {
+              cpu.join();
+            }
+            super.nextBytes(bytes);
+          }
+        };
+    SSLContext context = SSLContext.getInstance("TLSv1.3");
+    context.init(null, null, starved);
+    try (Station slow = new Station(Station.client().security(Security.of(context)));
+        ServerSocket relay = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      relay.setSoTimeout(50);
+      assertThat(dials(slow, relay, 30)).isFalse();
+      cpu.complete(null);
+      assertThat(dials(slow, relay, 1000)).isTrue();
+    } finally {
+      cpu.complete(null);
+    }
+  }
+
+  private boolean dials(Station from, ServerSocket relay, int tries) throws IOException {
+    Address via = new Address("127.0.0.1", relay.getLocalPort());
+    for (int i = 0; i < tries; i++) {
+      from.send(listed, new Note(0));
+      from.node.env().execute(() -> from.node.env().offerDetour(listed, via));
+      try {
+        relay.accept().close();
+        return true;
+      } catch (SocketTimeoutException notYet) {
+        // The next offer may be taken.
+      }
+    }
+    return false;
   }
 
   @Test
