@@ -64,6 +64,10 @@ public record GroupId(int code) {
     return code >= FIRST_SHARD && tier() == Tier.SHARDS;
   }
 
+  boolean isPartition() {
+    return code >= FIRST_SHARD && tier() == Tier.PARTITIONS;
+  }
+
   public boolean isNamed() {
     return code != UNNAMED.code;
   }

@@ -272,7 +272,8 @@ public final class ReplicaGroup {
     Request plain = call.request;
     LogMark seen = rpc.book.sightings().of(id);
     call.shown = seen;
-    rpc.env.send(to, seen == null ? plain : new Request(plain.call(), id, plain.body(), seen));
+    Request request = seen == null ? plain : new Request(plain.call(), id, plain.body(), seen);
+    rpc.send(to, request, call.kind == Kind.PARKED);
   }
 
   private static long backOff(long nanos, int tries) {

@@ -11,8 +11,10 @@ import dev.leasehold.internal.wire.Message;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -40,6 +42,7 @@ public final class Rpc implements Actor {
   boolean closed;
   long replyQueuedNanos;
   private final Set<Address> shunned = new LinkedHashSet<>();
+  private final Map<Address, Convoy> convoys = new HashMap<>();
   private @Nullable Lookout lookout;
   private List<Runnable> paused = new ArrayList<>();
   private final PriorityQueue<Later> later =
@@ -141,6 +144,10 @@ public final class Rpc implements Actor {
     if (closed || !(message instanceof Answer answer)) {
       return;
     }
+    Convoy convoy = convoys.get(from);
+    if (convoy != null) {
+      convoy.answered(answer.call());
+    }
     WaitingCall call = waiting.get(answer.call());
     if (call != null) {
       call.group.answered(call, from, answer);
@@ -155,8 +162,21 @@ public final class Rpc implements Actor {
     }
   }
 
+  void send(Address to, Request request, boolean parked) {
+    boolean yields = leastWindow < Window.MOST;
+    if (yields && request.group().isPartition()) {
+      convoys.computeIfAbsent(to, replica -> new Convoy(this, replica)).send(request, parked);
+    } else {
+      env.send(to, request);
+    }
+  }
+
   @Override
   public void disconnected(Address peer) {
+    Convoy convoy = convoys.remove(peer);
+    if (convoy != null) {
+      convoy.abandon();
+    }
     for (ReplicaGroup group : groups) {
       group.disconnected(peer);
     }

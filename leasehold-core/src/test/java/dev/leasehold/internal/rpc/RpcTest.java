@@ -535,6 +535,34 @@ class RpcTest implements Env, Clock {
   }
 
   @Test
+  void requestsToAPartitionSharePacketsWhileItsRoundTripsAreSlow() {
+    rpc = Rpc.yielding(this, new AddressBook());
+    group = rpc.group(GroupId.partition(0), List.copyOf(replicas.keySet()));
+    assertThat(packetsOfACallEachMillisecond(1000)).isGreaterThan(990);
+
+    a.replyMillis = 100;
+    packetsOfACallEachMillisecond(2000);
+    assertThat(packetsOfACallEachMillisecond(1000)).isBetween(3, 6);
+
+    a.replyMillis = 0;
+    packetsOfACallEachMillisecond(12_000);
+    assertThat(packetsOfACallEachMillisecond(1000)).isGreaterThan(990);
+    run(10);
+    assertThat(replies).isEqualTo(17_000);
+  }
+
+  private int packetsOfACallEachMillisecond(int calls) {
+    int packets = 0;
+    for (int i = 0; i < calls; i++) {
+      int before = a.requests;
+      call();
+      run(1);
+      packets += a.requests > before ? 1 : 0;
+    }
+    return packets;
+  }
+
+  @Test
   void aReplyToAnEarlierProcessEndsNoCall() {
     a.frozen = true;
     call();
