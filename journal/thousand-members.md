@@ -9,3 +9,50 @@ One machine cannot answer. On 32 cores 1,000 members carry 40,000 calls a second
 
 The size comes from the run of 0.7.2 at half the rate in plaintext, in which the members used 129 cores and the store's 96 were 90% busy. Twice that, with TLS, must fit in two of the three zones:
 75 machines of 8 cores for members, 36 for the store and 3 for the coordinator. The split check has only run on one machine, so nine machines of 2 cores try the scripts first.
+
+## The first answers, with 0.9.0
+
+There were 36 shards of three replicas, one in each zone, and 8 GiB of heap for each coordinator. The network was tunnelled through one thread on each machine, which was full at about 35,000 packets sent a second.
+Other tenants took up to 4 of a machine's 8 cores. Each run is single.
+
+| Run | Outcome |
+|---|---|
+| As shipped | It never began. The lab's hosts meet through a write that was not retried, and on 30 of 75 it timed out while the new JVMs shook hands |
+| As shipped, with that mended; 12 directory partitions | **A collapse 10 s into the ramp, at about 300,000 calls a second, that never ended.** Over 80% of writes failed. Reads went on from the store, at the full 1.7 million a second |
+| `--tuned`, so keys are placed beforehand; 3 partitions | 1,986,000 calls a second were answered, and 0.7% failed, two thirds of them on the three hosts with the least CPU. The median write took 38 ms. No lease was lost, and 200 million operations had no violation |
+| The floor, tuned, in plaintext, on the same machines | 1,972,000 a second, and 1.4% failed. The median write took 22 ms |
+
+So this network cannot show a p99 of 10 and 25 ms at that rate: the floor, which has no leases, epochs or TLS, fails more calls than we do. Members used 259 cores, and the floor's 100.
+The split check took 12 s to exchange and read back, and under a minute in all.
+
+### What gave way: the coordinators' links
+
+None of the four that the question names. Every first touch sends the directory a small request: a `Look` for a write, an `Acquire` behind a read, a `Guess` if the store is slow. A member at 200 calls a second with 12 partitions puts each in a packet of its own.
+The three coordinators went from 4,000 packets a second each to 35,000 within 10 s, with 5,000 to 9,000 retransmissions, while their twelve directory threads used one core between them. No server saw a queue, so no answer reported one, and no window narrowed.
+
+Raft's packets were dropped with the rest. The lease group was in its 23rd term after three minutes, and every lease had been lost. Silent links were dialled again, at 400 to 1,200 TLS handshakes a second on each coordinator.
+A member's heap then held 1,900 keys being taken and 4,000 waiting requests, and about 400 owned keys of its 20,000. Since no key stayed owned, every write went on asking the directory, and the load never fell.
+
+The tuned run's loading shows that bytes and cores were no limit. It placed 20 million keys in 65 s, with 10,000 packets a second on each coordinator, since each member asks for 64 keys at once.
+
+Two changes follow from this:
+
+- **`Convoy`.** A member times one request at a time to each replica of the directory. While those take 80 ms or more, its requests leave together, with a gap that doubles up to 320 ms. The round trip is a fact that covers the network's queue, which no server can report.
+- **A dial is not out of reach while its handshake waits for its own end.** A new member with 36 shards queues its handshakes for seconds. It took that for a cut link, and dialled each leader again through a follower.
+
+### Four violations that were none
+
+The collapsed run's check, of 645 million operations, reported four stale reads, which missed by 0.8 to 1.6 ms beyond the 2.7 ms allowed for the clocks. All were in the last minute.
+The lab measures each host's clock before the load and after it, and these hosts had given up before the second measurement. The next run, on the same machines, measured them again:
+
+| Host | Its call | Behind host 0 before the load | 552 s later |
+|---|---|---|---|
+| 58, 45, 63, 72 | The one that seemed to end first | 11.5, 5.0, 7.3, 22.1 ms | 32.2, 26.5, 27.6, 43.9 ms |
+| 60, 7 | The read | -0.9, 0.0 ms | -0.8, -2.1 ms |
+
+The first four lost 38 µs a second, so by then their calls were recorded about 10 ms too early, and each pair really overlapped. `lab merge` now says so when a host has not finished.
+
+## The second question, written before the run
+
+With those two changes and the paced probes, does the fleet get through the ramp as shipped, and then through the loss of a zone? And if so, is it those, or the three partitions in place of twelve?
+The collapse needs a thousand senders and a link with a limit on packets, which one machine's loopback lacks. The cold JVMs filled their 75 machines, so the size stays.

@@ -126,6 +126,11 @@ public final class MergeCommand implements Callable<Integer> {
     double allowanceMillis = HostResult.clocks(results, Map.of()).skew().toNanos() / 1e6;
     System.out.printf(
         "After their correction, clocks were allowed to differ by %.2f ms.%n", allowanceMillis);
+    if (spans.size() < results.size()) {
+      System.out.println(
+          "A host that did not finish measured its clock only before the load. Its drift since then"
+              + " can make calls that overlapped look out of order.");
+    }
     System.out.println(findings.report());
     Map<String, Object> fields = new LinkedHashMap<>(figures.map(Figures::fields).orElse(Map.of()));
     fields.put("clock_allowance_ms", allowanceMillis);
