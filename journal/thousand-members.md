@@ -19,7 +19,7 @@ Other tenants took up to 4 of a machine's 8 cores. Each run is single.
 |---|---|
 | As shipped | It never began. The lab's hosts meet through a write that was not retried, and on 30 of 75 it timed out while the new JVMs shook hands |
 | As shipped, with that mended; 12 directory partitions | **A collapse 10 s into the ramp, at about 300,000 calls a second, that never ended.** Over 80% of writes failed. Reads went on from the store, at the full 1.7 million a second |
-| `--tuned`, so keys are placed beforehand; 3 partitions | 1,986,000 calls a second were answered, and 0.7% failed, two thirds of them on the three hosts with the least CPU. The median write took 38 ms. No lease was lost, and 200 million operations had no violation |
+| `--tuned`, so keys are placed beforehand; 3 partitions | 1,986,000 calls a second were answered, and 0.7% failed, two thirds of them on three hosts that had lost about half of their cores. The median write took 38 ms. No lease was lost, and 200 million operations had no violation |
 | The floor, tuned, in plaintext, on the same machines | 1,972,000 a second, and 1.4% failed. The median write took 22 ms |
 
 So this network cannot show a p99 of 10 and 25 ms at that rate: the floor, which has no leases, epochs or TLS, fails more calls than we do. Members used 259 cores, and the floor's 100.
@@ -42,7 +42,7 @@ Two changes follow from this:
 
 ### Four violations that were none
 
-The collapsed run's check, of 645 million operations, reported four stale reads, which missed by 0.8 to 1.6 ms beyond the 2.7 ms allowed for the clocks. All were in the last minute.
+The collapsed run's check, of 645 million operations, reported four stale reads, which missed by 0.8 to 1.6 ms beyond the 2.7 ms allowed for the clocks. All were in the last minute of the load.
 The lab measures each host's clock before the load and after it, and these hosts had given up before the second measurement. The next run, on the same machines, measured them again:
 
 | Host | Its call | Behind host 0 before the load | 552 s later |
@@ -56,3 +56,29 @@ The first four lost 38 µs a second, so by then their calls were recorded about 
 
 With those two changes and the paced probes, does the fleet get through the ramp as shipped, and then through the loss of a zone? And if so, is it those, or the three partitions in place of twelve?
 The collapse needs a thousand senders and a link with a limit on packets, which one machine's loopback lacks. The cold JVMs filled their 75 machines, so the size stays.
+
+## The second answers
+
+These ran one after another on one new set of machines, as shipped. "New" is 0.9.0 with those two changes and the first three commits of the work on [the cold fleet](cold-fleet-traced.md). The first row is the earlier run, on other machines.
+
+| Build | Partitions | Calls that failed in the ramp's first 55 s | Writes answered a second, at its end | Coordinators |
+|---|---|---|---|---|
+| 0.9.0 | 12 | 11.7% | 52,000 of about 255,000 | No leader, and every lease lost |
+| New | 12 | 2.1% | 210,000 | Elections up to the 10th term, and links still nearly full |
+| 0.9.0 | 3 | **0.34%** | 243,000 | No election. The tunnel's thread was 91% busy |
+| New | 3 | 1.0% | 244,000 | No election. That thread was about 60% busy |
+
+**So the number of partitions mattered more than the changes did.** Twelve was our guess, made to give the directory threads. But a member's packets grow with the partitions, and three threads were enough.
+With three, 0.9.0 failed a third as many calls as the new build. These are single runs on machines whose stolen CPU varied, but the gaps do add up to 320 ms to a first write, so the cost may be real.
+We keep `Convoy`, since it turns an outage with no end into a slow start. It was not measured apart from the other changes. The two middle runs were stopped after the ramp, and not checked.
+
+The last row went on, for 130 s of warm-up, 72 steady seconds and the loss of a zone. [The manual](../docs/scale.md#1000-members-and-2-million-calls-a-second) has its figures.
+
+### What limits it
+
+- **Steady calls.** In the earlier runs' logs, the keys that were named most often in timeouts were the hottest, in their order. The hottest key's 27,000 calls a second come on top of the 22,000 packets that its machine already sends. Other tenants also took up to 5 of a shard's machine's 8 cores. Neither was isolated.
+- **The zone's loss.** The lab asks for all 6.7 million orphaned keys within a second, on top of the load. Each needs a read, a grant, a claim and a write. The tuned run placed 310,000 keys a second with nothing else to do, so the floor on these machines is over 20 s, and 10 s would take more than twice the directory.
+  One of the two coordinators that were left had up to 2.0 cores of directory threads busy. The survivors' machines were full: 2.2 cores compiling, 1.6 collecting and up to 1.0 shaking hands, against 0.9 to 1.1 for fourteen engines.
+  Other keys' calls failed too, since the orphans' calls take the same `maxInFlight`.
+
+Left to try: six coordinators with six partitions; a run in which only the orphans that the load touches are asked for (`--reconnecting`); one connection from a member to each coordinator for all of its partitions; and gaps that begin only when a round trip is slow and the server reports no queue.

@@ -1,12 +1,10 @@
 package dev.leasehold.lab.member;
 
 import dev.leasehold.lab.history.Recorder;
-import dev.leasehold.lab.history.State;
 import dev.leasehold.lab.history.TenureRecorder;
 import dev.leasehold.lab.load.Backend;
 import dev.leasehold.lab.load.Retrying;
 import dev.leasehold.lab.load.Traffic;
-import dev.leasehold.lab.load.Value;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.load.Write;
 import dev.leasehold.lab.measure.Meter;
