@@ -14,3 +14,4 @@ The 250 ms decide only the order. A host that was passed over and then calls its
 So a slow true primary loses to a quick deposed one once, and not for ever. A session does not dial a host while its earlier dial hangs, except in such a search.
 
 `PrimaryTest` has the three cases. The first hung on the old code.
+In `SilentHostDelaysRetry` the next write took 6,182 ms before and 82 ms after, in one run each. Beside a deposed primary it still takes 1.8 to 2.0 s after a restart.
