@@ -57,8 +57,8 @@ Of 26 further pairs of builds, each in its own process, six were admitted and mi
 | A `@JsonIgnore` field behind a converting getter brought in whole constructors, so an added field was refused | Not if a method assigns the field |
 | `setTimeZone` at each use made a format a cache | Its pattern counts unless the code applies patterns |
 | An enum's constant behind an interface, and an enum's `Class` in a field | The constant counts as made, and the class as named |
-| A map of settings with the instance's name refuses a restart, as does an id that is only logged | Open in 0.9.0. See [below](#settings-that-the-code-does-not-need) |
-| One helper that fills a parameter hides every collection that is passed on | Open in 0.9.0. See [below](#091-comparing-what-the-code-does) |
+| A map of settings with the instance's name refuses a restart, as does an id that is only logged | Open. It needs to know which entries reach the output |
+| One helper that fills a parameter hides every collection that is passed on | Open. It needs to follow each parameter |
 
 ## Accepting a change
 
@@ -75,51 +75,32 @@ An object's class was at first in no digest, so `[Cents, Whole, Cents]` passed f
 `FormsTest` compiles pairs of builds that must be refused and pairs that must be admitted. Each refused one is also compiled into another package, which must change nothing.
 One sample of each sort of fact is fixed in `stored.txt`. It came out the same when compiled and run on JDK 17 and on 25, and with Jackson 2.16.
 
-## 0.9.1: comparing what the code does
+## Samples: built for 0.9.1, and taken out
 
-Two more testers found four more settings that the digest passed over: a list given to a helper, a format's locale, a list of classes and a `JsonNode`. What the digest does not understand passes, so a fifth was certain.
+Two more testers found four settings that the digest passed over: a list given to a helper, a format's locale, a list of classes and a `JsonNode`. What the digest does not understand passes, so a fifth was certain.
+We therefore compared what the code does. `table(...)` ran it on made-up values, and the entry kept a digest of each value and of its JSON. A build was refused if a known value had other JSON, or known JSON another value.
+[samples.patch](samples.patch) has the code, its reasoning, and the tester's programs.
 
-| Option | Verdict |
+It refused all four changes, and settings from files too. Of 122 builds, 120 went from 0.9.0 to it and back; 0.9.0 itself refuses the restart of the other two.
+With a held `HashMap` of 100,000 entries, `table(...)` took 1.8 s of CPU in place of 8.7 s, thanks to other changes in the patch. With a `ConcurrentHashMap` of that size it took 3.7 s in place of 0.01 s.
+
+The wrong guess was that converting code has no effects. Within 20 minutes a tester had these finds, each in two runs of two. The first four harm an unchanged build that keeps every rule of 0.9.0's manual, and no patch removes their cause.
+
+| Program | Find |
 |---|---|
-| Refuse a serializer that holds anything but a closed set of shapes | It locks out unchanged builds that 0.9.0 admitted, and sees no file or property |
-| A second, exact digest of all that it holds | It refuses the same build's restart once a registry has grown, or if a `JsonNode` names the instance |
-| Keep sample JSON in the entry, and have each build read it | It would cover ciphers. But samples made of held names would copy an application's data into the entry, and its code would run on the thread that merges entries |
-| **Keep digests of made-up values, each with a digest of its JSON** | Chosen (`Sampling`, `KeptSamples`) |
+| `SamplesOverwriteRegistry` | A private constructor registers its object. Made-up arguments replaced the real items in the whole process, and "sword for 500" read "xyz for 60000" |
+| `SamplesFixSettingTooEarly` | A converter fetches its setting at first use. That was now before the application had loaded it, so 7.000 read 70.00. Without a fallback, its class could never be initialised |
+| `SamplesExhaustHeap` | `new Board(width, height)` got up to 90,000 for each, and the JVM died in `table(...)` |
+| `KeptHashCodeRefusesRestart` | A value keeps a hash of an enum's constant, which differs in each JVM. Each restart was refused |
+| `SwappedFieldsWithSamplesGoUnnoticed` | The samples were among the aliases of the `FORM` line, which are taken for the field's names. Two fields with equal samples could swap their stored names |
+| `AcceptedChangeLocksOutEarlierBuild` | With over 512 samples, a rollback after `--accept` was refused |
+| `RenumberedCatalogueGoesUnnoticed` | Items of a static catalogue could swap their codes, as in 0.9.0 |
 
-The first three were rejected on paper. A build is refused if a known value has other JSON, or known JSON another value. Samples that only one build has contradict nothing, so a cache or a growing registry need not be told from a setting.
-`WorkingFields`, with its guess that a filled collection is a cache, could not be deleted: 0.9.0's digest must stay as it is for a build to go back. It no longer admits anything alone.
-
-- **Fixed values are not enough.** They never name a currency. So all that the code can reach supplies values (`KnownValues`). `SampleSearch` finds one value that can be stored, and varies each place in it.
-- **A catalogue's item has a price,** which may change while its id keeps its meaning. An object that two readings share counts only in the direction of writing, as does a subtype's name.
-- **One sum for all samples beyond the entry's room** missed one changed unit among 2,000. The new unit was also a new sample amount, so the sums were of different values. Each place now has its own sum, and 128 more if it has many values.
-- **They are among the aliases of the `FORM` line.** 0.9.0 keeps those and shows none. It would list a new line as a field.
-
-The price: an application's code runs on made-up values at `table(...)`. And code that reads the same JSON as other values in each process, such as ids that it interns, is now refused until its field is in `@Retired`. Nothing tells that from a registry in another order, and the refusal is the safer mistake.
-
-Of the first builds of `FormsTest`'s cases, 120 of 122 went from 0.9.0 to this release and back, each step in a new JVM. The other two have the instance's name in their settings, and 0.9.0 refuses their restart by itself. JDK 25 refused none. Another zone and locale refused three, each for a fact that 0.9.0 has too.
-
-### Settings that the code does not need
-
-Letting equal samples excuse a changed digest would have ended the refused restart, but admitted any setting that no sample reaches. So `FieldUses` shows from the instructions that a field is only logged, or that only fixed keys are looked up in a map.
-A second digest leaves those out, and orders the classes in a set by their code, not their names. If it is known, the first may differ. An entry that only 0.9.0 has written lacks it, so such a build needs one last `--accept`.
-
-### Time
-
-Each field examined its handlers up to six times, and each time took four digests of the whole graph. Now each handler is examined once for all fields, the graph is put in order only where it leads to objects, and like fields share their samples.
-
-| A serializer and a deserializer hold | 0.9.0 | Now |
-|---|---|---|
-| A `HashMap` of 100,000 entries, for one field | 8.7 s | 1.8 s |
-| The same, for ten fields | 82 s | 1.1 s, in a warm JVM |
-| An array of a million numbers | 16 s | 3.3 s |
-| A `ConcurrentHashMap` of 100,000 entries | 0.01 s, unchecked | 3.7 s |
-
-These are the thread's CPU times, in single runs on a busy machine.
+The patch also ended the refused restart of a serializer that holds the instance's name (`FieldUses`). That part kept its digest among the aliases too, and went with the rest.
 
 ## What is left
 
-- [What an earlier release never recorded](bugs/unrecorded-by-earlier-release.md). That includes samples, in the deploy that upgrades from 0.9.0.
-- A setting that changes after `table(...)`, or only for values that are not among the samples. Whether two programs agree on all values cannot be decided, and a file's keys cannot be listed.
-- Outside settings of code that encrypts or writes another text each time. Sample JSON in the entry could show them.
-- A class behind the code that gains a field in the same deploy: its values are then all new. Samples for each of its fields could show that.
+- [What an earlier release never recorded](bugs/unrecorded-by-earlier-release.md).
+- A setting that the application's code fetches from outside as it runs. A unit from a file and a cipher's key from a file are the same code, and the key must be free to change.
+- An implementation that neither the writing nor the reading code makes or holds, and a `toString` that only the JDK calls.
 - A change in the meaning of a plain number, which is in no class that the codec sees.

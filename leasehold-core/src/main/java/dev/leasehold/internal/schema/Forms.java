@@ -3,7 +3,6 @@ package dev.leasehold.internal.schema;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.json.Form;
-import dev.leasehold.internal.codec.json.Sample;
 import dev.leasehold.internal.schema.Line.Step;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,40 +26,20 @@ public final class Forms {
   /** The fact about a part whose removal has been accepted. */
   private static final String GONE = "gone";
 
-  /** Starts an alias that is one of a form's {@link Form#needs}, and no name of its field. */
-  private static final String NEEDS = "needs ";
-
   private static final int CHANGES_NAMED = 5;
-  private static final int SAMPLES_KEPT = 512;
-  private static final int FEW_SAMPLES_KEPT = 48;
-
-  /** An entry is one value, so once its samples take this much, each further form keeps few. */
-  private static final int MANY_SAMPLE_BYTES = 512 << 10;
 
   private final Set<String> changes = new TreeSet<>();
 
-  /** Each changed fact in full, with its path. Release 0.9.0 made its codes of these. */
+  /** Each changed fact in full, with its path. */
   private final Set<String> changedFacts = new TreeSet<>();
-
-  /** The same without needless settings, so that one code serves all processes of a build. */
-  private final Set<String> changedNeeds = new TreeSet<>();
-
-  private int sampleBytes;
 
   Forms() {}
 
   static Line lineOf(String name, Form form) {
     Set<String> facts = new HashSet<>();
     form.facts().forEach((part, fact) -> facts.add(part + IS + fact));
-    Set<String> aliases = new HashSet<>(KeptSamples.aliasesOf(form.samples()));
-    if (!form.source().isEmpty()) {
-      aliases.add(form.source());
-    }
-    form.needs().entrySet().stream()
-        .map(need -> need.getKey() + IS + need.getValue())
-        .filter(need -> !facts.contains(need))
-        .forEach(need -> aliases.add(NEEDS + need));
-    return new Line(Step.FORM, name, SchemaEntry.NOTHING, facts, aliases, null, Set.of());
+    Set<String> source = form.source().isEmpty() ? Set.of() : Set.of(form.source());
+    return new Line(Step.FORM, name, SchemaEntry.NOTHING, facts, source, null, Set.of());
   }
 
   static boolean isPlain(Line form) {
@@ -81,29 +60,22 @@ public final class Forms {
   /** Returns a build's line with all that earlier builds have had there, and notes what differs. */
   Line merge(List<Line> earlier, Line own, String path, boolean isMeant) {
     Set<String> facts = new HashSet<>();
-    Set<String> aliases = new TreeSet<>();
+    Set<String> sources = new HashSet<>(own.aliases());
     earlier.forEach(line -> facts.addAll(line.kinds()));
-    earlier.forEach(line -> aliases.addAll(line.aliases()));
-    Set<String> added = new HashSet<>(own.kinds());
+    earlier.forEach(line -> sources.addAll(line.aliases()));
     Map<String, Set<String>> known = byPart(facts);
     Map<String, Set<String>> mine = byPart(own.kinds());
     List<String> lacked =
         known.keySet().stream()
             .filter(part -> !mine.containsKey(part) && !facts.contains(part + IS + GONE))
             .toList();
-    int changesBefore = changes.size();
     mine.forEach(
         (part, one) -> {
           String fact = String.join("", one);
           Set<String> before = known.get(part);
           String change = null;
           if (before != null && !before.contains(fact)) {
-            String need = needOf(own, part, fact);
-            if (facts.contains(need) || aliases.contains(NEEDS + need)) {
-              added.remove(part + IS + fact); // Each process may have another.
-            } else {
-              change = difference(path + part, fact, before);
-            }
+            change = difference(path + part, fact, before);
           } else if (before == null && !lacked.isEmpty()) {
             // It may be the same part under a new name, and with another meaning.
             lacked.forEach(gone -> facts.add(gone + IS + GONE));
@@ -112,42 +84,10 @@ public final class Forms {
           if (change != null && !isMeant) {
             changes.add(change);
             changedFacts.add(path + part + IS + fact);
-            changedNeeds.add(path + needOf(own, part, fact));
           }
         });
-    facts.addAll(added);
-    KeptSamples samples = new KeptSamples(aliases);
-    List<Sample> contrary =
-        samples.add(
-            new KeptSamples(own.aliases()),
-            sampleBytes < MANY_SAMPLE_BYTES ? SAMPLES_KEPT : FEW_SAMPLES_KEPT);
-    if (!contrary.isEmpty() && !isMeant) {
-      if (changes.size() == changesBefore) {
-        // The others may come from a cache, and so differ between this build's processes.
-        Sample first = contrary.get(0);
-        String fact = path + IS + List.of(first.value(), first.identity(), first.json());
-        changedFacts.add(fact);
-        changedNeeds.add(fact);
-      }
-      changes.add(
-          path
-              + " is written or read differently by this build than by an earlier one, so its code or a setting of that code has changed");
-    }
-    aliases.addAll(own.aliases());
-    aliases.removeIf(KeptSamples::isOne);
-    for (String packed : samples.toAliases()) {
-      aliases.add(packed);
-      sampleBytes += packed.length();
-    }
-    return new Line(Step.FORM, own.name(), SchemaEntry.NOTHING, facts, aliases, null, Set.of());
-  }
-
-  private static String needOf(Line form, String part, String fact) {
-    return form.aliases().stream()
-        .filter(alias -> alias.startsWith(NEEDS + part + IS))
-        .map(alias -> alias.substring(NEEDS.length()))
-        .findAny()
-        .orElse(part + IS + fact);
+    facts.addAll(own.kinds());
+    return new Line(Step.FORM, own.name(), SchemaEntry.NOTHING, facts, sources, null, Set.of());
   }
 
   /** Notes a field of the class that is stored under the name which another has had. */
@@ -161,7 +101,6 @@ public final class Forms {
                 .formatted(path, String.join("", own.aliases()), other.name());
         changes.add(change);
         changedFacts.add(change);
-        changedNeeds.add(change);
       }
     }
   }
@@ -187,20 +126,14 @@ public final class Forms {
     return parts;
   }
 
-  private static String codeOf(Set<String> changed) {
-    return "%016x".formatted(Digest.ofText(String.join("\n", changed)));
-  }
-
   /**
    * Ends the comparison.
    *
    * @throws CodecException if there are differences, unless just these have been accepted
    */
   void requireAccepted(SchemaEntry entry) {
-    String code = codeOf(changedNeeds);
-    if (!changes.isEmpty()
-        && Stream.of(code, codeOf(changedFacts))
-            .allMatch(each -> entry.find(SchemaEntry.TOP, Step.ACCEPTED, each) == null)) {
+    String code = "%016x".formatted(Digest.ofText(String.join("\n", changedFacts)));
+    if (!changes.isEmpty() && entry.find(SchemaEntry.TOP, Step.ACCEPTED, code) == null) {
       throw EntryMerge.refusal(
           "%s%s. So stored values may read in another sense. Undo that, or give the field a new"
               + " name. If every stored value keeps its meaning, run: leasehold schema TABLE --accept %s",

@@ -54,25 +54,7 @@ class FormsTest {
       import java.time.*;
       import java.time.format.*;
       import java.util.*;
-      import java.util.concurrent.*;
-      import java.util.concurrent.atomic.*;
-      import java.util.function.*;
       public interface Build {
-        interface Text<T> {
-          String write(T value);
-          T read(String text);
-          static <T> SimpleModule module(Class<T> type, Text<T> text) {
-            return new SimpleModule().addSerializer(type, new JsonSerializer<T>() {
-              public void serialize(T v, JsonGenerator g, SerializerProvider p) throws IOException {
-                g.writeString(text.write(v));
-              }
-            }).addDeserializer(type, new JsonDeserializer<T>() {
-              public T deserialize(JsonParser p, DeserializationContext c) throws IOException {
-                return text.read(p.getText());
-              }
-            });
-          }
-        }
         class Passing extends JsonSerializer<Object> {
           public void serialize(Object o, JsonGenerator g, SerializerProvider p) throws IOException {
             p.defaultSerializeValue(o, g);
@@ -168,16 +150,6 @@ class FormsTest {
                 .filter(each -> each.line().step() == Line.Step.FORM)
                 .flatMap(each -> each.line().kinds().stream().map(fact -> each.path() + fact))
                 .sorted())
-        .containsExactlyElementsOf(parts.get(1).getPayload().lines().toList());
-  }
-
-  /** The facts are those of 0.9.0. Other samples would be compared with none that are stored. */
-  @Test
-  void soDoThoseAboutHeldSettingsAndTheSamples() throws Exception {
-    List<Named<String>> parts = casesIn("held.txt").toList();
-    builds.open(compile(parts.get(0).getPayload()));
-    Line form = builds.entry.find(1, Line.Step.FORM, "gold");
-    assertThat(Stream.concat(form.kinds().stream(), form.aliases().stream()).sorted())
         .containsExactlyElementsOf(parts.get(1).getPayload().lines().toList());
   }
 

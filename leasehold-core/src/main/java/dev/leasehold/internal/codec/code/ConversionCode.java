@@ -1,14 +1,12 @@
 package dev.leasehold.internal.codec.code;
 
 import dev.leasehold.internal.codec.Digest;
-import dev.leasehold.internal.codec.PerClass;
 import dev.leasehold.internal.codec.code.ClassFiles.Body;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -71,16 +69,6 @@ public final class ConversionCode {
   private static final Pattern TAKES_ELEMENTS =
       Pattern.compile("Ljava/\\w+/\\w*(Iterable|Collection|Set|Map);.*\\)");
 
-  private static final Pattern CLOCK =
-      Pattern.compile("now|currentTimeMillis|nanoTime|millis|instant");
-
-  private static final PerClass<Boolean> IS_LIBRARY =
-      new PerClass<>(
-          type ->
-              KnownCalls.covers(type)
-                  || isFramework(type)
-                  || BYSTANDERS.matcher(type.getName()).lookingAt());
-
   private final ClassFiles files;
   private final Map<Body, Integer> entered = new HashMap<>();
 
@@ -99,18 +87,7 @@ public final class ConversionCode {
 
   private final WorkingFields working;
 
-  private final Set<Object> constants = new LinkedHashSet<>();
-
-  private @Nullable Object handler;
   private List<Object> held = List.of();
-  private Set<Object> digestedContainers = Set.of();
-
-  /** Whether it is examined for {@link #digestOfNeeds}. */
-  private boolean takesOnlyNeeds;
-
-  private ConversionCode needs = this;
-  private boolean ranksClasses;
-  private boolean readsClock;
   private int depth;
   private long digest;
   private boolean usesMapper;
@@ -147,27 +124,7 @@ public final class ConversionCode {
   /** Takes a serializer, which may be given any object that the code which reads has made. */
   public static ConversionCode ofHandler(
       ClassFiles files, Object handler, List<ConversionCode> reading) {
-    ConversionCode code = examine(files, handler, reading, false);
-    FieldUses uses = new FieldUses(code.entered.keySet());
-    if (code.ranksClasses
-        || reading.stream().anyMatch(each -> each.ranksClasses)
-        || code.fields.stream()
-            .anyMatch(each -> uses.isOnlyLogged(each) || uses.keysOf(each) != null)) {
-      try {
-        code.needs =
-            examine(files, handler, reading.stream().map(each -> each.needs).toList(), true);
-      } catch (RuntimeException mapTakesNoSuchKey) {
-        // Then all of its settings count.
-      }
-    }
-    return code;
-  }
-
-  private static ConversionCode examine(
-      ClassFiles files, Object handler, List<ConversionCode> reading, boolean takesOnlyNeeds) {
     ConversionCode code = new ConversionCode(files);
-    code.takesOnlyNeeds = takesOnlyNeeds;
-    code.handler = handler;
     reading.forEach(each -> code.made.addAll(each.made));
     Class<?> type = handler instanceof Class<?> named ? named : handler.getClass();
     code.receivers.add(type);
@@ -200,29 +157,6 @@ public final class ConversionCode {
     return behind.digest();
   }
 
-  /** Returns the texts, numbers, classes and other objects that it names or can reach now. */
-  public List<Object> knownValues() {
-    ConversionCode wider = new ConversionCode(files);
-    wider.virtualCalls.addAll(virtualCalls);
-    wider.fields.addAll(fields);
-    wider.initialised.addAll(fields);
-    List<Object> values = List.of();
-    try {
-      int known;
-      do {
-        known = wider.fields.size();
-        values = KnownValues.behind(handler, wider.fields, digestedContainers);
-        values.forEach(wider::hold);
-        wider.followIndirect();
-      } while (wider.fields.size() > known);
-    } catch (RuntimeException | LinkageError cannotBeExamined) {
-      // It holds an object whose class needs a library that this program lacks.
-    }
-    return Stream.<Collection<?>>of(values, constants, classes, wider.constants, wider.classes)
-        .<Object>flatMap(Collection::stream)
-        .toList();
-  }
-
   /** Whether it puts something into a field's collection or array as it runs. */
   public boolean fills(Field field) {
     return working.isFilled(field);
@@ -235,41 +169,23 @@ public final class ConversionCode {
     do {
       followIndirect();
       known = made.size();
-      FieldUses uses = takesOnlyNeeds ? new FieldUses(entered.keySet()) : null;
-      found =
-          new HeldSettings(fields, working, seesOrder, uses, new SettingGraph(this::rankOf))
-              .survey(holder);
-      found.objects().forEach(this::hold);
+      found = HeldSettings.in(holder, fields, working, seesOrder);
+      for (Object each : found.objects()) {
+        Class<?> type = each.getClass();
+        if (each instanceof Class<?> named) {
+          classes.add(named);
+        } else if (!isLibrary(type)
+            && !receivers.contains(type)
+            && made.add(type)
+            && type.isHidden()) {
+          enterLambda(each);
+        }
+      }
     } while (made.size() > known);
     held = found.objects().stream().filter(each -> !(each instanceof Class)).toList();
-    ranksClasses = found.ranksClasses();
-    digestedContainers = found.containers();
-    long settings = found.digest().getAsLong();
-    if (settings != 0 && !encrypts) { // A cipher's key may be rotated.
-      add("settings " + settings);
+    if (found.digest() != 0 && !encrypts) { // A cipher's key may be rotated.
+      add("settings " + found.digest());
     }
-  }
-
-  private void hold(Object object) {
-    Class<?> type = object.getClass();
-    if (object instanceof Class<?> named) {
-      classes.add(named);
-    } else if (!isLibrary(type) && !receivers.contains(type) && made.add(type) && type.isHidden()) {
-      enterLambda(object);
-    }
-  }
-
-  /** Entries of 0.9.0 have held classes in an order that their names give. */
-  private long rankOf(Class<?> type) {
-    if (!takesOnlyNeeds || isLibrary(type) || type.isHidden()) {
-      return Digest.ofText(type.getName().replaceAll("\\$\\$Lambda.*", ""));
-    }
-    ConversionCode alone = new ConversionCode(files);
-    withParents(type)
-        .filter(each -> !isLibrary(each))
-        .flatMap(each -> files.methodsOf(each).stream())
-        .forEach(alone::enter);
-    return alone.digest;
   }
 
   private void enterLambda(Object lambda) {
@@ -341,7 +257,9 @@ public final class ConversionCode {
 
   /** Whether a class is the JDK's, Jackson's or another whose code is not read. */
   public static boolean isLibrary(Class<?> type) {
-    return IS_LIBRARY.get(type);
+    return KnownCalls.covers(type)
+        || isFramework(type)
+        || BYSTANDERS.matcher(type.getName()).lookingAt();
   }
 
   private static boolean isFramework(Class<?> type) {
@@ -350,22 +268,6 @@ public final class ConversionCode {
 
   public String digest() {
     return "%016x".formatted(digest);
-  }
-
-  /**
-   * Returns a digest without the settings that the code only logs or never looks up, and in which
-   * no class's name decides an order.
-   */
-  public String digestOfNeeds() {
-    return needs.digest();
-  }
-
-  public boolean encrypts() {
-    return encrypts;
-  }
-
-  public boolean readsClock() {
-    return readsClock;
   }
 
   /** Whether it may hand an object to Jackson, or ask for one of the mapper's settings. */
@@ -407,7 +309,7 @@ public final class ConversionCode {
         .toList();
   }
 
-  static Stream<Class<?>> withParents(Class<?> type) {
+  private static Stream<Class<?>> withParents(Class<?> type) {
     return Stream.concat(
         Stream.of(type),
         Stream.concat(Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()))
@@ -482,7 +384,6 @@ public final class ConversionCode {
     } else if (constant instanceof Type type && type.getSort() == Type.OBJECT) {
       Stream.ofNullable(ClassFiles.load(user, type.getInternalName())).forEach(classes::add);
     } else if (constant instanceof String || constant instanceof Number) {
-      constants.add(constant);
       add(Objects.requireNonNull(SettingTexts.of(constant)));
     }
   }
@@ -525,7 +426,6 @@ public final class ConversionCode {
       add(isVirtual || owner.isEnum() ? name : declaring.getSimpleName() + name);
       usesPositions |= BY_POSITION.matcher(name).matches();
       seesOrder |= mayShowOrder(owner, name, descriptor, isVirtual);
-      readsClock |= CLOCK.matcher(name).matches();
       encrypts |= declaring.getName().startsWith("javax.crypto.");
       usesMapper |=
           isFramework(declaring)

@@ -1,7 +1,6 @@
 package dev.leasehold.internal.codec.code;
 
 import dev.leasehold.internal.codec.Digest;
-import dev.leasehold.internal.codec.PerClass;
 import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.code.SettingGraph.Node;
 import java.lang.reflect.Array;
@@ -13,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.Deque;
@@ -23,30 +21,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.Spliterator;
-import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a serializer holds at any depth, in the fields that its code reads and never changes. */
-public final class HeldSettings {
+final class HeldSettings {
   /**
    * The settings behind one object.
    *
    * @param objects those that have code or whose state cannot be read, and the classes of enums, in
    *     a steady order
-   * @param containers those whose elements are all in the digest
-   * @param ranksClasses whether that order may depend on the objects' classes
    */
-  record Found(
-      LongSupplier digest, List<Object> objects, Set<Object> containers, boolean ranksClasses) {}
+  record Found(long digest, List<Object> objects) {}
 
   /** These exist to be changed while a program runs. */
   private static final Pattern SHARED_STATE =
       Pattern.compile("java\\.util\\.(concurrent\\.|WeakHashMap|Collections\\$Synchronized)");
-
-  private static final PerClass<Boolean> IS_SHARED =
-      new PerClass<>(type -> SHARED_STATE.matcher(type.getName()).lookingAt());
 
   private final Set<Field> read;
   private final WorkingFields working;
@@ -54,33 +45,27 @@ public final class HeldSettings {
   /** Whether the code goes through any set or map. Otherwise it only looks things up. */
   private final boolean seesOrder;
 
-  /** If there is one, what it shows to be needless is left out. */
-  private final @Nullable FieldUses uses;
-
-  private final SettingGraph graph;
-  private final Set<Object> containers = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final SettingGraph graph = new SettingGraph();
   private final IdentityHashMap<Object, Node> nodes = new IdentityHashMap<>();
   private final Deque<Runnable> undescribed = new ArrayDeque<>();
 
-  HeldSettings(
-      Set<Field> read,
-      WorkingFields working,
-      boolean seesOrder,
-      @Nullable FieldUses uses,
-      SettingGraph graph) {
-    this.uses = uses;
-    this.graph = graph;
+  private HeldSettings(Set<Field> read, WorkingFields working, boolean seesOrder) {
     this.seesOrder = seesOrder;
     this.read = read;
     this.working = working;
   }
 
-  Found survey(@Nullable Object root) {
+  static Found in(
+      @Nullable Object value, Set<Field> read, WorkingFields working, boolean seesOrder) {
+    return new HeldSettings(read, working, seesOrder).survey(value);
+  }
+
+  private Found survey(@Nullable Object root) {
     nodeOf(root);
     while (!undescribed.isEmpty()) {
       undescribed.remove().run();
     }
-    return graph.sum(containers);
+    return graph.sum();
   }
 
   private Node nodeOf(@Nullable Object value) {
@@ -105,7 +90,7 @@ public final class HeldSettings {
     } else if (value instanceof ThreadLocal<?> local && local.get() instanceof Format format) {
       describe(format, node);
       return;
-    } else if (!IS_SHARED.get(type)) {
+    } else if (!SHARED_STATE.matcher(type.getName()).lookingAt()) {
       Collection<?> elements = elementsOf(value);
       if (elements != null) {
         Node content = graph.add();
@@ -113,9 +98,6 @@ public final class HeldSettings {
         content.isOrdered = countsInOrder(value);
         elements.forEach(each -> content.parts.add(nodeOf(each)));
         node.parts.add(content);
-        if (elements.size() > 2) { // That leaves out each entry of a map.
-          containers.add(value);
-        }
       }
     }
     if (!ConversionCode.isLibrary(type)) {
@@ -133,8 +115,7 @@ public final class HeldSettings {
         || (seesOrder && set.spliterator().hasCharacteristics(Spliterator.ORDERED));
   }
 
-  /** Returns null for what is no container. A map has a list for each key and its value. */
-  public static @Nullable Collection<?> elementsOf(Object value) {
+  private static @Nullable Collection<?> elementsOf(Object value) {
     if (value instanceof Map<?, ?> map) {
       return map.entrySet().stream().map(HeldSettings::elementsOf).toList();
     } else if (value instanceof Map.Entry<?, ?> entry) {
@@ -157,12 +138,9 @@ public final class HeldSettings {
     fields.sort(Comparator.comparing(Field::getName));
     for (Field field : fields) {
       Object held = Structure.read(field, holder);
-      if (uses != null && uses.isOnlyLogged(field)) {
-        continue;
-      }
       if (held != null && isSetting(field, held)) {
         parts.add(field.getName());
-        parts.add(neededOf(field, held));
+        parts.add(held);
       } else if (held instanceof SimpleDateFormat format
           && isReadAndKept(field)
           && !working.appliesPatterns()) {
@@ -170,16 +148,6 @@ public final class HeldSettings {
       }
     }
     return parts;
-  }
-
-  private Object neededOf(Field field, Object held) {
-    if (uses == null || !(held instanceof Map<?, ?> map) || IS_SHARED.get(held.getClass())) {
-      return held;
-    }
-    Set<String> keys = uses.keysOf(field);
-    return keys == null
-        ? held
-        : keys.stream().map(key -> Arrays.asList(key, map.containsKey(key), map.get(key))).toList();
   }
 
   private boolean isSetting(Field field, Object held) {

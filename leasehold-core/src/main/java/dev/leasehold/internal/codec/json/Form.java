@@ -1,6 +1,5 @@
 package dev.leasehold.internal.codec.json;
 
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -8,16 +7,13 @@ import java.util.Map;
  * the mapper's settings, the application's code, and the classes behind that code.
  *
  * @param facts by the part that each is about. The field itself is "", and always has one
- * @param needs the same facts, less the settings that cannot decide what is stored
- * @param samples what the build does with some values, those first that an entry should keep
  * @param source the field's name in the code, or "" if it is no field
  */
-public record Form(
-    Map<String, String> facts, Map<String, String> needs, List<Sample> samples, String source) {
+public record Form(Map<String, String> facts, String source) {
   /** The fact about anything that is stored as the library's own mapper stores its type. */
   public static final String PLAIN = "plain";
 
   static Form plain(String source) {
-    return new Form(Map.of("", PLAIN), Map.of("", PLAIN), List.of(), source);
+    return new Form(Map.of("", PLAIN), source);
   }
 }

@@ -36,7 +36,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -62,17 +61,12 @@ final class FormSurvey {
   private final ClassFiles files = new ClassFiles();
   private final Map<String, Set<String>> facts = new TreeMap<>();
   private final Set<Object> met = new HashSet<>();
-  private final Sampling sampling;
-
-  /** For each fact about code, the one that has only the settings which that code needs. */
-  private final Map<String, String> needs = new TreeMap<>();
 
   /** The outlines that the field leads to before any further field. */
   private final Set<Outline> outlined = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private FormSurvey(MapperBinding binding, Outline outline) {
     this.binding = binding;
-    sampling = new Sampling(binding);
     collect(outline);
     open("");
   }
@@ -80,18 +74,12 @@ final class FormSurvey {
   /** Takes a whole value or the values of a {@code JsonAnyGetter}. */
   static Form ofType(MapperBinding binding, JavaType type, Outline outline) {
     FormSurvey survey = new FormSurvey(binding, outline);
-    return survey.after(
-        () -> survey.type(type, Site.NONE, new At("", false, false)),
-        () -> survey.samplesOf(type),
-        "");
+    return survey.after(() -> survey.type(type, Site.NONE, new At("", false, false)), "");
   }
 
   static Form ofSubtype(MapperBinding binding, JavaType type, Outline outline) {
     FormSurvey survey = new FormSurvey(binding, outline);
-    return survey.after(
-        () -> survey.untyped(type, Site.NONE, new At("", false, false)),
-        () -> survey.samplesOf(type),
-        "");
+    return survey.after(() -> survey.untyped(type, Site.NONE, new At("", false, false)), "");
   }
 
   /** Takes a field, after the unwrapped ones that it stands in. */
@@ -111,30 +99,15 @@ final class FormSurvey {
             survey.property(each, new At("", false, false));
           }
         },
-        () -> path.isEmpty() ? List.of() : survey.sampling.ofField(path.get(path.size() - 1)),
         source);
   }
 
-  private List<Sample> samplesOf(JavaType type) {
-    boolean isWhole = type.equals(binding.whole.declared);
-    return sampling.ofType(
-        type, isWhole ? binding.root() : Conversions.of(binding, type, Site.NONE));
-  }
-
-  private Form after(MapperShapes.Later search, Supplier<List<Sample>> samples, String source) {
+  private Form after(MapperShapes.Later search, String source) {
     binding.alone(() -> attempt(search));
-    return new Form(texts(Map.of()), texts(needs), samples.get(), source);
-  }
-
-  private Map<String, String> texts(Map<String, String> replaced) {
     Map<String, String> texts = new TreeMap<>();
     facts.forEach(
-        (part, all) -> {
-          List<String> words =
-              all.stream().map(each -> replaced.getOrDefault(each, each)).sorted().toList();
-          texts.put(part, all.isEmpty() ? Form.PLAIN : String.join(", ", words));
-        });
-    return texts;
+        (part, all) -> texts.put(part, all.isEmpty() ? Form.PLAIN : String.join(", ", all)));
+    return new Form(texts, source);
   }
 
   private void attempt(MapperShapes.Later search) {
@@ -192,7 +165,7 @@ final class FormSurvey {
     Handlers handlers = Handlers.ofField(shapes(at), site);
     annotations(Handlers.annotationsOf(site), at);
     At below = handlers(handlers, type, site, at);
-    if (handlers.reachJackson(binding.handlerCodes)) {
+    if (handlers.reachJackson(files)) {
       type(type, site, below);
     }
   }
@@ -223,7 +196,6 @@ final class FormSurvey {
     }
     annotations(Declarations.on(config, type), at);
     if (!at.isHidden && outlined.stream().anyMatch(OneOfShape.class::isInstance)) {
-      sampling.leaveOut(type.getRawClass());
       return;
     }
     TypeIdResolver names = ids.getTypeIdResolver();
@@ -261,7 +233,7 @@ final class FormSurvey {
       annotations(Declarations.on(shapes.provider.getConfig(), type), at);
     }
     JsonSerializer<?> writer = shapes.serializerOf(type, site);
-    if (!handlers.reachJackson(binding.handlerCodes)) {
+    if (!handlers.reachJackson(files)) {
       return;
     } else if (raw.isEnum()) {
       EnumFacts.ofTexts(shapes.binding, type, site)
@@ -274,7 +246,7 @@ final class FormSurvey {
       object(type, site, bean, at);
     } else if (type.getContentType() == null || raw == byte[].class) {
       if (handlers.own().isEmpty()) {
-        leaf(type, LeafSamples.ofValue(shapes, type, site), at);
+        open(at.part).addAll(LeafSamples.ofValue(shapes, type, site));
       }
       for (JavaType parameter : type.getBindings().getTypeParameters()) {
         type(parameter, site, at);
@@ -290,23 +262,16 @@ final class FormSurvey {
     }
   }
 
-  private void leaf(JavaType type, List<String> format, At at) {
-    open(at.part).addAll(format);
-    if (!format.isEmpty() && LeafSamples.isTime(type.getRawClass())) {
-      sampling.addFormat();
-    }
-  }
-
   /** Notes the application's handlers of a type. Returns where that type stands behind them. */
   private At handlers(Handlers handlers, JavaType type, Site site, At at) throws IOException {
     List<ConversionCode> reading =
         handlers.own().stream()
             .filter(handlers.reading()::contains)
-            .map(binding.handlerCodes::of)
+            .map(handler -> ConversionCode.ofHandler(files, handler))
             .toList();
     for (Object handler : handlers.own()) {
       boolean writes = handlers.writing().contains(handler);
-      ConversionCode code = binding.handlerCodes.of(handler, writes ? reading : List.of());
+      ConversionCode code = ConversionCode.ofHandler(files, handler, writes ? reading : List.of());
       code(writes ? "serializer" : "deserializer", code, at);
       if (writes) {
         enums(code, List.of(type), at);
@@ -329,8 +294,6 @@ final class FormSurvey {
 
   private void code(String role, ConversionCode code, At at) {
     open(at.part).add(role + " " + code.digest());
-    needs.put(role + " " + code.digest(), role + " " + code.digestOfNeeds());
-    sampling.add(code);
     for (Object held : code.undescribed()) {
       if (held instanceof ObjectMapper own) {
         Declarations.settingsOf(own).forEach(each -> open(at.part).add("own mapper's " + each));
@@ -384,7 +347,7 @@ final class FormSurvey {
         text(type, "key's toString", at);
       }
     } else if (handlers.own().isEmpty()) {
-      leaf(type, LeafSamples.ofKey(shapes(at), type), at);
+      open(at.part).addAll(LeafSamples.ofKey(shapes(at), type));
     }
   }
 
@@ -438,7 +401,6 @@ final class FormSurvey {
       field(any.getType(), Handlers.siteOf(any), at.hidden(""));
     }
     if (hasLines) {
-      sampling.leaveOut(type.getRawClass());
       return;
     }
     MapperShapes aside = binding.aside().shapes;

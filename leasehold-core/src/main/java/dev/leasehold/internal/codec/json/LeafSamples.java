@@ -62,7 +62,7 @@ final class LeafSamples {
     return sampleOf(type, TIME);
   }
 
-  static @Nullable Object sampleOf(Class<?> type, ZonedDateTime time) {
+  private static @Nullable Object sampleOf(Class<?> type, ZonedDateTime time) {
     // Jackson prints a java.sql.Time in each JVM's own zone, and reads it there too.
     if (Date.class.isAssignableFrom(type) && !type.getName().equals("java.sql.Time")) {
       try {
@@ -210,10 +210,6 @@ final class LeafSamples {
 
   /** The names of months and zones, and the spaces around them, differ between JDKs. */
   private static String steady(String text, Object sample) {
-    return isTime(sample.getClass()) ? digitsOf(text) : text;
-  }
-
-  static String digitsOf(String text) {
-    return text.replaceAll("\\P{Nd}+", " ").trim();
+    return isTime(sample.getClass()) ? text.replaceAll("\\P{Nd}+", " ").trim() : text;
   }
 }

@@ -41,11 +41,6 @@ final class MapperBinding extends Binding {
   private final ObjectReader reader;
   private final ObjectWriter writer;
   final MapperShapes shapes;
-  final HandlerCodes handlerCodes = new HandlerCodes();
-
-  /** Fields of one type that have the same handlers share their samples. */
-  final Map<List<Object>, List<Sample>> samples = new ConcurrentHashMap<>();
-
   private final @Nullable ObjectMapper given;
   private @Nullable MapperBinding aside;
   private final Shape root;
