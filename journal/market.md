@@ -118,5 +118,41 @@ Two guesses were wrong or not enough:
 - That an owner lent keys to itself after 12 turns. It hardly did, and no limit on turns gave the same runs.
 - Letting a transaction vote to stay only once it had run. Too few ran for any key to have the busier company: with A, 16 to 68% at 40 ms.
 
-Still open: the keys gather only once calls fail, so a slow store costs a few seconds of timeouts. A member that wins a gathered key's majority vote takes it away until it is invited back.
+Still open: the keys gather only once calls fail, so a slow store costs a few seconds of timeouts.
 Under `NEVER_MOVE` the keys stay apart. Before these changes that answered 53 to 60% with the store 10 ms slower.
+
+## The small market again, for 0.9.1
+
+The share of calls answered in the same simulation: four seeds of 15 s, from scattered keys. "Mixed" adds a command and a read for each transfer.
+
+| `ALWAYS_MOVE` | Store 10 ms slower | 40 ms | Mixed, 40 ms |
+|---|---|---|---|
+| 0.9.0 | 18 to 20% | 2% | 4 to 5% |
+| Keys are invited, and stay once they have met | 20 to 24% | 2% | |
+| A transaction also moves no busy key | 100% | 88 to 92% | 5 to 6% |
+| **Nor does any call, while that key is lent or has jobs away** | 100% | 88 to 92% | 90 to 97% |
+
+Callers' ids were not the cause there: with the library's, 0.9.0 answered 25% at 10 ms. Each move sent all waiting calls round again.
+
+Under `ADAPTIVE`, each member sent its backlog in one burst once the keys had met, and so won a key's vote. A gathered key now leaves only for a majority that has lasted, and not if it is mostly a partner.
+At 150 ms that raised 50 to 85% to 82 to 88%. Counting a partner's transactions in the vote itself failed `MarketTest`, and was dropped.
+
+**`NEVER_MOVE` is not fixed.** A thread's transfers at different owners must commit one after another (P9). At 40 ms that allows about 39 calls a second, and 19 succeed when 250 are offered.
+[Ending a blocked transfer with a sixth of its time left](late-transactions-make-way.patch) restored 37. But timeouts are what gathers keys under `ADAPTIVE`, which fell to 24 to 52% at 150 ms, so it was rejected.
+
+## A market that is offered too much
+
+The simulation shows it once a message costs 50 µs of its member's one core: 8 members, 4,000 keys, single runs of 10 s. The table has transfers answered a second.
+
+| Offered | Zipf 1.5, before | After | Zipf 1.1, before | After |
+|---|---|---|---|---|
+| 6,000 | 6,000 | 6,000 | 2,900 | 2,700 |
+| 10,000 | 2,600 | 6,700 | 2,500 | 3,000 |
+| 20,000 | 1,900 | 5,800 | 3,100 | 3,100 |
+| 40,000 | 1,300 | 2,100 | 2,600 | 3,500 |
+
+An overrun owner's timers are late, so it took itself for a slow member and gave the market away. So did each next owner. A key in busy company now stays.
+"After" also has that day's changes to flow control. Alone, keeping gathered keys gave the 6,700.
+
+**That is one cause of several.** It never applied above 10,000 calls a second, so it does not explain the lab's figures above. Another is that writes wait at their caller behind their thread's earlier ones, where no window sees a queue,
+and reach the owner about to expire. [Counting that wait as a queue](blocked-time-as-queue.patch) raised Zipf 1.1 from 3,900 to 5,400 at 10,000 offered. It was left out, since it would again [take one key's wait for a queue](bugs/one-keys-wait-taken-for-a-queue.md).

@@ -156,3 +156,32 @@ The rule that sent a refused transaction to a key of its caller's is gone.
 Members still take turns at the lead, two commits each, so the key still moves to a member that has the procedure.
 Two things had rested on a commit for each. A repeat was answered from its receipt at once, which may now be in a batch that has not landed. And code that ran aside found its keys unchanged; now it runs aside only once.
 Both seeds pass with this member, which proves little, since any change moves a seed's course. So do 6,000 fresh ones in which half or all of the members lack the procedures, and most calls are transfers in three of five.
+
+## A lost request for a loan
+
+A request was never sent twice, since the first copy's loan would be dropped, and stall its key. So a lost one was awaited until the deadline.
+After a second a new request now goes out, and the first stays open. The first loan to come is used, and any other is given back. No message changed. `LostLoanTest` has the cases.
+
+## Two banks on a slow store
+
+With `maxInFlight` at 1,000 and a store of 600 ms, 60 to 63% of `TwoBanksTest`'s transfers were answered. The owner had room for twice its own limit in jobs, but four members each have that limit, and slow calls are sent again.
+It refused 132,000 forwards for 20,000 calls. That count is gone: jobs count by their bytes, with 512 for each. 99 to 100% are answered.
+
+## A dead lender holds up a thread
+
+A transfer with a dead member's key waits for that lease to end, since the member might still show the old value. P9 puts its thread's later writes to its other key behind it.
+So either those wait, or the transfer fails though it would have succeeded. A lender that has only paused for 300 ms looks the same, so they wait.
+In the simulation, with 16 members of one thread and 3,000 writes a second like `trades`, one member was killed. In the worst second, 9 to 14% of the writes that needed none of its keys took over 200 ms. One failed in three runs.
+
+## Transfers while one of two shards is down
+
+The same load, with one shard paused for 10 s, in three runs. The goal was that writes which need only the other shard neither fail nor slow down. **It is missed.** The table has the share of those writes.
+
+| | Failed, first 3 s | Over 200 ms, tenth second | Failed in all, of about 12,000 |
+|---|---|---|---|
+| Before | 46 to 56% | 59 to 61% | 2,760 to 3,070 |
+| An unsent transaction makes way for its thread's next write | 43 to 56% | 3 to 7% | 2,270 to 2,630 |
+
+A transaction that waited for the dead shard held up its thread's writes to its other key, and those held up more. It now ends as not applied once the store has been silent for 2 s and such a write comes.
+The cost is that it would have succeeded if the shard had come back within its timeout.
+The first seconds' failures probably come from transactions that were sent before the outage was known, and hold loans and places in their threads' order. They were not traced.
