@@ -1,6 +1,6 @@
 # Where a cold fleet's calls fail
 
-**The causes are found, but the cure is not in the product.** It is [a patch](cold-fleet-traced.patch) on ba4dca7c, which fails one test.
+This is the record of a patch that was held back from 0.9.0. It is in 0.9.1, with [further changes](full-machine.md).
 The figures are of its first form, on 7ac5135c. [A review](#the-review) has changed it since.
 
 ## The problem
