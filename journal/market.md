@@ -156,3 +156,6 @@ An overrun owner's timers are late, so it took itself for a slow member and gave
 
 **That is one cause of several.** It never applied above 10,000 calls a second, so it does not explain the lab's figures above. Another is that writes wait at their caller behind their thread's earlier ones, where no window sees a queue,
 and reach the owner about to expire. [Counting that wait as a queue](blocked-time-as-queue.patch) raised Zipf 1.1 from 3,900 to 5,400 at 10,000 offered. It was left out, since it would again [take one key's wait for a queue](bugs/one-keys-wait-taken-for-a-queue.md).
+
+Real processes neither confirmed nor refuted the gain. With four members and all servers on four cores of a busy machine, and 80,000 offered, 0.9.0 achieved 41,600 in one run and 7,200 in another.
+The new build achieved 2,700 and 8,200, and 15,300 in one run without these changes. No run had a violation. It needs a quiet machine.
