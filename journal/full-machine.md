@@ -65,7 +65,7 @@ With them, 16 members held 750,000 calls a second with no error and a write p99 
 
 ## What is left
 
-- **`FullMachineStarvesServers` still shows.** With all five fixes the counting build answered 3.2% of its writes, where a tenth is required, and 76% of all calls. Little is wasted now, and probes are few.
+- **`FullMachineStarvesServers` still shows.** With all five fixes the counting build answered 3.2% of its writes, where a tenth is required, and 76% of all calls. 150bd9a2 answered 2.1% and 69%, and 0.9.0 had answered 1.9% and 77%, all on a busy machine. So no gain is shown here, though few calls time out now.
   Each process has 0.04 of a core, and in the measured 15 s compilers take over a fifth of the machine. A commit reports a queue of about 300 ms, which half the load did not shorten, so we take it for the wait for a core.
   That allows a window of about five writes. In runs that went on for a minute longer, up to a fifth of the writes were answered.
   With `--server-weight` two runs of three passed, and the third answered 7.5%. Three runs without it on that machine had not ended after 140 s, and were stopped.
