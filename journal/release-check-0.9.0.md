@@ -59,9 +59,21 @@ Of the programs that showed faults of earlier releases, 111 ran once each, those
 | `UpgradeCorruptsFollowerLog` | Outdated. It rolls from 0.5.0, which may no longer run beside this release. It ended while waiting for an upgraded server, whose log was not kept |
 | `CopyAndOriginalBothServe` | Probably short of cores. Five rounds lost nothing. In the sixth no put returned within its 10 s, which include the gateways' start. No round had both gateways ready. One more run, with less beside it, passed |
 
+### After the release
+
+70 programs, nearly all on outages and overload, ran on c7e377cf. Some may have been among the 111. They shared two cores with a build, tests or
+one other program, so a pass says less than it would on the four cores that each expects. 66 passed.
+
+| Did not exit with 0 | Judgement |
+|---|---|
+| `FullHeapEndsStoreThreads` | **A bug.** The game fills a direct member's heap of 128 MB, and lets go. All puts of the next 45 s fail, and the member is live but not ready. It showed again with the two cores to itself |
+| `F87` | Known, as `FiveReplicasWaitForZone` |
+| `MigrationBehindVacuum` | Outdated. It calls a procedure of 0.3.0, which the migration now drops |
+| `SlowStore` | Outdated. It waits for the shard to be ready before it opens the relay at the shard's listed address. A copy that opens the relay first passes, with no failed write |
+
 ## Not checked
 
 - Data written by the programs of 0.1.0 to 0.3.0, beyond the samples.
-- About 60 fault programs, nearly all on outages and overload.
+- `ReportSlowsCalls`, `LongBackupAlwaysFails`, `ShortStatementTimeout`, `SlowEraseStopsWrites` and `StartFillsConnections`, unless they were among the 111. Their names were not kept, so others may be missing too.
 - PostgreSQL with direct members or a standby, across an upgrade.
 - A first build with no dependency downloaded, another JDK than 17, Docker, Kubernetes and systemd.
