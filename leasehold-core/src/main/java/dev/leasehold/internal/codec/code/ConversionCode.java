@@ -1,6 +1,7 @@
 package dev.leasehold.internal.codec.code;
 
 import dev.leasehold.internal.codec.Digest;
+import dev.leasehold.internal.codec.PerClass;
 import dev.leasehold.internal.codec.code.ClassFiles.Body;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
@@ -68,6 +69,13 @@ public final class ConversionCode {
 
   private static final Pattern TAKES_ELEMENTS =
       Pattern.compile("Ljava/\\w+/\\w*(Iterable|Collection|Set|Map);.*\\)");
+
+  private static final PerClass<Boolean> IS_LIBRARY =
+      new PerClass<>(
+          type ->
+              KnownCalls.covers(type)
+                  || isFramework(type)
+                  || BYSTANDERS.matcher(type.getName()).lookingAt());
 
   private final ClassFiles files;
   private final Map<Body, Integer> entered = new HashMap<>();
@@ -183,8 +191,9 @@ public final class ConversionCode {
       }
     } while (made.size() > known);
     held = found.objects().stream().filter(each -> !(each instanceof Class)).toList();
-    if (found.digest() != 0 && !encrypts) { // A cipher's key may be rotated.
-      add("settings " + found.digest());
+    long settings = found.digest().getAsLong();
+    if (settings != 0 && !encrypts) { // A cipher's key may be rotated.
+      add("settings " + settings);
     }
   }
 
@@ -257,9 +266,7 @@ public final class ConversionCode {
 
   /** Whether a class is the JDK's, Jackson's or another whose code is not read. */
   public static boolean isLibrary(Class<?> type) {
-    return KnownCalls.covers(type)
-        || isFramework(type)
-        || BYSTANDERS.matcher(type.getName()).lookingAt();
+    return IS_LIBRARY.get(type);
   }
 
   private static boolean isFramework(Class<?> type) {

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.codec.code;
 
 import dev.leasehold.internal.codec.Digest;
+import dev.leasehold.internal.codec.PerClass;
 import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.code.SettingGraph.Node;
 import java.lang.reflect.Array;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.Spliterator;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +35,14 @@ final class HeldSettings {
    * @param objects those that have code or whose state cannot be read, and the classes of enums, in
    *     a steady order
    */
-  record Found(long digest, List<Object> objects) {}
+  record Found(LongSupplier digest, List<Object> objects) {}
 
   /** These exist to be changed while a program runs. */
   private static final Pattern SHARED_STATE =
       Pattern.compile("java\\.util\\.(concurrent\\.|WeakHashMap|Collections\\$Synchronized)");
+
+  private static final PerClass<Boolean> IS_SHARED =
+      new PerClass<>(type -> SHARED_STATE.matcher(type.getName()).lookingAt());
 
   private final Set<Field> read;
   private final WorkingFields working;
@@ -90,7 +95,7 @@ final class HeldSettings {
     } else if (value instanceof ThreadLocal<?> local && local.get() instanceof Format format) {
       describe(format, node);
       return;
-    } else if (!SHARED_STATE.matcher(type.getName()).lookingAt()) {
+    } else if (!IS_SHARED.get(type)) {
       Collection<?> elements = elementsOf(value);
       if (elements != null) {
         Node content = graph.add();

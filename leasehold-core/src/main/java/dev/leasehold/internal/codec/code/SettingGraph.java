@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,15 +35,11 @@ final class SettingGraph {
     private Node(int index) {
       this.index = index;
     }
-
-    private long labelWithClass() {
-      return object == null
-          ? label
-          : label + Digest.ofText(object.getClass().getName().replaceAll("\\$\\$Lambda.*", ""));
-    }
   }
 
   private final List<Node> nodes = new ArrayList<>();
+
+  private @Nullable Comparator<Node> steadyOrder;
 
   /** The first is the root. */
   Node add() {
@@ -52,8 +49,11 @@ final class SettingGraph {
   }
 
   HeldSettings.Found sum() {
-    long[] digests = digests(node -> node.label);
-    List<Object> objects = objects(digests);
+    List<Object> objects = objects();
+    return new HeldSettings.Found(() -> digest(objects), objects);
+  }
+
+  private long digest(List<Object> objects) {
     // A class may be renamed, so it is known by its place among those that are held.
     Map<@Nullable Class<?>, Integer> places = new HashMap<>();
     for (Object each : objects) {
@@ -62,12 +62,18 @@ final class SettingGraph {
         places.putIfAbsent(type, places.size());
       }
     }
-    if (places.size() > 1) {
-      digests = digests(node -> node.label + places.getOrDefault(ownClassOf(node.object), 0));
-    }
+    long[] digests = digests(node -> node.label + places.getOrDefault(ownClassOf(node.object), 0));
     // The root's own digest reaches only as deep as there were rounds.
-    long all = folded(digests[0], Arrays.stream(digests).distinct().sorted().toArray());
-    return new HeldSettings.Found(all, objects);
+    return folded(digests[0], sortedAndDistinct(digests));
+  }
+
+  private static long[] sortedAndDistinct(long[] digests) {
+    long[] all = digests.clone();
+    Arrays.sort(all);
+    return IntStream.range(0, all.length)
+        .filter(i -> i == 0 || all[i] != all[i - 1])
+        .mapToLong(i -> all[i])
+        .toArray();
   }
 
   /** Returns null for a library's object, and for a lambda, whose class has no steady place. */
@@ -140,11 +146,8 @@ final class SettingGraph {
     return holdsSetting ? sum : 0;
   }
 
-  private List<Object> objects(long[] digests) {
-    long[] withClasses = digests(Node::labelWithClass);
-    Comparator<Node> steady =
-        Comparator.<Node>comparingLong(node -> digests[node.index])
-            .thenComparingLong(node -> withClasses[node.index]);
+  private List<Object> objects() {
+    BitSet leading = leadingToObjects();
     List<Object> objects = new ArrayList<>();
     BitSet opened = new BitSet();
     Deque<Node> next = new ArrayDeque<>(nodes.subList(0, 1));
@@ -155,9 +158,53 @@ final class SettingGraph {
       }
       if (!opened.get(node.index)) {
         opened.set(node.index);
-        next.addAll(node.isOrdered ? node.parts : node.parts.stream().sorted(steady).toList());
+        List<Node> parts = node.parts.stream().filter(part -> leading.get(part.index)).toList();
+        next.addAll(
+            node.isOrdered || parts.size() < 2
+                ? parts
+                : parts.stream().sorted(steadyOrder()).toList());
       }
     }
     return objects;
+  }
+
+  private BitSet leadingToObjects() {
+    BitSet leading = new BitSet();
+    int before;
+    do {
+      before = leading.cardinality();
+      for (int i = nodes.size() - 1; i >= 0; i--) {
+        boolean leads = nodes.get(i).object != null;
+        for (Node part : nodes.get(i).parts) {
+          leads |= leading.get(part.index);
+        }
+        if (leads) {
+          leading.set(i);
+        }
+      }
+    } while (leading.cardinality() > before);
+    return leading;
+  }
+
+  private static long rankOf(Class<?> type) {
+    return Digest.ofText(type.getName().replaceAll("\\$\\$Lambda.*", ""));
+  }
+
+  private Comparator<Node> steadyOrder() {
+    if (steadyOrder == null) {
+      Map<Class<?>, Long> ranks = new HashMap<>();
+      long[] digests = digests(node -> node.label);
+      long[] withClasses =
+          digests(
+              node ->
+                  node.object == null
+                      ? node.label
+                      : node.label
+                          + ranks.computeIfAbsent(node.object.getClass(), SettingGraph::rankOf));
+      steadyOrder =
+          Comparator.<Node>comparingLong(node -> digests[node.index])
+              .thenComparingLong(node -> withClasses[node.index]);
+    }
+    return steadyOrder;
   }
 }

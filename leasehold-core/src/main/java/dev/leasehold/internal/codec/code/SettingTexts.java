@@ -1,5 +1,6 @@
 package dev.leasehold.internal.codec.code;
 
+import dev.leasehold.internal.codec.PerClass;
 import dev.leasehold.internal.codec.Structure;
 import java.math.MathContext;
 import java.net.URI;
@@ -40,12 +41,20 @@ final class SettingTexts {
           WeekFields.class,
           Chronology.class);
 
+  private static final PerClass<Boolean> IS_PRINTED =
+      new PerClass<>(
+          type ->
+              Structure.of(type).kind == Structure.Kind.SCALAR
+                  || PRINTED.stream().anyMatch(each -> each.isAssignableFrom(type)));
+
   private SettingTexts() {}
 
   /** Returns null for any other object. */
   @SuppressWarnings("JavaUtilDate") // The application has chosen it.
   static @Nullable String of(Object value) {
-    if (value instanceof Double || value instanceof Float) {
+    if (value instanceof String || value instanceof Long || value instanceof Integer) {
+      return value.toString();
+    } else if (value instanceof Double || value instanceof Float) {
       // JDKs print some fractions with different digits.
       return Double.toHexString(((Number) value).doubleValue());
     } else if (value instanceof Enum<?> constant) {
@@ -77,10 +86,7 @@ final class SettingTexts {
     } else if (value instanceof Class<?> type) {
       return ConversionCode.isLibrary(type) || type.isPrimitive() ? type.getName() : "class";
     }
-    return Structure.of(value.getClass()).kind == Structure.Kind.SCALAR
-            || PRINTED.stream().anyMatch(type -> type.isInstance(value))
-        ? value.toString()
-        : null;
+    return IS_PRINTED.get(value.getClass()) ? value.toString() : null;
   }
 
   /** JDKs spell the same pattern differently. */
