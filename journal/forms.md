@@ -98,9 +98,23 @@ The wrong guess was that converting code has no effects. Within 20 minutes a tes
 
 The patch also ended the refused restart of a serializer that holds the instance's name (`FieldUses`). That part kept its digest among the aliases too, and went with the rest.
 
+## Details beside the digest
+
+The digests of 0.9.0 are stored, so new facts have a `FORM` line of their own, named `(details) FIELD`. That release keeps it as the form of a field that it lacks, and does not show it. It has no aliases, so it hides no swap of names.
+A detail counts only against a build that has the same subject. A setting's subject includes its code's digest, so a change that has been accepted needs no second code. Nothing is run to find one.
+
+| Gap | Rejected, on paper | Chosen |
+|---|---|---|
+| The creator of a class whose `@JsonValue` is a field was in no form, so a sword read as a shield | The usual digest initialises the enums that the code uses, which may fetch a setting too early | The same digest, with a switch's cases taken from class files (`EnumKeys`). A constructor that only assigns is plain |
+| A held format's locale | The locale is often the machine's, so an unchanged build would be refused on another | Its rules for weeks, if the pattern has weeks |
+| The order of a list of classes | Names would refuse a rename. Any order would refuse the restart of a build that fills the list from a `HashSet` | The order of the same names, if the code asks that list for a place |
+| A `JsonNode`, and a collection that is passed to a helper | Counting all of it, unless it reaches a call that fills it. With the instance's name in it, or as a registry that other code fills, it would refuse restarts that 0.9.0 admits | Open. It needs to know which elements reach the output |
+
+From the samples' patch we kept what leaves the digest as it is: each handler is examined once for all fields, and the graph is put in order only where it leads to objects.
+
 ## What is left
 
-- [What an earlier release never recorded](bugs/unrecorded-by-earlier-release.md).
+- [What an earlier release never recorded](bugs/unrecorded-by-earlier-release.md). That includes details, in the deploy that upgrades from 0.9.0.
 - A setting that the application's code fetches from outside as it runs. A unit from a file and a cipher's key from a file are the same code, and the key must be free to change.
 - An implementation that neither the writing nor the reading code makes or holds, and a `toString` that only the JDK calls.
 - A change in the meaning of a plain number, which is in no class that the codec sees.

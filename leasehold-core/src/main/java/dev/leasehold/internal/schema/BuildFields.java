@@ -41,7 +41,7 @@ final class BuildFields {
     places.add(top);
     Outline root = codec.outline();
     top.add(new Line(Step.VALUE, "", place(root), Set.of(root.kind()), Set.of(), null, Set.of()));
-    top.add(Forms.lineOf("", codec.form()));
+    top.addAll(Forms.linesOf("", codec.form()));
     entry = new SchemaEntry(places, Rollout.NONE);
   }
 
@@ -157,7 +157,7 @@ final class BuildFields {
     places.get(place).add(line);
     Form form = Objects.requireNonNull(outlines.get(place)).formOf(member);
     if (form != null) {
-      places.get(place).add(Forms.lineOf(name, form));
+      places.get(place).addAll(Forms.linesOf(name, form));
     }
     if (missing != null) {
       missing.findForEntry();

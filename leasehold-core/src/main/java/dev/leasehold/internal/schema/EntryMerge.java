@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,27 +123,38 @@ final class EntryMerge {
         .filter(line -> build.entry.find(pair.own, Step.FORM, line.name()) == null)
         .forEach(lines::add);
     for (Line own : build.entry.at(pair.own)) {
-      Line form = own.isStored() ? build.entry.find(pair.own, Step.FORM, own.name()) : null;
-      if (form == null) {
-        continue;
+      if (own.isStored()) {
+        boolean isMeant = isRetired(pair, own, converts);
+        String path = own.pathBelow(above);
+        mergeForm(pair, own, name -> name, path, isMeant).ifPresent(lines::add);
+        mergeForm(pair, own, Forms::nameOfDetails, path, isMeant).ifPresent(lines::add);
       }
-      Line same = entry.find(pair.known, Step.FORM, own.name());
-      List<Line> earlier =
-          same != null
-              ? List.of(same)
-              : known.stream()
-                  .filter(own::isAliasOf)
-                  .flatMap(
-                      each -> Stream.ofNullable(entry.find(pair.known, Step.FORM, each.name())))
-                  .toList();
-      boolean isMeant = isRetired(pair, own, converts);
-      if (same != null && !isMeant) {
-        forms.compareSources(known, same, form, own.pathBelow(above));
-      }
-      Line merged = forms.merge(earlier, form, own.pathBelow(above), isMeant);
-      changed |= !merged.equals(same);
-      lines.add(merged);
     }
+  }
+
+  private Optional<Line> mergeForm(
+      Pair pair, Line own, UnaryOperator<String> naming, String path, boolean isMeant) {
+    Line form = build.entry.find(pair.own, Step.FORM, naming.apply(own.name()));
+    if (form == null) {
+      return Optional.empty();
+    }
+    Line same = entry.find(pair.known, Step.FORM, form.name());
+    List<Line> earlier =
+        same != null
+            ? List.of(same)
+            : entry.at(pair.known).stream()
+                .filter(own::isAliasOf)
+                .flatMap(
+                    each ->
+                        Stream.ofNullable(
+                            entry.find(pair.known, Step.FORM, naming.apply(each.name()))))
+                .toList();
+    if (same != null && !isMeant) {
+      forms.compareSources(entry.at(pair.known), same, form, path);
+    }
+    Line both = forms.merge(earlier, form, path, isMeant);
+    changed |= !both.equals(same);
+    return Optional.of(both);
   }
 
   private static boolean hasConstants(List<Line> lines) {

@@ -26,6 +26,12 @@ public final class Forms {
   /** The fact about a part whose removal has been accepted. */
   private static final String GONE = "gone";
 
+  /**
+   * Starts the name of the line with a form's details. Release 0.9.0 keeps it as the form of a
+   * field that it lacks. It has no aliases, which would count as that field's names.
+   */
+  private static final String DETAILS = "(details) ";
+
   private static final int CHANGES_NAMED = 5;
 
   private final Set<String> changes = new TreeSet<>();
@@ -35,15 +41,32 @@ public final class Forms {
 
   Forms() {}
 
-  static Line lineOf(String name, Form form) {
+  static List<Line> linesOf(String name, Form form) {
+    Line main =
+        lineOf(name, form.facts(), form.source().isEmpty() ? Set.of() : Set.of(form.source()));
+    return form.details().isEmpty()
+        ? List.of(main)
+        : List.of(main, lineOf(nameOfDetails(name), form.details(), Set.of()));
+  }
+
+  static String nameOfDetails(String name) {
+    return DETAILS + name;
+  }
+
+  private static Line lineOf(String name, Map<String, String> byPart, Set<String> source) {
     Set<String> facts = new HashSet<>();
-    form.facts().forEach((part, fact) -> facts.add(part + IS + fact));
-    Set<String> source = form.source().isEmpty() ? Set.of() : Set.of(form.source());
+    byPart.forEach((part, fact) -> facts.add(part + IS + fact));
     return new Line(Step.FORM, name, SchemaEntry.NOTHING, facts, source, null, Set.of());
   }
 
   static boolean isPlain(Line form) {
-    return form.kinds().equals(Set.of(IS + Form.PLAIN));
+    return hasDetails(form)
+        ? form.kinds().stream().allMatch(fact -> fact.endsWith(IS + Form.PLAIN))
+        : form.kinds().equals(Set.of(IS + Form.PLAIN));
+  }
+
+  private static boolean hasDetails(Line form) {
+    return form.name().startsWith(DETAILS);
   }
 
   /** Returns a stored entry that admits the builds which have been refused with some code. */
@@ -76,7 +99,7 @@ public final class Forms {
           String change = null;
           if (before != null && !before.contains(fact)) {
             change = difference(path + part, fact, before);
-          } else if (before == null && !lacked.isEmpty()) {
+          } else if (before == null && !lacked.isEmpty() && !hasDetails(own)) {
             // It may be the same part under a new name, and with another meaning.
             lacked.forEach(gone -> facts.add(gone + IS + GONE));
             change = "This build adds %s%s and lacks %1$s%s".formatted(path, part, lacked.get(0));

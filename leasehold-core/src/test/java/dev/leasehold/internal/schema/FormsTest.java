@@ -140,6 +140,30 @@ class FormsTest {
     assertThat(schema.readsWithoutEntry(Builds.json("{'day':'02/01/2027'}"))).isFalse();
   }
 
+  @Test
+  void examiningACreatorInitialisesNoClass() throws Exception {
+    String source =
+        """
+        interface Source { String prefix(); }
+        enum Names implements Source { ALL;
+          static { System.setProperty("FormsTest.initialised", "yes"); }
+          public String prefix() { return "item"; }
+        }
+        record Item(@JsonValue int code, String name) {
+          @JsonCreator(mode = JsonCreator.Mode.DELEGATING) static Item of(int code) {
+            return new Item(code, switch (Names.ALL) { case ALL -> Names.ALL.prefix() + code; });
+          }
+        }
+        record V(Item item) {}
+        """;
+    builds.open(compile(source));
+    assertThat(builds.entry.find(1, Line.Step.FORM, "(details) item").kinds())
+        .singleElement()
+        .asString()
+        .matches(" .creator. is [0-9a-f]{16}");
+    assertThat(System.clearProperty("FormsTest.initialised")).isNull();
+  }
+
   /** If this fails, the release would refuse builds that have not changed. */
   @Test
   void theStoredFactsStayAsTheyAre() throws Exception {

@@ -33,12 +33,18 @@ class ReleasedSettingsTest {
   private static final ClassLoader OWN = ReleasedSettingsTest.class.getClassLoader();
   private static final String SOURCE =
       """
+      import com.fasterxml.jackson.annotation.*;
       import com.fasterxml.jackson.core.*;
       import com.fasterxml.jackson.databind.*;
       import com.fasterxml.jackson.databind.module.SimpleModule;
       import java.io.IOException;
 
-      public record Purse(Price price) {
+      public record Purse(Price price, Item item) {
+        public record Item(@JsonValue int code, String name) {
+          @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+          static Item of(int code) { return new Item(code, code == 1 ? "sword" : "shield"); }
+        }
+
         public record Price(long cents) {}
 
         public static ObjectMapper mapper(Object setting) {

@@ -44,6 +44,16 @@ public final class ClassFiles {
   /** Whether a static final field is judged by the object in it, and not only by its type. */
   boolean seesConstants;
 
+  /** Whether {@link ConversionCode} must do without an enum's objects. */
+  boolean initialisesNothing;
+
+  /** Returns one with which taking a method's digest runs none of the application's code. */
+  public static ClassFiles initialisingNothing() {
+    ClassFiles files = new ClassFiles();
+    files.initialisesNothing = true;
+    return files;
+  }
+
   /** Returns one that looks at the objects in static final fields, and so initialises classes. */
   public static ClassFiles seeingConstants() {
     ClassFiles files = new ClassFiles();

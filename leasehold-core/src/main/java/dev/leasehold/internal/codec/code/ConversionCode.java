@@ -96,6 +96,7 @@ public final class ConversionCode {
   private final WorkingFields working;
 
   private List<Object> held = List.of();
+  private HeldDetails details = new HeldDetails();
   private int depth;
   private long digest;
   private boolean usesMapper;
@@ -177,7 +178,8 @@ public final class ConversionCode {
     do {
       followIndirect();
       known = made.size();
-      found = HeldSettings.in(holder, fields, working, seesOrder);
+      details = new HeldDetails();
+      found = HeldSettings.in(holder, fields, working, seesOrder, details);
       for (Object each : found.objects()) {
         Class<?> type = each.getClass();
         if (each instanceof Class<?> named) {
@@ -277,6 +279,11 @@ public final class ConversionCode {
     return "%016x".formatted(digest);
   }
 
+  /** Returns the facts about its settings that the digest lacks, by their subjects. */
+  public Map<String, Set<String>> details() {
+    return details.bySubject;
+  }
+
   /** Whether it may hand an object to Jackson, or ask for one of the mapper's settings. */
   public boolean usesMapper() {
     return usesMapper;
@@ -360,7 +367,7 @@ public final class ConversionCode {
 
   private void walk(Class<?> owner, Iterable<AbstractInsnNode> code) {
     depth++;
-    Instructions.walk(owner, code, this::add, each -> visit(owner, each));
+    Instructions.walk(files, owner, code, this::add, each -> visit(owner, each));
     depth--;
   }
 
@@ -403,9 +410,13 @@ public final class ConversionCode {
     }
     if (field.isEnumConstant() && !isLibrary(owner) && owner.getInterfaces().length > 0) {
       // The code may call it through one of those.
-      Stream.of(owner.getEnumConstants())
-          .filter(constant -> ((Enum<?>) constant).name().equals(field.getName()))
-          .forEach(constant -> made.add(constant.getClass()));
+      if (files.initialisesNothing) {
+        made.addAll(targetsOf(owner));
+      } else {
+        Stream.of(owner.getEnumConstants())
+            .filter(constant -> ((Enum<?>) constant).name().equals(field.getName()))
+            .forEach(constant -> made.add(constant.getClass()));
+      }
     }
     if (Modifier.isStatic(field.getModifiers()) && !field.isEnumConstant() && !isLibrary(owner)) {
       enter(files.find(owner, "<clinit>", "()V"));

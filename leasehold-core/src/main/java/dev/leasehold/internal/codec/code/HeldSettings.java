@@ -50,19 +50,26 @@ final class HeldSettings {
   /** Whether the code goes through any set or map. Otherwise it only looks things up. */
   private final boolean seesOrder;
 
+  private final HeldDetails details;
   private final SettingGraph graph = new SettingGraph();
   private final IdentityHashMap<Object, Node> nodes = new IdentityHashMap<>();
   private final Deque<Runnable> undescribed = new ArrayDeque<>();
 
-  private HeldSettings(Set<Field> read, WorkingFields working, boolean seesOrder) {
+  private HeldSettings(
+      Set<Field> read, WorkingFields working, boolean seesOrder, HeldDetails details) {
     this.seesOrder = seesOrder;
+    this.details = details;
     this.read = read;
     this.working = working;
   }
 
   static Found in(
-      @Nullable Object value, Set<Field> read, WorkingFields working, boolean seesOrder) {
-    return new HeldSettings(read, working, seesOrder).survey(value);
+      @Nullable Object value,
+      Set<Field> read,
+      WorkingFields working,
+      boolean seesOrder,
+      HeldDetails details) {
+    return new HeldSettings(read, working, seesOrder, details).survey(value);
   }
 
   private Found survey(@Nullable Object root) {
@@ -91,6 +98,7 @@ final class HeldSettings {
     String text = SettingTexts.of(value);
     if (text != null) {
       node.label = Digest.ofText(text);
+      details.addWeeksOf(value);
       node.object = value instanceof Class<?> named && named.isEnum() ? value : null;
     } else if (value instanceof ThreadLocal<?> local && local.get() instanceof Format format) {
       describe(format, node);
@@ -146,6 +154,12 @@ final class HeldSettings {
       if (held != null && isSetting(field, held)) {
         parts.add(field.getName());
         parts.add(held);
+        if (working.givesPlaces(field)
+            && held instanceof List<?> list
+            && ConversionCode.isLibrary(held.getClass())
+            && !IS_SHARED.get(held.getClass())) {
+          details.addOrderOf(list);
+        }
       } else if (held instanceof SimpleDateFormat format
           && isReadAndKept(field)
           && !working.appliesPatterns()) {

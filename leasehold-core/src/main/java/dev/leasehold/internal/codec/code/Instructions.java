@@ -35,21 +35,24 @@ final class Instructions {
           "java/util/Objects#requireNonNull|java/lang/String#valueOf"
               + "|kotlin/jvm/internal/Intrinsics#check.*");
 
+  private final ClassFiles files;
   private final Class<?> owner;
   private final List<AbstractInsnNode> kept = new ArrayList<>();
   private final Map<LabelNode, Set<String>> labels = new HashMap<>();
 
-  private Instructions(Class<?> owner) {
+  private Instructions(ClassFiles files, Class<?> owner) {
+    this.files = files;
     this.owner = owner;
   }
 
   /** Passes on in order those that refer to something, and each of the others as a word. */
   static void walk(
+      ClassFiles files,
       Class<?> owner,
       Iterable<AbstractInsnNode> code,
       Consumer<String> words,
       Consumer<AbstractInsnNode> references) {
-    Instructions all = new Instructions(owner);
+    Instructions all = new Instructions(files, owner);
     code.forEach(all::take);
     for (AbstractInsnNode each : all.kept) {
       if (each instanceof LabelNode label) {
@@ -138,9 +141,13 @@ final class Instructions {
     if (type == null || !type.isEnum()) {
       return names;
     }
-    int[] table = hasTable ? takeTable() : null;
-    if (hasTable == (table != null)) {
+    Field field = hasTable ? takeTable() : null;
+    if (hasTable == (field != null)) {
       kept.subList(kept.size() - (hasTable ? 2 : 1), kept.size()).clear();
+      if (files.initialisesNothing) {
+        return field == null ? EnumKeys.byOrdinal(files, type) : EnumKeys.byTable(files, field);
+      }
+      int[] table = field == null ? null : read(field);
       for (Object each : type.getEnumConstants()) {
         names.put(keyOf((Enum<?>) each, table), ((Enum<?>) each).name());
       }
@@ -153,7 +160,15 @@ final class Instructions {
     return table == null ? constant.ordinal() : table[constant.ordinal()];
   }
 
-  private int @Nullable [] takeTable() {
+  private static int[] read(Field table) {
+    try {
+      return (int[]) table.get(null);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("The field has been made accessible", e);
+    }
+  }
+
+  private @Nullable Field takeTable() {
     for (int i = kept.size() - 1; i >= 0; i--) {
       Field field =
           kept.get(i) instanceof FieldInsnNode access && access.name.contains("SwitchMap")
@@ -161,11 +176,7 @@ final class Instructions {
               : null;
       if (field != null && field.trySetAccessible()) {
         kept.remove(i);
-        try {
-          return (int[]) field.get(null);
-        } catch (IllegalAccessException e) {
-          throw new LinkageError("The field has been made accessible", e);
-        }
+        return field;
       }
     }
     return null;

@@ -14,6 +14,7 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
@@ -33,6 +34,7 @@ final class WorkingFields {
   private final Set<Field> assigned = new HashSet<>();
   private final Set<Field> filled = new HashSet<>();
   private final Set<Field> passedOn = new HashSet<>();
+  private final Set<Field> searched = new HashSet<>();
   private boolean fillsAParameter;
   private boolean appliesPatterns;
 
@@ -56,7 +58,13 @@ final class WorkingFields {
     return appliesPatterns;
   }
 
+  /** Whether the code asks at which place a field's list has some element. */
+  boolean givesPlaces(Field field) {
+    return searched.contains(field);
+  }
+
   void forget() {
+    searched.clear();
     appliesPatterns = false;
     assigned.clear();
     filled.clear();
@@ -119,6 +127,9 @@ final class WorkingFields {
         Class<?> owner = ClassFiles.load(user, call.owner);
         boolean isKnown = owner != null && ConversionCode.isLibrary(owner);
         appliesPatterns |= call.name.matches("apply(Localized)?Pattern");
+        if (isKnown && asksForPlace(step) && !values.isEmpty()) {
+          searched.addAll(fieldsBehind(values.get(0)));
+        }
         for (int i = 0; i < values.size(); i++) {
           if (!isKnown) {
             passedOn.addAll(fieldsBehind(values.get(i)));
@@ -158,6 +169,15 @@ final class WorkingFields {
       }
       return all;
     }
+  }
+
+  /** A result that is at once compared with 0 or -1 only says whether the element is there. */
+  private static boolean asksForPlace(AbstractInsnNode step) {
+    return step instanceof MethodInsnNode call
+        && call.name.equals("indexOf")
+        && call.owner.endsWith("List")
+        && !(step.getNext() instanceof JumpInsnNode)
+        && step.getNext().getOpcode() != Opcodes.ICONST_M1;
   }
 
   private static boolean fills(MethodInsnNode call, int argument) {

@@ -60,6 +60,7 @@ final class FormSurvey {
   private final MapperBinding binding;
   private final ClassFiles files = new ClassFiles();
   private final Map<String, Set<String>> facts = new TreeMap<>();
+  private final Map<String, Set<String>> details = new TreeMap<>();
   private final Set<Object> met = new HashSet<>();
 
   /** The outlines that the field leads to before any further field. */
@@ -104,10 +105,14 @@ final class FormSurvey {
 
   private Form after(MapperShapes.Later search, String source) {
     binding.alone(() -> attempt(search));
+    return new Form(texts(facts), texts(details), source);
+  }
+
+  private static Map<String, String> texts(Map<String, Set<String>> facts) {
     Map<String, String> texts = new TreeMap<>();
     facts.forEach(
         (part, all) -> texts.put(part, all.isEmpty() ? Form.PLAIN : String.join(", ", all)));
-    return new Form(texts, source);
+    return texts;
   }
 
   private void attempt(MapperShapes.Later search) {
@@ -128,6 +133,10 @@ final class FormSurvey {
 
   private Set<String> open(String part) {
     return facts.computeIfAbsent(part, unused -> new TreeSet<>());
+  }
+
+  private Set<String> detail(At at, String subject) {
+    return details.computeIfAbsent(at.part + " (" + subject + ")", unused -> new TreeSet<>());
   }
 
   /** A hidden class may never reach Jackson, so the codec's own rules must not hear of it. */
@@ -294,6 +303,10 @@ final class FormSurvey {
 
   private void code(String role, ConversionCode code, At at) {
     open(at.part).add(role + " " + code.digest());
+    code.details()
+        .forEach(
+            (subject, all) ->
+                detail(at, subject + " in its " + role + " " + code.digest()).addAll(all));
     for (Object held : code.undescribed()) {
       if (held instanceof ObjectMapper own) {
         Declarations.settingsOf(own).forEach(each -> open(at.part).add("own mapper's " + each));
@@ -374,6 +387,24 @@ final class FormSurvey {
     if (value.getMember() instanceof Method getter
         && files.flowOf(type.getRawClass(), getter).returnedField() == null) {
       converting(type, getter, "@JsonValue", at);
+    } else {
+      creators(type, value.getRawType(), at);
+    }
+  }
+
+  /** Takes a class that is stored as one of its fields, from which its creator makes the rest. */
+  private void creators(JavaType type, Class<?> stored, At at) {
+    Set<String> digests = detail(at, "creator");
+    ClassFiles unrun = ClassFiles.initialisingNothing();
+    try {
+      for (Executable creator : Handlers.preferredCreatorsOf(shapes(at), type, stored)) {
+        if (creator instanceof Method || !unrun.flowOf(type.getRawClass(), creator).onlyAssigns()) {
+          digests.add(ConversionCode.of(unrun, type.getRawClass(), creator).digest());
+        }
+      }
+    } catch (RuntimeException | LinkageError needsAnAbsentClass) {
+      // This must not end the survey, whose other facts are compared with those of 0.9.0.
+      digests.add("code that cannot be examined");
     }
   }
 

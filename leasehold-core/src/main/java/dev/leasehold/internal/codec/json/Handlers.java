@@ -1,5 +1,6 @@
 package dev.leasehold.internal.codec.json;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.BeanProperty;
@@ -12,6 +13,7 @@ import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.StdDelegatingDeserializer;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.AnnotatedWithParams;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
 import com.fasterxml.jackson.databind.ser.BeanSerializerFactory;
@@ -144,15 +146,35 @@ record Handlers(List<Object> writing, List<Object> reading) {
 
   /** Returns the constructors and factories that Jackson may give one value of some class. */
   static List<Executable> creatorsOf(MapperShapes shapes, JavaType type, Class<?> argument) {
-    BeanDescription bean = shapes.context.getConfig().introspect(type);
-    return Stream.concat(bean.getConstructors().stream(), bean.getFactoryMethods().stream())
-        .filter(each -> each.getParameterCount() == 1)
+    return takingOneValue(shapes, type)
         .filter(
             each ->
                 ScalarShape.boxed(each.getRawParameterType(0))
                     .isAssignableFrom(ScalarShape.boxed(argument)))
         .map(each -> (Executable) each.getMember())
         .toList();
+  }
+
+  /** Returns those with {@code JsonCreator}, whatever they take, or else {@link #creatorsOf}. */
+  static List<Executable> preferredCreatorsOf(
+      MapperShapes shapes, JavaType type, Class<?> argument) {
+    List<Executable> marked =
+        takingOneValue(shapes, type)
+            .filter(each -> each.hasAnnotation(JsonCreator.class))
+            .filter(
+                each ->
+                    List.of(JsonCreator.Mode.DEFAULT, JsonCreator.Mode.DELEGATING)
+                        .contains(each.getAnnotation(JsonCreator.class).mode()))
+            .map(each -> (Executable) each.getMember())
+            .toList();
+    return marked.isEmpty() ? creatorsOf(shapes, type, argument) : marked;
+  }
+
+  private static Stream<AnnotatedWithParams> takingOneValue(MapperShapes shapes, JavaType type) {
+    BeanDescription bean = shapes.context.getConfig().introspect(type);
+    return Stream.<AnnotatedWithParams>concat(
+            bean.getConstructors().stream(), bean.getFactoryMethods().stream())
+        .filter(each -> each.getParameterCount() == 1);
   }
 
   static Site siteOf(AnnotatedMember member) {
