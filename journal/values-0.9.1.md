@@ -48,7 +48,7 @@ The build from before the field can go back.
 | Plain records are no slower, and the rest are faster | Met by interleaved runs, after one change | Below. `lab codec` could not tell on this machine |
 | `docs/values.md` is half its length | Met | 88 lines of 189, and 1,329 words of 3,291 |
 
-Ten of the 17 pass unchanged. Seven end at a refusal before their check, and six of those were run again with one change each:
+Ten of the 17 pass unchanged. Seven end at a refusal before their check, and five of those were run again with one change each:
 
 | Program | Change | Outcome |
 |---|---|---|
