@@ -42,7 +42,7 @@ Some bytes differ within one build: a cipher's, a hashed order that a getter sho
 | Take any call in another form for the retry | Built first. An order for 5 got the result of one for 1, after a deploy that only added two fields |
 | Leave constructors out of the form | Built first. A constructor that began to put a name in lower case made a true retry "reused" |
 | Digest only the fields that must read back | Built first. With no deploy, a call that differed in a `@JsonIgnore` map behind a `@JsonAnyGetter` got the first result. Fields that a getter stores now count |
-| Those fields in a cipher's canonical sum too | Built, and taken out: `ReleasedCodecTest` showed that retries no longer matched 0.7.2's. [The proof](#two-digests-where-one-cannot-tell) covers them now |
+| Those fields in a cipher's canonical sum too | Built, and taken out: `ReleasedCodecTest` showed that retries no longer matched 0.7.2's. So that case is open |
 | In an unknown form, try the sums without any few fields | Built first. 0.8.0's second sum and `@JsonInclude` leave out unset fields, so a call that set one got the first result |
 | The whole class file in the form | Every added field would hide a reuse |
 | Give the result of any earlier release's receipt | It records no procedure, so a refund could return what a charge had |
@@ -56,13 +56,15 @@ Some bytes differ within one build: a cipher's, a hashed order that a getter sho
 - Code outside the argument's class, such as a builder, counts as the caller's. If it makes another argument, that is another request.
 - Each write of a JSON argument under an id decodes it once, for the state's digest. That has not been measured.
 - Two canonical sums have 28 bits, where plain arguments had 32.
-- An argument with a part that reflection cannot read has no digest of its state, and goes by its bytes. If code of the application's wrote those, other bytes prove nothing.
+- An argument with a part that reflection cannot read has no digest of its state, and goes by its bytes.
 
 A write under an id no longer builds a tree of its JSON argument, unless that has a set or a map. It encodes it a second time only where the application's code takes part.
 
 `LastingForm`, `Trimming` and `ShownSets` are gone. `SampledDefault` stays, since the canonical bytes of a class with `@JsonInclude` depend on it.
 
 ## Two digests where one cannot tell
+
+This was built for 0.9.1, and [taken out](#why-it-was-taken-out). It is kept as [a patch](two-sided-proof.patch), which the rest of this section describes.
 
 0.9.0 took equal digests for "the same" and different ones for "another". Each was wrong somewhere.
 
@@ -96,4 +98,18 @@ What it costs and leaves:
 - Not seen: a `transient` field of a collection's own subclass, and the JVM's default locale in a constructor's `toLowerCase()`.
 - Each write under an id walks its argument once more, and one with the new mark decodes it twice more. That has not been measured.
 
-Two tests required "reused" of encrypted arguments that cannot be read, which was also what their true retries heard. They now require that none passes for a retry. [The programs](receipts-programs.patch) are kept as a patch.
+Two tests required "reused" of encrypted arguments that cannot be read, which was also what their true retries heard. They now require that none passes for a retry.
+
+### Why it was taken out
+
+A new tester had four finds within 20 minutes. Their programs are in the patch.
+
+| Program | What happened | In 0.9.0 |
+|---|---|---|
+| `ReuseBesideConstantPassesAsSuccess` | `record Gold(long coins)` had a factory that may return a constant `ZERO`, and that was never called. A deposit of 500 under the id of one of 5 then heard "already applied", which the guide says to treat as a success | Says "reused" |
+| `RetryAfterUpgradeLosesResult` | With an own codec, a set and any `transient` field, an unchanged build's retry across the upgrade got no result | Right |
+| `TransientCatalogueIsWalkedByEachWrite` | Each write under an id walked a catalogue of 500,000 items behind a `transient` field: 453 ms against 23 | Right |
+| `RetryThroughOptionalFactoryIsCalledReused` | A true retry was still called reused if the factory returns an `Optional` | Wrong too |
+
+It mended two rare wrong answers and made a common one. Which fields "the caller alone decides" was one more guess about users' code.
+A design that needs none would have the caller say what makes two requests the same, as by giving a digest with the id. That changes the API, and was not tried.

@@ -1,22 +1,19 @@
 package dev.leasehold.internal.api;
 
 import dev.leasehold.Codec;
-import dev.leasehold.RequestId;
+import dev.leasehold.CodecException;
 import dev.leasehold.internal.call.EarlierReceipt.Verdict;
 import dev.leasehold.internal.codec.ArgumentForm;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.json.JsonArgumentForms;
 import dev.leasehold.internal.codec.json.JsonCodec;
-import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.protocol.FormMark;
-import dev.leasehold.internal.protocol.FormMark.Kind;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
@@ -29,24 +26,16 @@ import java.util.zip.CRC32C;
  * @param codec of the values
  */
 record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values) {
-  /** Its fingerprint is the same for equal arguments, in every JVM of one build. */
-  Stamp stamp(RequestId id) {
-    List<Value> summed = summed();
-    Kind kind = Kind.FIXED;
-    long proof = 0;
-    if (hadOtherForms()) {
-      ArgumentState state = state();
-      if (state.mayStoreMore() || state.hasAdjustedFields() || !sumCoversAll(state)) {
-        kind = Kind.TWO_SIDED;
-        proof = TwoSidedProof.of(callDigest(), state).bits();
-      } else {
-        // The state outlasts many changes of form, and bytes that follow a hashed order or a key.
-        kind = Kind.CHANGEABLE;
-        proof = (long) callDigest() << Integer.SIZE | Integer.toUnsignedLong(state.storedDigest());
-      }
+  /** Returns a fingerprint by which equal arguments match, in every JVM of one build. */
+  long fingerprint() {
+    ArgumentForm form = form();
+    List<Value> canonical = new ArrayList<>(values.size());
+    for (Value value : values) {
+      Value contents = form.runsCode() ? value.contentsIfEncodingVaries(codec) : null;
+      canonical.add(contents != null ? contents : value.canonical(codec));
     }
-    long fingerprint = new FormMark(markOf(form().digest()), kind).fingerprint(checksum(summed));
-    return new Stamp(id, true, fingerprint, null, proof);
+    return new FormMark(markOf(form.digest()), form.equals(ArgumentForm.FIXED))
+        .fingerprint(checksum(canonical));
   }
 
   /** Whether another build could give these very arguments another fingerprint. */
@@ -54,29 +43,31 @@ record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values
     return !form().equals(ArgumentForm.FIXED);
   }
 
-  /** Says what a receipt proves, given that an owner did not take this request for its retry. */
+  /**
+   * Returns the rest of what a receipt keeps, or 0 if the fingerprint will do. The high half is a
+   * digest of the call. The low half is one of the arguments' Java state, which outlasts many
+   * changes of form, and bytes that follow a hashed order, the time or a setting.
+   */
+  long proof() {
+    return hadOtherForms()
+        ? (long) callDigest() << Integer.SIZE | Integer.toUnsignedLong(stateDigest())
+        : 0;
+  }
+
+  /** Says what a receipt proves, given that its fingerprint does not match this request's. */
   Verdict judge(long stored, long proof) {
-    ArgumentState state = state();
-    if (Fingerprints.holdsSum(stored, checksum(summed())) && sumCoversAll(state)) {
-      return Verdict.RETRY;
-    }
     if (FormMark.isIn(stored)) {
       FormMark first = FormMark.in(stored);
-      if (first.kind() == Kind.FIXED || isOfOtherCall(first, proof)) {
+      if (first.isFixed() || (proof != 0 && (int) (proof >> Integer.SIZE) != callDigest())) {
         return Verdict.OTHER;
-      }
-      Verdict byState = compare(state, first, proof);
-      boolean bytesProve = !form().runsCode() && !state.hasAdjustedFields();
-      if (first.digest() == markOf(form().digest())) {
-        return bytesProve ? Verdict.OTHER : byState;
+      } else if (first.digest() == markOf(form().digest())) {
+        return inSameForm(proof);
       }
       // If the first form is this one less some fields, those that both have can be compared.
       List<List<Value>> shared = earlierBytes(form -> markOf(form) == first.digest(), false);
-      if (anyMatches(stored, shared, List.of())) {
-        return Verdict.RETRY;
-      } else if (bytesProve && !shared.contains(List.of())) {
-        return Verdict.OTHER;
-      } else if (byState == Verdict.RETRY) {
+      if (!shared.contains(List.of())) {
+        return anyMatches(stored, shared, List.of()) ? Verdict.RETRY : inSameForm(proof);
+      } else if (proof != 0 && (int) proof == stateDigest()) {
         return Verdict.RETRY;
       }
     }
@@ -85,54 +76,13 @@ record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values
         : Verdict.UNCOMPARED;
   }
 
-  private boolean isOfOtherCall(FormMark first, long proof) {
-    return proof != 0
-        && (first.kind() == Kind.TWO_SIDED
-            ? TwoSidedProof.in(proof).call() != (char) callDigest()
-            : (int) (proof >> Integer.SIZE) != callDigest());
-  }
-
-  /** That it is another request follows only if both were made in one form. */
-  private Verdict compare(ArgumentState state, FormMark first, long proof) {
-    if (proof == 0) {
+  private Verdict inSameForm(long proof) {
+    if (!form().runsCode()) {
+      return Verdict.OTHER;
+    } else if (proof == 0) {
       return Verdict.UNCOMPARED;
-    } else if (first.kind() == Kind.TWO_SIDED) {
-      TwoSidedProof theirs = TwoSidedProof.in(proof);
-      TwoSidedProof ours = TwoSidedProof.of(callDigest(), state);
-      if (ours.whole() == theirs.whole()) {
-        return Verdict.RETRY;
-      }
-      return ours.wasGivenOtherThan(theirs) ? Verdict.OTHER : Verdict.UNCOMPARED;
-    } else if ((int) proof == state.storedDigest()) {
-      return state.mayStoreMore() ? Verdict.UNCOMPARED : Verdict.RETRY;
     }
-    return state.isReadable() && !state.hasAdjustedFields() ? Verdict.OTHER : Verdict.UNCOMPARED;
-  }
-
-  /** Returns what stands for each value in the sum that all releases compare. */
-  private List<Value> summed() {
-    boolean runsCode = form().runsCode();
-    List<Value> summed = new ArrayList<>(values.size());
-    for (Value value : values) {
-      Value contents = runsCode ? value.contentsIfEncodingVaries(codec) : null;
-      summed.add(contents != null ? contents : value.canonical(codec));
-    }
-    return summed;
-  }
-
-  /** It does if it is of the bytes, or of sorted JSON. A digest in their place has fewer fields. */
-  private boolean sumCoversAll(ArgumentState state) {
-    return !state.hasUnsummedFields() || values.stream().allMatch(this::isSummedByItsBytes);
-  }
-
-  private boolean isSummedByItsBytes(Value value) {
-    return (!form().runsCode() || value.contentsIfEncodingVaries(codec) == null)
-        && (codec instanceof JsonCodec
-            || Arrays.equals(value.canonical(codec).bytes(), value.bytes()));
-  }
-
-  private ArgumentState state() {
-    return new ArgumentState(codec, values, value -> checksum(List.of(value)));
+    return (int) proof == stateDigest() ? Verdict.RETRY : Verdict.OTHER;
   }
 
   private ArgumentForm form() {
@@ -146,6 +96,23 @@ record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values
 
   private int markOf(long form) {
     return (int) Digest.mix(call.hashCode(), form);
+  }
+
+  private int stateDigest() {
+    long state = 0;
+    for (Value value : values) {
+      state = Digest.mix(state, stateOf(value));
+    }
+    return (int) state;
+  }
+
+  private long stateOf(Value value) {
+    try {
+      return value.digestOfState(codec).orElseGet(() -> checksum(List.of(value.canonical(codec))));
+    } catch (CodecException unreadable) {
+      // Whoever needs the argument reports that.
+      return checksum(List.of(value));
+    }
   }
 
   /** Covers what no form changes, and is never 0. */

@@ -147,7 +147,7 @@ public final class Gate {
       throw new IllegalArgumentException(
           "Request id " + id + " is dated more than an hour ahead of this machine's clock");
     }
-    return arguments.stamp(id);
+    return new Stamp(id, true, arguments.fingerprint(), null, arguments.proof());
   }
 
   /** Whether this process has registered other code under a procedure's name and version. */

@@ -26,7 +26,7 @@ public final class EarlierReceipt {
     OTHER,
     /** It is the same call on the same keys, and a digest of its arguments matches. */
     RETRY,
-    /** Nothing: its form is another, or what differs need not be the caller's doing. */
+    /** Nothing, since another build or an earlier release made the receipt in another form. */
     UNCOMPARED
   }
 

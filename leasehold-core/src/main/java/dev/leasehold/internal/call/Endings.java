@@ -47,8 +47,7 @@ public final class Endings {
 
   private static String whyNoResult(Result.ResultGone gone) {
     if (gone.equals(EarlierReceipt.WITHHELD)) {
-      return "Its receipt cannot show whether this is the same call: an earlier release or another build ran it,"
-          + " or the arguments differ only where a setting or an unstored field could be the cause";
+      return "An earlier release or another build ran it, whose receipt cannot show whether this is the same call";
     }
     return gone.digest().bytes() == null
         ? "The key has been erased since, so neither its arguments nor its result are kept"

@@ -34,7 +34,6 @@ public final class Digest {
   private boolean skipsUnset;
   private boolean declared;
   private boolean encodesMessages;
-  private boolean skipsNames;
 
   private Digest(Function<Class<?>, Field[]> kept, int levels) {
     this.kept = kept;
@@ -73,16 +72,6 @@ public final class Digest {
     digest.encodesMessages = encodesMessages;
     digest.skipsUnset = true;
     digest.declared = declared;
-    long sum = digest.of(value, 0);
-    return digest.whole ? OptionalLong.of(sum) : OptionalLong.empty();
-  }
-
-  /** As {@link #ofFieldsInUse}, but no renamed class or field changes it either. */
-  public static OptionalLong withoutNames(Object value, Function<Class<?>, Field[]> kept) {
-    Digest digest = new Digest(kept, MAX_DEPTH);
-    digest.encodesMessages = true;
-    digest.skipsUnset = true;
-    digest.skipsNames = true;
     long sum = digest.of(value, 0);
     return digest.whole ? OptionalLong.of(sum) : OptionalLong.empty();
   }
@@ -133,7 +122,7 @@ public final class Digest {
       for (Field field : kept.apply(value.getClass())) {
         Object part = Structure.read(field, value);
         if (!skipsUnset || !isUnset(field, part)) {
-          sum += mix(ofText(skipsNames ? "" : field.getName()), of(part, depth + 1));
+          sum += mix(ofText(field.getName()), of(part, depth + 1));
         }
       }
       return sum;
@@ -174,9 +163,6 @@ public final class Digest {
 
   /** Stored receipts hold digests by simple names. A full one tells namesakes apart. */
   private String nameOf(Class<?> type) {
-    if (skipsNames) {
-      return "";
-    }
     return skipsUnset && (!declared || isSubtype(type)) ? type.getName() : type.getSimpleName();
   }
 

@@ -49,14 +49,6 @@ public final class Fingerprints {
             || shortOther(first) == canonical(second));
   }
 
-  /** Whether an owner may answer a request from a receipt. If not, the caller judges. */
-  public static boolean showRetry(long fingerprint, long proof, Receipt first) {
-    boolean needsProof =
-        FormMark.Kind.TWO_SIDED.isOf(fingerprint) && other(first.fingerprint()) != NONE;
-    return match(fingerprint, first.fingerprint())
-        && (!needsProof || (proof != 0 && proof == first.proof()));
-  }
-
   private static long shortOther(long fingerprint) {
     return CANONICAL & (other(fingerprint) - 1);
   }

@@ -6,55 +6,29 @@ package dev.leasehold.internal.protocol;
  *
  * <pre>
  * bits 0-31   a digest of the call's name and its arguments' form
- * bits 32, 63 its {@link Kind}. With bit 32, a release before 0.9.0 sets none of bits 0-31
+ * bit  32     set. With it, an earlier release sets none of bits 0-31
+ * bit  63     the form is one that no deploy changes
  * </pre>
  *
  * <p>Owners take requests with the same bits 0-32 for equal. So bits 0-31 are stored under a mask
  * that is made from the canonical sum.
  */
-public record FormMark(int digest, Kind kind) {
-  private static final long LOW = 1L << 32;
-  private static final long HIGH = 1L << 63;
-
-  /** What else it takes to compare two requests. */
-  public enum Kind {
-    /** Nothing, since no deploy changes the form. */
-    FIXED(LOW | HIGH),
-    /** The receipt's proof, if the sums differ. */
-    CHANGEABLE(LOW),
-    /**
-     * The receipt's proof, also if the sums match. It has one digest to show a retry and another to
-     * show a reuse. Release 0.9.0 sees no mark here, and so does not read the proof.
-     */
-    TWO_SIDED(HIGH);
-
-    private final long bits;
-
-    Kind(long bits) {
-      this.bits = bits;
-    }
-
-    public boolean isOf(long fingerprint) {
-      return (fingerprint & (LOW | HIGH)) == bits;
-    }
-  }
+public record FormMark(int digest, boolean isFixed) {
+  private static final long MARK = 1L << 32;
+  private static final long FIXED = 1L << 63;
 
   /** False for a fingerprint of release 0.8.0 or earlier. */
   public static boolean isIn(long fingerprint) {
-    return (fingerprint & (LOW | HIGH)) != 0 && (int) fingerprint != 0;
+    return (fingerprint & MARK) != 0 && (int) fingerprint != 0;
   }
 
   public static FormMark in(long fingerprint) {
-    Kind kind =
-        Kind.FIXED.isOf(fingerprint)
-            ? Kind.FIXED
-            : Kind.TWO_SIDED.isOf(fingerprint) ? Kind.TWO_SIDED : Kind.CHANGEABLE;
-    return new FormMark((int) fingerprint ^ mask(fingerprint), kind);
+    return new FormMark((int) fingerprint ^ mask(fingerprint), (fingerprint & FIXED) != 0);
   }
 
   public long fingerprint(long canonicalCrc) {
     long sum = Fingerprints.ofCanonical(canonicalCrc);
-    return sum | kind.bits | Integer.toUnsignedLong(digest ^ mask(sum));
+    return sum | MARK | (isFixed ? FIXED : 0) | Integer.toUnsignedLong(digest ^ mask(sum));
   }
 
   /** The factor is odd, so different sums give different masks. */

@@ -39,7 +39,7 @@ public final class Receipts {
    */
   public static Result replay(Stamp stamp, Receipt receipt, Value present) {
     if (!IssueTimes.match(stamp.id(), receipt.id())
-        || !Fingerprints.showRetry(stamp.fingerprint(), stamp.proof(), receipt)) {
+        || !Fingerprints.match(stamp.fingerprint(), receipt.fingerprint())) {
       return new Result.Reused(receipt.effect());
     }
     Value kept = Value.of(receipt.result());

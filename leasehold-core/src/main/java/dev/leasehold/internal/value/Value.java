@@ -326,6 +326,14 @@ public final class Value {
     return digest.isEmpty() ? null : ofDigest(digest.getAsLong());
   }
 
+  /** Returns a digest of the objects that it decodes to, unless one of them cannot be read. */
+  public OptionalLong digestOfState(Codec<?> codec) {
+    Object value = of(bytes).decode(codec);
+    return codec instanceof JsonCodec<?> json
+        ? Digest.ofFieldsInUse(value, json::storedFields, true)
+        : Digest.ofFieldsInUse(value, Sameness.keptBy(codec), false);
+  }
+
   private static Value ofDigest(long digest) {
     return of(ByteBuffer.allocate(Long.BYTES).putLong(digest).array());
   }

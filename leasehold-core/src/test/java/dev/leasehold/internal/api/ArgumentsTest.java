@@ -22,14 +22,10 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
-import dev.leasehold.RequestId;
-import dev.leasehold.Stored;
 import dev.leasehold.internal.call.EarlierReceipt.Verdict;
-import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
-import dev.leasehold.store.Receipt;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
@@ -52,9 +48,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,8 +57,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Which arguments make a call the retry of another. */
 class ArgumentsTest {
-  private static final RequestId ID = RequestId.of("order", Instant.ofEpochSecond(1));
-
   static final class OldBuild {
     record Item(String kind) {}
 
@@ -196,9 +188,9 @@ class ArgumentsTest {
   @Test
   void throughACipherNeitherANamesakeNorACollectionsOwnFieldIsOverlooked() {
     Cloakroom codec = new Cloakroom();
-    requireAllDiffer(of(codec, new Deposit.Request(30)), of(codec, new Withdrawal.Request(30)));
-    requireNoneIsRetry(
+    requireAllDiffer(
         of(codec, new Deposit.Request(30)),
+        of(codec, new Withdrawal.Request(30)),
         of(codec, new Cart("Paris")),
         of(codec, new Cart("Rome")));
   }
@@ -265,7 +257,7 @@ class ArgumentsTest {
   @Test
   void besideASetNoStateIsOverlooked() {
     Cloakroom codec = new Cloakroom();
-    requireNoneIsRetry(
+    requireAllDiffer(
         Stream.of(new Cart("Paris"), new Cart("Rome"), new Tally(1), new Tally(2))
             .map(part -> of(codec, List.of(part, Set.of("a", "b"))))
             .toArray(Arguments[]::new));
@@ -642,10 +634,7 @@ class ArgumentsTest {
             of(new CheckedPrice(NewMoney.GOLD, 5, null)));
     for (Arguments first : builds) {
       assertThat(builds)
-          .noneMatch(
-              retry ->
-                  verdict(first.stamp(ID).fingerprint(), first.stamp(ID).proof(), retry)
-                      == Verdict.OTHER);
+          .noneMatch(retry -> verdict(first.fingerprint(), first.proof(), retry) == Verdict.OTHER);
     }
     requireUncompared(builds.get(0), builds.get(1));
     assertThat(builds.subList(3, 5)).allMatch(retry -> isRetry(builds.get(1), retry));
@@ -757,7 +746,7 @@ class ArgumentsTest {
   @Test
   void aFieldThatAGetterStoresCountsHoweverItIsMarked() {
     requireAllDiffer(extras("1/1", 1), extras("5/1", 1), extras("1/5", 1), extras("1/1", 5));
-    assertThat(extras("1/1", 1).stamp(ID).proof()).isEqualTo(extras("01/1", 1).stamp(ID).proof());
+    assertThat(extras("1/1", 1).proof()).isEqualTo(extras("01/1", 1).proof());
   }
 
   @Test
@@ -839,219 +828,9 @@ class ArgumentsTest {
 
   @Test
   void aReceiptThatHasLostItsProofLetsNothingPassForARetry() {
-    long stored = of(new OldPrice(OldMoney.COIN, 5)).stamp(ID).fingerprint();
+    long stored = of(new OldPrice(OldMoney.COIN, 5)).fingerprint();
     assertThat(verdict(stored, of(new OldPrice(OldMoney.COIN, 6)))).isEqualTo(Verdict.OTHER);
     assertThat(verdict(stored, of(new NewPrice(NewMoney.GOLD, 6)))).isEqualTo(Verdict.UNCOMPARED);
-  }
-
-  static final class Voucher {
-    public int count;
-    @JsonIgnore private String code;
-
-    @Stored(Stored.As.GETTER)
-    public String getSealed() {
-      return UUID.randomUUID() + code;
-    }
-
-    public void setSealed(String text) {
-      code = text.substring(36);
-    }
-  }
-
-  private static Arguments voucher(String code, int count) {
-    Voucher voucher = new Voucher();
-    voucher.code = code;
-    voucher.count = count;
-    return of(voucher);
-  }
-
-  @Test
-  void anIgnoredFieldBehindACipherLetsNoOtherRequestPass() {
-    assertThat(isRetry(voucher("SPRING", 1), voucher("SPRING", 1))).isTrue();
-    assertThat(isRetry(voucher("SPRING", 1), voucher("AUTUMN", 1))).isFalse();
-    requireAllDiffer(voucher("SPRING", 1), voucher("SPRING", 2));
-    long withoutProof = voucher("SPRING", 1).stamp(ID).fingerprint();
-    assertThat(verdict(withoutProof, voucher("AUTUMN", 1))).isEqualTo(Verdict.UNCOMPARED);
-  }
-
-  static final class Secret {
-    public Set<String> tags = new HashSet<>();
-    transient String code;
-
-    static Secret of(String code, String... tags) {
-      Secret secret = new Secret();
-      secret.code = code.isEmpty() ? null : code;
-      secret.tags.addAll(List.of(tags));
-      return secret;
-    }
-  }
-
-  static final class WriteSecret extends JsonSerializer<Secret> {
-    @Override
-    public void serialize(Secret secret, JsonGenerator out, SerializerProvider unused)
-        throws IOException {
-      out.writeString(secret.code == null ? "" : secret.code);
-    }
-  }
-
-  static final class ReadSecret extends JsonDeserializer<Secret> {
-    @Override
-    public Secret deserialize(JsonParser in, DeserializationContext unused) throws IOException {
-      return Secret.of(in.getText());
-    }
-  }
-
-  record Gift(
-      @JsonSerialize(using = WriteSecret.class) @JsonDeserialize(using = ReadSecret.class)
-          Secret secret,
-      Secret plain) {}
-
-  private static Codec<Secret> secrets(Codec<String> texts, String... tags) {
-    return new Codec<>() {
-      @Override
-      public byte[] encode(Secret secret) {
-        return texts.encode(secret.code == null ? "" : secret.code);
-      }
-
-      @Override
-      public Secret decode(byte[] bytes) {
-        return Secret.of(texts.decode(bytes), tags);
-      }
-    };
-  }
-
-  @Test
-  void aTransientFieldThatOnlyTheApplicationStoresLetsNoOtherRequestPass() {
-    List<Function<String, Arguments>> ways =
-        List.of(
-            code -> of(new Gift(Secret.of(code), null)),
-            code -> of(secrets(Codecs.string()), Secret.of(code)),
-            code -> of(secrets(Codecs.string(), "a", "b"), Secret.of(code, "a", "b")),
-            code -> of(secrets(SEALED), Secret.of(code)));
-    for (Function<String, Arguments> way : ways) {
-      assertThat(isRetry(way.apply("SPRING"), way.apply("SPRING"))).isTrue();
-      requireUncompared(way.apply("SPRING"), way.apply("AUTUMN"));
-      requireUncompared(way.apply("SPRING"), way.apply(""));
-      requireUncompared(way.apply(""), way.apply("SPRING"));
-    }
-  }
-
-  static final class Traced {
-    @JsonSerialize(using = Seal.class)
-    @JsonDeserialize(using = Open.class)
-    public String card = "1234";
-
-    @JsonIgnore final long madeNanos = System.nanoTime();
-  }
-
-  @Test
-  void aFieldThatNothingCanStoreCostsNoRetryItsResult() {
-    assertThat(isRetry(of(new Traced()), of(new Traced()))).isTrue();
-  }
-
-  private static int longest;
-
-  private static String cut(String text) {
-    return text == null ? null : text.substring(0, Math.min(text.length(), longest));
-  }
-
-  record Greeting(String text, int gold) {
-    Greeting {
-      text = cut(text);
-    }
-  }
-
-  record Letter(String text) {
-    static Letter of(String text) {
-      return new Letter(cut(text));
-    }
-  }
-
-  private static List<Arguments> cutAt(int length, int gold) {
-    longest = length;
-    return List.of(of(new Greeting("Good morning", gold)), of(Letter.of("Good morning")));
-  }
-
-  @Test
-  void aSettingByWhichItsClassCutsAValueProvesNoReuse() {
-    List<Arguments> before = cutAt(4, 1);
-    List<Arguments> after = cutAt(8, 1);
-    for (int i = 0; i < before.size(); i++) {
-      requireUncompared(before.get(i), after.get(i));
-      assertThat(isRetry(after.get(i), cutAt(8, 1).get(i))).isTrue();
-    }
-    requireAllDiffer(before.get(0), cutAt(8, 2).get(0));
-  }
-
-  record Nickname(String checked, String cleaned) {
-    private static final Pattern BANNED = Pattern.compile("!");
-
-    Nickname {
-      if (checked != null && BANNED.matcher(checked).find()) {
-        throw new IllegalArgumentException(checked);
-      }
-      cleaned = cleaned == null ? null : BANNED.matcher(cleaned).replaceAll("");
-    }
-  }
-
-  @Test
-  void aConstantPutsInDoubtWhatItMayChangeButNotWhatItChecks() {
-    requireAllDiffer(of(new Nickname("a", "b")), of(new Nickname("c", "b")));
-    requireUncompared(of(new Nickname("a", "b")), of(new Nickname("a", "b?")));
-  }
-
-  static final class Stake {
-    private int checked;
-    private int dropped;
-
-    public int getChecked() {
-      return checked;
-    }
-
-    public int getDropped() {
-      return dropped;
-    }
-
-    public void setChecked(int given) {
-      if (given < 0) {
-        throw new IllegalArgumentException();
-      }
-      checked = given;
-    }
-
-    void offer(int given) {
-      if (given <= longest) {
-        dropped = given;
-      }
-    }
-  }
-
-  private static Arguments stake(int limit, int checked) {
-    longest = limit;
-    Stake stake = new Stake();
-    stake.setChecked(checked);
-    stake.offer(5);
-    return of(stake);
-  }
-
-  @Test
-  void aConditionThatDropsAValueProvesNoReuse() {
-    requireUncompared(stake(4, 1), stake(8, 1));
-    requireAllDiffer(stake(4, 1), stake(8, 2));
-  }
-
-  @Test
-  void encryptedStateThatCannotBeReadProvesNoReuse() {
-    Cloakroom codec = new Cloakroom();
-    requireUncompared(of(codec, new Tally(1)), of(codec, new Tally(1)));
-  }
-
-  private static void requireNoneIsRetry(Arguments... requests) {
-    for (int i = 0; i < requests.length; i++) {
-      for (int j = 0; j < i; j++) {
-        assertThat(isRetry(requests[j], requests[i])).as("%d after %d", i, j).isFalse();
-      }
-    }
   }
 
   private static Verdict verdict(long stored, Arguments later) {
@@ -1060,27 +839,23 @@ class ArgumentsTest {
 
   /** Does as an owner does, and then as the caller that it has answered. */
   private static Verdict verdict(long stored, long proof, Arguments later) {
-    Stamp stamp = later.stamp(ID);
-    Receipt first = new Receipt(ID, stored, Receipt.Outcome.APPLIED, null, proof);
-    return Fingerprints.showRetry(stamp.fingerprint(), stamp.proof(), first)
+    return Fingerprints.match(stored, later.fingerprint())
         ? Verdict.RETRY
         : later.judge(stored, proof);
   }
 
   private static boolean isRetry(Arguments first, Arguments later) {
-    return verdict(first.stamp(ID).fingerprint(), first.stamp(ID).proof(), later) == Verdict.RETRY;
+    return verdict(first.fingerprint(), first.proof(), later) == Verdict.RETRY;
   }
 
   private static void requireUncompared(Arguments first, Arguments later) {
-    assertThat(verdict(first.stamp(ID).fingerprint(), first.stamp(ID).proof(), later))
-        .isEqualTo(Verdict.UNCOMPARED);
+    assertThat(verdict(first.fingerprint(), first.proof(), later)).isEqualTo(Verdict.UNCOMPARED);
   }
 
   private static void requireAllDiffer(Arguments... requests) {
     for (int i = 0; i < requests.length; i++) {
       for (int j = 0; j < i; j++) {
-        Stamp first = requests[j].stamp(ID);
-        assertThat(verdict(first.fingerprint(), first.proof(), requests[i]))
+        assertThat(verdict(requests[j].fingerprint(), requests[j].proof(), requests[i]))
             .as("%d after %d", i, j)
             .isEqualTo(Verdict.OTHER);
       }

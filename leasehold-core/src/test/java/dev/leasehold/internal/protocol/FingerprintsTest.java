@@ -8,7 +8,7 @@ class FingerprintsTest {
   private static final long CRC = 0xFFFF_FFFFL;
   private static final long AS_IN_0_3 = CRC + 1;
 
-  private static final FormMark MARK = new FormMark(0x24005, FormMark.Kind.CHANGEABLE);
+  private static final FormMark MARK = new FormMark(0x24005, false);
 
   @Test
   void anOldReceiptMatchesByTheCanonicalSum() {
@@ -20,8 +20,7 @@ class FingerprintsTest {
   @Test
   void twoRequestsMatchOnlyIfTheirCanonicalSumsDo() {
     long digested = Fingerprints.markDigest(MARK.fingerprint(7));
-    assertThat(Fingerprints.match(digested, new FormMark(10, FormMark.Kind.FIXED).fingerprint(7)))
-        .isTrue();
+    assertThat(Fingerprints.match(digested, new FormMark(10, true).fingerprint(7))).isTrue();
     assertThat(Fingerprints.match(digested, MARK.fingerprint(8))).isFalse();
   }
 
@@ -29,10 +28,6 @@ class FingerprintsTest {
   void storedMarksReadBack() {
     assertThat(FormMark.in(0x4000_0005_9E35_39B4L)).isEqualTo(MARK);
     assertThat(MARK.fingerprint(1)).isEqualTo(0x4000_0005_9E35_39B4L);
-    assertThat(FormMark.in(0xC000_0005_9E07_70B4L))
-        .isEqualTo(new FormMark(0x300905, FormMark.Kind.FIXED));
-    FormMark twoSided = new FormMark(0x300905, FormMark.Kind.TWO_SIDED);
-    assertThat(FormMark.in(0xC000_0004_9E07_70B4L)).isEqualTo(twoSided);
-    assertThat(twoSided.fingerprint(1)).isEqualTo(0xC000_0004_9E07_70B4L);
+    assertThat(FormMark.in(0xC000_0005_9E07_70B4L)).isEqualTo(new FormMark(0x300905, true));
   }
 }

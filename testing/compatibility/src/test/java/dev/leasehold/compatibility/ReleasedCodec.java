@@ -8,7 +8,6 @@ import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -62,17 +61,7 @@ record ReleasedCodec(ClassLoader library, Object codec) {
         library.loadClass("dev.leasehold.internal.api.Arguments").getDeclaredConstructors()[0];
     maker.setAccessible(true);
     Object arguments = maker.newInstance("buy", List.of(), codec, List.of(encode(value)));
-    if (Stream.of(arguments.getClass().getDeclaredMethods())
-        .anyMatch(method -> method.getName().equals("fingerprint"))) {
-      return (Long) call(library, "api.Arguments", "fingerprint", arguments);
-    }
-    Object id =
-        library
-            .loadClass("dev.leasehold.RequestId")
-            .getMethod("of", String.class, Instant.class)
-            .invoke(null, "order", Instant.now());
-    Object stamp = call(library, "api.Arguments", "stamp", arguments, id);
-    return (Long) call(library, "peer.Stamp", "fingerprint", stamp);
+    return (Long) call(library, "api.Arguments", "fingerprint", arguments);
   }
 
   /** Returns a table's entry once this build has opened the table. */
