@@ -290,6 +290,8 @@ class TlsTest {
       friend.env().execute(() -> friend.env().send(server.env().self(), new Probe(2)));
 
       assertThat(strangers.get(100, TimeUnit.SECONDS)).startsWith("failed");
+      // The turn that closed the connection notes the cause afterwards.
+      CompletableFuture.runAsync(() -> {}, server.env()::execute).join();
       assertThat(server.lastProblem().orElseThrow()).contains("no longer trusted");
     }
   }

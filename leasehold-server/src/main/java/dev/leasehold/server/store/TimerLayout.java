@@ -54,7 +54,7 @@ final class TimerLayout {
   }
 
   static boolean isName(byte[] recordKey) {
-    return recordKey[0] == Records.TIMER_NAMES[0];
+    return recordKey.length > Records.TIMER_NAMES.length && recordKey[0] == Records.TIMER_NAMES[0];
   }
 
   static boolean isQueued(byte[] recordKey) {
