@@ -66,7 +66,7 @@ one other program, so a pass says less than it would on the four cores that each
 
 | Did not exit with 0 | Judgement |
 |---|---|
-| `FullHeapEndsStoreThreads` | **A bug.** The game fills a direct member's heap of 128 MB, and lets go. All puts of the next 45 s fail, and the member is live but not ready. It showed again with the two cores to itself. Two runs of a copy that prints its threads recovered at once, so it depends on timing, and the cause is unknown |
+| `FullHeapEndsStoreThreads` | **A bug.** The game fills a direct member's heap of 128 MB, and lets go. All puts of the next 45 s fail, and the member is live but not ready. It showed again with the two cores to itself. Two runs of a copy that prints its threads recovered at once, so it depends on timing. [Fixed in 0.9.1](bugs/full-heap-loses-dial.md) |
 | `F87` | Known, as `FiveReplicasWaitForZone` |
 | `MigrationBehindVacuum` | Outdated. It calls a procedure of 0.3.0, which the migration now drops |
 | `SlowStore` | Outdated. It waits for the shard to be ready before it opens the relay at the shard's listed address. A copy that opens the relay first passes, with no failed write |

@@ -36,6 +36,9 @@ final class LinkTable {
   private static final long SHORT_OF_BUFFERS_BYTES =
       Math.max(PLENTY_BYTES, Runtime.getRuntime().maxMemory() / 8);
 
+  /** More than a dial has to connect and its link has to greet, together. */
+  static final int DIAL_SWEEPS = 12;
+
   private static final Logger LOG = Logs.of(Node.class);
   private static final long FIRST_REDIAL_NANOS = 25 * Timing.MILLISECOND_NANOS;
   private static final int MOST_DOUBLINGS = 3;
@@ -146,6 +149,7 @@ final class LinkTable {
           link.requireTrust(trusted);
         }
       }
+      peers.values().forEach(this::forgetOverdueDial);
       whereabouts.sweep(peers.values(), now);
       peers.values().removeIf(peer -> unused(peer, now));
       detours =
@@ -201,6 +205,7 @@ final class LinkTable {
 
   private void dial(Peer peer) {
     peer.dialling = true;
+    peer.dialSweeps = 0;
     peer.dialledNanos = Clock.SYSTEM.nanos();
     long pauseNanos =
         peer.recentFailures == 0
@@ -223,6 +228,17 @@ final class LinkTable {
             LinkTable.this.failed(peer);
           }
         });
+  }
+
+  /**
+   * With a full heap a dial can end unreported, since the report needs memory too. It must not bar
+   * the next one for good.
+   */
+  private void forgetOverdueDial(Peer peer) {
+    if (peer.dialling && ++peer.dialSweeps > DIAL_SWEEPS) {
+      peer.dialling = false;
+      flushSoon(peer);
+    }
   }
 
   /** A dial of a host's old address may hang for seconds, so another goes beside it. */

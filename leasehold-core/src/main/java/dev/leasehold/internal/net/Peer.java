@@ -22,6 +22,7 @@ final class Peer {
   boolean dialling;
 
   long dialledNanos;
+  int dialSweeps;
 
   /** The connection of the last dial, until it is in use. */
   @Nullable Link opening;
