@@ -102,13 +102,14 @@ Two tests required "reused" of encrypted arguments that cannot be read, which wa
 
 ### Why it was taken out
 
-A new tester had four finds within 20 minutes. Their programs are in the patch.
+A new tester had five finds within 30 minutes. Their programs are in the patch.
 
 | Program | What happened | In 0.9.0 |
 |---|---|---|
-| `ReuseBesideConstantPassesAsSuccess` | `record Gold(long coins)` had a factory that may return a constant `ZERO`, and that was never called. A deposit of 500 under the id of one of 5 then heard "already applied", which the guide says to treat as a success | Says "reused" |
+| `ReuseBesideConstantPassesAsSuccess` | `record Gold(long coins)` had a factory that may return a constant `ZERO`. A deposit of 500 under the id of one of 5 then heard "already applied", which the guide says to treat as a success | Says "reused" |
 | `RetryAfterUpgradeLosesResult` | With an own codec, a set and any `transient` field, an unchanged build's retry across the upgrade got no result | Right |
 | `TransientCatalogueIsWalkedByEachWrite` | Each write under an id walked a catalogue of 500,000 items behind a `transient` field: 453 ms against 23 | Right |
+| `RetryWithTransientTimeLosesResult` | With an own codec, a map and a `transient` time, 17 of 20 true retries in one process got no result | Right |
 | `RetryThroughOptionalFactoryIsCalledReused` | A true retry was still called reused if the factory returns an `Optional` | Wrong too |
 
 It mended two rare wrong answers and made a common one. Which fields "the caller alone decides" was one more guess about users' code.

@@ -10,6 +10,8 @@ Two tests were weaker, and `MarketTest` still is once bc66a991 is reverted. Noth
 | `MarketTest.busyKeysGatherAndColdOnesStay` | It leaves out cold keys that have no owner. The old test was run, and fails with 16 members at skew 1.1: it counts 16 owners and "none". It was wrong too, since 15 owners and "none" passed. But the new one passes however many cold keys have lost their owner, if each member keeps one | Let the moves end, and then require an owner for every cold key |
 | `ArgumentsTest`, in bc66a991 | `besideASetNoStateIsOverlooked` and half of `throughACipherNeitherANamesakeNorACollectionsOwnFieldIsOverlooked` required "reused". They then accepted "already applied" too, which a caller treats as a success. A withdrawal was no longer compared with the carts | The earlier assertions |
 
+Both were then changed as the last column says.
+
 ## The simulation
 
 | File | Verdict | Why |

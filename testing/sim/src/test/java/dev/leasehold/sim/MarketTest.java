@@ -71,9 +71,10 @@ class MarketTest {
     assertThat(percentileMillis(50)).isLessThan(100);
     assertThat(ownersOf(IntStream.range(0, 10))).hasSize(1);
     // A key that is on its way has no owner.
-    assertThat(ownersOf(IntStream.range(KEYS / 2, KEYS)))
-        .filteredOn(owner -> owner != null)
-        .hasSize(members);
+    world.runUntil(
+        () -> IntStream.range(KEYS / 2, KEYS).allMatch(key -> cluster.ownerOf(key) != null),
+        SECOND);
+    assertThat(ownersOf(IntStream.range(KEYS / 2, KEYS))).doesNotContainNull().hasSize(members);
   }
 
   @Test
