@@ -17,6 +17,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [How a shard keeps feeds and timers](feeds-and-timers-in-the-shard.md)
 - [The first touch of a key](first-touch.md)
 - [Refusing every change that is not known to be safe](forms.md)
+- [Six stops in a deploy, and the codec's goals checked again](values-0.9.1.md)
 - [Forward or move](forward-or-move.md)
 - [What was built after 0.9.0's candidate, and held back](held-back.md)
 - [Leases, and what fences an old owner](lease-fencing.md)
@@ -115,6 +116,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 
 - [Waiting must cost less than working](closed-loop.md)
 - [Where a cold fleet's calls fail](cold-fleet-traced.md)
+- [What a full machine wastes](full-machine.md)
 - [A fleet that starts cold at full rate](cold-fleet.md)
 - [Many owners at once, and a rolling restart](mass-takeover.md)
 - [Overload](overload.md)
@@ -172,3 +174,5 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [A test of 0.9.0's late fixes](late-fixes-0.9.0.md)
 - [The last sweep of seeds for 0.9.0](bugs/seeds-of-0.9.0.md)
 - [The last check of 0.9.0](final-check-0.9.0.md)
+- [The requirements on identity and zones, checked](requirements-37-39.md)
+- [A second reading of the tests that 0.9.1 changed](second-reading-0.9.1.md)
