@@ -291,7 +291,7 @@ class TlsTest {
 
       assertThat(strangers.get(100, TimeUnit.SECONDS)).startsWith("failed");
       // The turn that closed the connection notes the cause afterwards.
-      CompletableFuture.runAsync(() -> {}, server.env()::execute).join();
+      CompletableFuture.runAsync(() -> {}, server.env()).join();
       assertThat(server.lastProblem().orElseThrow()).contains("no longer trusted");
     }
   }
