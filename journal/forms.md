@@ -110,6 +110,9 @@ A detail counts only against a build that has the same subject. A setting's subj
 | The order of a list of classes | Names would refuse a rename. Any order would refuse the restart of a build that fills the list from a `HashSet` | The order of the same names, if the code asks that list for a place |
 | A `JsonNode`, and a collection that is passed to a helper | Counting all of it, unless it reaches a call that fills it. With the instance's name in it, or as a registry that other code fills, it would refuse restarts that 0.9.0 admits | Open. It needs to know which elements reach the output |
 
+A new tester then showed that a common id, a record of one field with a check, counted as converting. Widening it was refused, as was a second service without the check, and it could not be read while the entry's shard was down.
+Such a class needs no digest: its one field is all that it has, and a read already fails if the constructor changes that. So final classes of one field are exempt. Others keep those costs.
+
 From the samples' patch we kept what leaves the digest as it is: each handler is examined once for all fields, and the graph is put in order only where it leads to objects.
 
 ## What is left

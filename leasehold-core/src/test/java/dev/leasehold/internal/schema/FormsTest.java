@@ -135,6 +135,16 @@ class FormsTest {
   }
 
   @Test
+  void aWrapperThatStartsToConvertIsAdmittedAndMisreadsNothing() throws Exception {
+    String source = "record Level(@JsonValue int n) { %s } record V(Level level) {}";
+    builds.open(compile(source.formatted("")));
+    Codec<?> capping = compile(source.formatted("public Level { n = Math.min(n, 60); }"));
+    builds.open(capping);
+    assertThatThrownBy(() -> capping.decode(Builds.json("{'level':70}")))
+        .hasMessageContaining("would change what is stored");
+  }
+
+  @Test
   void aFormattedValueIsNotShownBeforeTheEntryHasAnswered() throws Exception {
     TableSchema schema = new TableSchema("t", (JsonCodec<?>) compile(DATE.formatted("MM/dd/yyyy")));
     assertThat(schema.readsWithoutEntry(Builds.json("{'day':'02/01/2027'}"))).isFalse();

@@ -26,6 +26,7 @@ import java.lang.annotation.Annotation;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -387,9 +388,19 @@ final class FormSurvey {
     if (value.getMember() instanceof Method getter
         && files.flowOf(type.getRawClass(), getter).returnedField() == null) {
       converting(type, getter, "@JsonValue", at);
-    } else {
+    } else if (!isOneField(type.getRawClass())) {
       creators(type, value.getRawType(), at);
     }
+  }
+
+  /** Such a class's creator has nothing else to make, and a read fails if it changes the field. */
+  private static boolean isOneField(Class<?> type) {
+    long fields =
+        Stream.<Class<?>>iterate(type, each -> each != null, Class::getSuperclass)
+            .flatMap(each -> Stream.of(each.getDeclaredFields()))
+            .filter(field -> !Modifier.isStatic(field.getModifiers()))
+            .count();
+    return fields == 1 && Modifier.isFinal(type.getModifiers());
   }
 
   /** Takes a class that is stored as one of its fields, from which its creator makes the rest. */
