@@ -175,7 +175,7 @@ final class FormSurvey {
     Handlers handlers = Handlers.ofField(shapes(at), site);
     annotations(Handlers.annotationsOf(site), at);
     At below = handlers(handlers, type, site, at);
-    if (handlers.reachJackson(binding.handlerCodes)) {
+    if (handlers.reachJackson(files)) {
       type(type, site, below);
     }
   }
@@ -243,7 +243,7 @@ final class FormSurvey {
       annotations(Declarations.on(shapes.provider.getConfig(), type), at);
     }
     JsonSerializer<?> writer = shapes.serializerOf(type, site);
-    if (!handlers.reachJackson(binding.handlerCodes)) {
+    if (!handlers.reachJackson(files)) {
       return;
     } else if (raw.isEnum()) {
       EnumFacts.ofTexts(shapes.binding, type, site)
@@ -277,11 +277,11 @@ final class FormSurvey {
     List<ConversionCode> reading =
         handlers.own().stream()
             .filter(handlers.reading()::contains)
-            .map(binding.handlerCodes::of)
+            .map(handler -> ConversionCode.ofHandler(files, handler))
             .toList();
     for (Object handler : handlers.own()) {
       boolean writes = handlers.writing().contains(handler);
-      ConversionCode code = binding.handlerCodes.of(handler, writes ? reading : List.of());
+      ConversionCode code = ConversionCode.ofHandler(files, handler, writes ? reading : List.of());
       code(writes ? "serializer" : "deserializer", code, at);
       if (writes) {
         enums(code, List.of(type), at);

@@ -20,6 +20,7 @@ import com.fasterxml.jackson.databind.ser.BeanSerializerFactory;
 import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
 import com.fasterxml.jackson.databind.util.Converter;
 import dev.leasehold.internal.codec.Structure;
+import dev.leasehold.internal.codec.code.ClassFiles;
 import dev.leasehold.internal.codec.code.ConversionCode;
 import dev.leasehold.internal.codec.json.MapperShapes.Site;
 import java.lang.annotation.Annotation;
@@ -127,11 +128,11 @@ record Handlers(List<Object> writing, List<Object> reading) {
   }
 
   /** False if the application's code writes all of the value by itself. */
-  boolean reachJackson(HandlerCodes codes) {
+  boolean reachJackson(ClassFiles files) {
     List<Object> writers = own().stream().filter(writing::contains).toList();
     return writers.isEmpty()
         || writing.contains(Part.ONLY)
-        || own().stream().anyMatch(each -> codes.of(each).usesMapper())
+        || own().stream().anyMatch(each -> ConversionCode.ofHandler(files, each).usesMapper())
         || own().stream().noneMatch(reading::contains);
   }
 

@@ -41,7 +41,6 @@ final class MapperBinding extends Binding {
   private final ObjectReader reader;
   private final ObjectWriter writer;
   final MapperShapes shapes;
-  final HandlerCodes handlerCodes = new HandlerCodes();
   private final @Nullable ObjectMapper given;
   private @Nullable MapperBinding aside;
   private final Shape root;
