@@ -113,7 +113,8 @@ A detail counts only against a build that has the same subject. A setting's subj
 A new tester then showed that a common id, a record of one field with a check, counted as converting. Widening it was refused, as was a second service without the check, and it could not be read while the entry's shard was down.
 Such a class needs no digest: its one field is all that it has, and a read already fails if the constructor changes that. So final classes of one field are exempt. Others keep those costs.
 
-From the samples' patch we kept what leaves the digest as it is: each handler is examined once for all fields, and the graph is put in order only where it leads to objects.
+From the samples' patch we kept what leaves the digest as it is: the graph is put in order only where it leads to objects.
+Examining each handler once for all fields seemed as safe, and was not. If a class's initialiser fills a held map between two fields, 0.9.0 has stored two digests, and the upgrade was refused. That part is out. [The tester's programs](details-programs.patch) for these refusals are kept.
 
 ## What is left
 

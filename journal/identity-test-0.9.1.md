@@ -1,6 +1,6 @@
 # Trying to break the five rules of identity before 0.9.1
 
-No lost write and no wrong answer was found on 88292d9c. One delay was. The programs are in `testing/faults/known`, and ran side by side on four cores for about 13 minutes, which is a small sample.
+No lost write and no wrong answer was found on 88292d9c. One delay was. The two that found nothing are kept as [a patch](identity-test-programs.patch). They ran side by side on four cores for about 13 minutes, which is a small sample.
 
 ## The delay
 
