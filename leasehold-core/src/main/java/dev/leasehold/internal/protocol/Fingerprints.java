@@ -45,8 +45,12 @@ public final class Fingerprints {
     }
     return ((first | second) & TWO_FORMS) != 0
         && (canonical(first) == canonical(second)
-            || canonical(first) == shortOther(second)
-            || shortOther(first) == canonical(second));
+            || hasOtherSum(second, canonical(first))
+            || hasOtherSum(first, canonical(second)));
+  }
+
+  private static boolean hasOtherSum(long fingerprint, long sum) {
+    return !FormMark.isIn(fingerprint) && shortOther(fingerprint) == sum;
   }
 
   private static long shortOther(long fingerprint) {

@@ -25,6 +25,16 @@ class FingerprintsTest {
   }
 
   @Test
+  void aMarkIsNotTakenForASum() {
+    // A sum of 0 has no mask, so these bits look like an earlier release's sum of 8.
+    long marked = new FormMark(9, false).fingerprint(0);
+    for (long other : new long[] {MARK.fingerprint(8), 8 + 1}) {
+      assertThat(Fingerprints.match(marked, other)).isFalse();
+      assertThat(Fingerprints.match(other, marked)).isFalse();
+    }
+  }
+
+  @Test
   void storedMarksReadBack() {
     assertThat(FormMark.in(0x4000_0005_9E35_39B4L)).isEqualTo(MARK);
     assertThat(MARK.fingerprint(1)).isEqualTo(0x4000_0005_9E35_39B4L);
