@@ -178,3 +178,4 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [A second reading of the tests that 0.9.1 changed](second-reading-0.9.1.md)
 - [Trying to break the five rules of identity](identity-test-0.9.1.md)
 - [Is 0.9.1 slower than 0.9.0?](figures-0.9.1.md)
+- [The last check of 0.9.1](final-check-0.9.1.md)
