@@ -106,7 +106,7 @@ class OldCallersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.7.2", "0.8.0", "0.9.0"})
+  @ValueSource(strings = {"0.7.2", "0.8.0", "0.9.0", "0.9.1"})
   void anOwnerChangesOnlyTheFieldsThatItsCallerHasStored(String release) throws Exception {
     Game<Player> game =
         Game.of(
@@ -131,7 +131,7 @@ class OldCallersTest {
       own(guests, "di", plain);
 
       // From 0.9.0 on, a call says which fields its caller has, so the first is not sent back.
-      String first = release.equals("0.9.0") ? "new" : "old";
+      String first = release.startsWith("0.9.") ? "new" : "old";
       List<String> expected =
           List.of(
               "players earn bea => " + first,

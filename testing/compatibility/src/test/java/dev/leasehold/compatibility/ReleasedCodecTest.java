@@ -80,7 +80,7 @@ class ReleasedCodecTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.7.2", "0.9.0"})
+  @ValueSource(strings = {"0.7.2", "0.9.0", "0.9.1"})
   void bothAgreeOnClassesWithAnyAccessorsAndNames(String release, @TempDir Path folder)
       throws Exception {
     Map<String, String> sources = new TreeMap<>();
@@ -89,7 +89,7 @@ class ReleasedCodecTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.7.2", "0.9.0"})
+  @ValueSource(strings = {"0.7.2", "0.9.0", "0.9.1"})
   void bothAgreeOnJacksonsStructuralFeatures(String release, @TempDir Path folder)
       throws Exception {
     Map<String, String> sources = new TreeMap<>(Map.of("Nests", Nest.COMMON));
