@@ -340,7 +340,13 @@ final class TableCalls<V> {
         table.name,
         values ? "scan" : "keys",
         (router, done) -> new ScanCall(router, scan, holdsBack, done),
-        page -> new Page<>(page.items().stream().map(shown).toList(), page.next()));
+        page ->
+            new Page<>(
+                page.items().stream().filter(this::isListed).map(shown).toList(), page.next()));
+  }
+
+  private boolean isListed(Scan.Item item) {
+    return !table.name.equals(Scan.TABLES) || !LocalTables.contains(item.name());
   }
 
   PreparedCall<Value, Void> place(String name, boolean here) {

@@ -6,6 +6,7 @@ import dev.leasehold.LeaseholdException;
 import dev.leasehold.Limits;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.api.LocalTables;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.server.inspect.ImportLane.Line;
 import dev.leasehold.server.inspect.ImportLane.Mark;
@@ -130,12 +131,12 @@ public final class ImportCommand extends MemberCommand {
   @Override
   Report ask(Inquiry inquiry) throws IOException, InterruptedException {
     String table = tableName(tableName);
-    if (table.equals(ImportLane.TABLE)) {
+    if (LocalTables.contains(table)) {
       throw new IllegalArgumentException(
           "The table "
               + table
-              + " says which lines this cluster has imported. With another cluster's keys in it, later"
-              + " imports would leave lines out. Copy only the other tables");
+              + " says how far this cluster's own work has come. With keys of another cluster or time"
+              + " in it, some of that work would be left out. Copy only the other tables");
     }
     if (!name.isEmpty()) {
       Names.text("--name", name, Limits.MAX_NAME_BYTES);

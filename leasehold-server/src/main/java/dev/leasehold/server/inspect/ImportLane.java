@@ -9,6 +9,7 @@ import dev.leasehold.RefusedException;
 import dev.leasehold.Table;
 import dev.leasehold.TableKey;
 import dev.leasehold.Transaction;
+import dev.leasehold.internal.api.LocalTables;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.value.ScratchCells;
 import java.nio.ByteBuffer;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ImportLane {
   /** The table of the marks. */
-  static final String TABLE = "leasehold.imports";
+  static final String TABLE = LocalTables.IMPORTS;
 
   /** How many lanes an import has. This and {@link #of} are part of the stored format. */
   static final int COUNT = 128;

@@ -33,9 +33,7 @@ public final class TablesCommand extends MemberCommand {
         names.addAll(page.items());
         after = page.next();
       } while (after != null);
-      // The progress of imports is true of this cluster alone, and must not be copied with the
-      // rest.
-      names.removeAll(List.of(Scan.TABLES, ImportLane.TABLE));
+      names.remove(Scan.TABLES);
       return new Tables(
           names.stream().filter(name -> hasKeys(member.table(name, Codecs.bytes()))).toList());
     }

@@ -7,10 +7,12 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.RequestId;
 import dev.leasehold.Table;
+import dev.leasehold.internal.feed.ConsumerState;
 import dev.leasehold.server.Main;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Protection;
 import dev.leasehold.server.inspect.TestCluster.Outcome;
+import dev.leasehold.store.Scan;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -96,6 +98,19 @@ class CheckedAnswersTest {
     Outcome copy = cluster.run("import", ImportLane.TABLE, in);
     assertThat(copy.status()).isOne();
     assertThat(game.table(ImportLane.TABLE, Codecs.bytes()).get("sword")).isNull();
+  }
+
+  @Test
+  void thePlacesOfConsumersAreNotCopiedToAnotherCluster() throws IOException {
+    Table<byte[]> places = game.table(ConsumerState.TABLE, Codecs.bytes());
+    places.put("billing", new byte[] {1});
+    String in = write("{\"key\":\"billing\",\"int64\":250}");
+
+    assertThat(cluster.run("tables").out()).doesNotContain(ConsumerState.TABLE);
+    assertThat(game.table(Scan.TABLES, Codecs.bytes()).keys("", null, 100).items())
+        .doesNotContain(ConsumerState.TABLE);
+    assertThat(cluster.run("import", ConsumerState.TABLE, in).status()).isOne();
+    assertThat(places.get("billing")).containsExactly(1);
   }
 
   @Test
