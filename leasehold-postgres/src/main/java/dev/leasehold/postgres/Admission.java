@@ -193,6 +193,7 @@ final class Admission implements AutoCloseable {
       Anchor last = mark == null ? view.anchor() : mark.toAnchor();
       Candidate candidate = Candidate.open(session, server, clusterId, last);
       candidate.requireSuccessorOf(last, timesInUse);
+      finishRestore(session, server, last.isRestoredBy(candidate.anchor()));
       Coordinator coordinator = view.coordinator();
       session.callIn(
           server,
@@ -215,6 +216,18 @@ final class Admission implements AutoCloseable {
       boolean wasQuiet = (mark == null || mark.endWith(next, memory)) && move(view, next);
       timesInUse += wasQuiet ? 0 : 1;
     }
+  }
+
+  /** Returns once no key of a restored database can get the version of a lost write. */
+  private static void finishRestore(Session session, Server server, boolean isRestored)
+      throws SQLException {
+    boolean isDone;
+    do {
+      isDone =
+          session
+              .callIn(server, ANY_COORDINATOR, Boolean.class, "finish_restore", isRestored)
+              .value();
+    } while (!isDone);
   }
 
   /** Returns false if the anchor has stayed where it was, because a call was recorded there. */

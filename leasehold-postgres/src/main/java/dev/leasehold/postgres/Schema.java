@@ -108,6 +108,7 @@ final class Schema {
                   "retired.sql",
                   "coordinator.sql",
                   "calls.sql",
+                  "restore.sql",
                   "expiry.sql",
                   "view.sql",
                   "admission.sql",

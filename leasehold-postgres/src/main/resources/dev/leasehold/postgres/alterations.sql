@@ -95,7 +95,8 @@ END $$;
 -- The tables that have a change due. A user who does not own one leaves it to a user who does.
 CREATE OR REPLACE FUNCTION leasehold.unaltered_tables() RETURNS regclass[] LANGUAGE sql
 AS $$ SELECT ARRAY(
-  SELECT c.oid::regclass FROM unnest('{rows,receipts,store,calls,last_server}'::name[])
+  SELECT c.oid::regclass FROM unnest('{rows,receipts,store,calls,last_server,
+      history_tables,records,feed_entries,feed_round,timer_queue,timer_floors}'::name[])
     WITH ORDINALITY AS t(name, n)
   JOIN pg_class c ON c.relname = t.name AND c.relnamespace = 'leasehold'::regnamespace
   WHERE pg_has_role(c.relowner, 'USAGE') AND (

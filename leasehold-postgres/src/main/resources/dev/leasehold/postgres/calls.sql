@@ -177,19 +177,3 @@ BEGIN
   answer := true;
   COMMIT;
 END $$;
-
--- For an operator, after a restore and before any member or gateway starts. Requests made until now
--- may have lost their receipts, so the horizon passes them: a retry is answered "unknown", and does
--- not run. That horizon also shows the cluster that the restore was meant.
-CREATE OR REPLACE PROCEDURE leasehold.after_restore() LANGUAGE plpgsql
-AS $$
-BEGIN
-  PERFORM set_config('leasehold.entered', 'yes', true);
-  UPDATE leasehold.store SET
-    lineage = gen_random_uuid(),
-    halted = false,
-    horizon_millis = greatest(horizon_millis, leasehold.now_millis());
-  -- The note of the coordinator is as old as the backup.
-  PERFORM leasehold.set_coordinator_note(leasehold.coordinator_note() || 'restored'::text);
-  PERFORM leasehold.open_round();
-END $$;

@@ -11,6 +11,9 @@ END IF;
 
 DECLARE
   broken text;
+  later_tables constant text[] := '{history_tables,records,feed_entries,feed_round,timer_queue,timer_floors}';
+  later text;
+  has_rows boolean;
   -- A dump makes the table store after rows, and a process makes it before.
   is_unused_dump boolean := to_regclass('leasehold.store')::oid > to_regclass('leasehold.rows')::oid;
   has_calls constant boolean :=
@@ -23,8 +26,7 @@ BEGIN
   -- cut short.
   SELECT name INTO broken
     FROM unnest('{store,rows,receipts}' || CASE WHEN has_calls THEN '{calls,last_server}'::text[] END
-                || CASE WHEN revision >= 10
-                     THEN '{history_tables,records,feed_entries,feed_round,timer_queue,timer_floors}'::text[] END) name
+                || CASE WHEN revision >= 10 THEN later_tables END) name
     WHERE NOT EXISTS (SELECT FROM pg_index
                       WHERE indrelid = to_regclass('leasehold.' || name) AND indisprimary);
   -- A table is copied whole or not at all, so one row finds a copy that failed or was left out.
@@ -56,14 +58,29 @@ BEGIN
       WHERE i.indrelid = 'leasehold.lanes'::regclass AND age(l.xmin) < age(i.xmin)
         AND (SELECT count(DISTINCT xmin::text) > 1 FROM leasehold.lanes));
   END IF;
-  -- A restore makes this index last. Until receipts_name is there, a used name can run again.
-  IF broken IS NULL AND is_unused_dump AND to_regclass('leasehold.rows_empty') IS NULL THEN
-    broken := 'rows';
+  -- A restore makes the other indexes after that, and a parallel one in any order. No process builds these.
+  IF broken IS NULL AND is_unused_dump THEN
+    SELECT name INTO broken
+      FROM (VALUES ('rows', 'empty'), ('records', 'filed'), ('records', 'partners'), ('records', 'by_name'),
+                   ('feed_entries', 'key'), ('timer_queue', 'due'), ('timer_queue', 'writer')) i(name, suffix)
+      WHERE (revision >= 10 OR name <> ALL (later_tables))
+        AND to_regclass(format('leasehold.%s_%s', name, suffix)) IS NULL;
   END IF;
   IF broken IS NOT NULL THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = format(
       'The table leasehold.%s is not whole, as after a restore that failed or is not finished. '
       'Check the URL, or restore the database again.', broken);
+  END IF;
+  -- These are empty until the format is 4. A dump from before they were made does not drop them.
+  IF (SELECT format FROM leasehold.store) < 4 THEN
+    FOR later IN SELECT name FROM unnest(later_tables) name WHERE to_regclass('leasehold.' || name) IS NOT NULL LOOP
+      EXECUTE format('SELECT EXISTS (SELECT FROM leasehold.%I)', later) INTO has_rows;
+      IF has_rows THEN
+        RAISE object_not_in_prerequisite_state USING MESSAGE = format(
+          'The table leasehold.%s is from a later time than the values, as after an old dump was restored over '
+          'a newer database. Drop the schema leasehold, and restore the dump again.', later);
+      END IF;
+    END LOOP;
   END IF;
   -- An earlier release's tables have no such row, so an empty one in a dump proves nothing.
   IF revision < 4 AND is_unused_dump THEN

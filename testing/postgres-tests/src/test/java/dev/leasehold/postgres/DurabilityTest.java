@@ -169,11 +169,12 @@ class DurabilityTest {
     var late = leftover.commit(write("ada", 1, 2, "from before the restore"));
     TestServer.await(() -> SERVER.log().contains("restored or replaced"));
     TestMember fresh = SERVER.member("fresh");
-    assertThat(TestMember.valueOf(fresh.claim("ada", 2).get().row())).isEqualTo("backed up");
+    var restored = fresh.claim("ada", 2).get().row();
+    assertThat(TestMember.valueOf(restored)).isEqualTo("backed up");
     Store.Lookup retry = fresh.findReceipt("ada", lost).get();
     assertThat(retry.receipt()).isNull();
     assertThat(retry.horizonMillis()).isGreaterThanOrEqualTo(lost.id().issuedAtMillis());
-    assertThat(fresh.commit(write("ada", 2, 2, "new")).get()).isTrue();
+    assertThat(fresh.commit(write("ada", 2, restored.version() + 1, "new")).get()).isTrue();
     assertThat(late).isNotDone();
   }
 

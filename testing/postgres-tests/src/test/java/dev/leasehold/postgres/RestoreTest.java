@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.Codecs;
+import dev.leasehold.History;
 import dev.leasehold.Leasehold;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RequestId;
@@ -12,7 +13,10 @@ import dev.leasehold.RequestOutcome;
 import dev.leasehold.Table;
 import dev.leasehold.server.gateway.Gateway;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -99,6 +103,38 @@ class RestoreTest {
     assertThatThrownBy(() -> gold.put("ada", 2000L, order))
         .isInstanceOf(OutcomeUnknownException.class);
     assertThat(gold.get("ada")).isEqualTo(1000);
+  }
+
+  @Test
+  void aKeysHistoryGoesOnAboveAllThatEarlierRestoresLost() throws Exception {
+    try (Leasehold member = direct()) {
+      gold(member).history().keepFor(Duration.ofDays(1));
+      gold(member).put("ada", 1L);
+    }
+    SERVER.postgres.backUp(backup);
+    List<History.Id> ids = new ArrayList<>(List.of(deposit("ada"), deposit("ada")));
+    List<History.Id> newcomer = new ArrayList<>(List.of(deposit("bo")));
+
+    restore();
+    ids.add(deposit("ada"));
+    newcomer.add(deposit("bo"));
+    SERVER.sql("call leasehold.after_restore()");
+    ids.add(deposit("ada"));
+    restore();
+    ids.add(deposit("ada"));
+
+    assertThat(ids).isSorted().doesNotHaveDuplicates();
+    assertThat(newcomer).isSorted().doesNotHaveDuplicates();
+    assertThat(gold(direct()).history().list("ada", null, 10).entries())
+        .extracting(entry -> entry.after().value())
+        .containsExactly(2L, 1L);
+  }
+
+  private History.Id deposit(String key) {
+    try (Leasehold member = direct()) {
+      gold(member).update(key, coins -> coins == null ? 1 : coins + 1);
+      return gold(member).history().list(key, null, 1).entries().get(0).id();
+    }
   }
 
   private void restore() throws Exception {

@@ -3,7 +3,10 @@ package dev.leasehold.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -87,6 +90,55 @@ class WholeDatabaseTest {
     SERVER.sql("drop index if exists leasehold.receipts_name, leasehold.rows_empty");
 
     assertThatThrownBy(() -> SERVER.member("member")).hasMessageContaining("is not whole");
+  }
+
+  @Test
+  void aRestoreThatLacksAnyIndexOfHistoryFeedsOrTimersIsRefused() throws Exception {
+    loadFormat4();
+    List<String> indexes =
+        SERVER.sql(
+            "select indexname from pg_indexes where schemaname = 'leasehold'"
+                + " and tablename not in ('rows', 'receipts') and indexname not like '%pkey'");
+
+    assertThat(indexes).hasSize(6);
+    for (String index : indexes) {
+      SERVER.dropSchema();
+      loadFormat4();
+      SERVER.sql("drop index leasehold." + index);
+
+      assertThatThrownBy(() -> SERVER.member("member")).hasMessageContaining("is not whole");
+    }
+  }
+
+  @Test
+  void everyTableGetsTheTriggerThatARestoreDidNotReach() throws Exception {
+    loadFormat4();
+    List<String> tables =
+        SERVER.sql("select tablename from pg_tables where schemaname = 'leasehold'");
+    for (String table : tables) {
+      SERVER.sql("drop trigger only_by_members on leasehold." + table);
+    }
+
+    SERVER.member("member");
+    SERVER.awaitAlterations();
+
+    for (String table : tables) {
+      assertThatThrownBy(() -> SERVER.sql("delete from leasehold." + table))
+          .hasMessageContaining("through a member");
+    }
+  }
+
+  @Test
+  void anOldDumpBesideTheHistoryOfALaterTimeIsRefusedEvenAsARestore() throws Exception {
+    loadFormat4();
+    SERVER.sql("set session_replication_role = replica; update leasehold.store set format = 3");
+    SERVER.sql("call leasehold.after_restore()");
+
+    assertThatThrownBy(() -> SERVER.member("member")).hasMessageContaining("from a later time");
+  }
+
+  private static void loadFormat4() throws Exception {
+    SERVER.sql(Files.readString(Path.of("src/test/resources/postgres-v4.sql")));
   }
 
   @Test

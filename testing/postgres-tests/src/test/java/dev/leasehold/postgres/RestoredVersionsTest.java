@@ -1,0 +1,74 @@
+package dev.leasehold.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Versions jump once for each restore, whichever release's after_restore the backup brings. */
+@Timeout(180)
+class RestoredVersionsTest {
+  @RegisterExtension static final TestServer SERVER = new TestServer(1);
+
+  /** More than two steps take. */
+  private static final String ADD_ROWS =
+      "insert into leasehold.rows (key, epoch, version, value)"
+          + " select '\\x74ff'::bytea || int4send(i), 1, i, 'v' from generate_series(1, 5000) i";
+
+  private final long startMicros = System.currentTimeMillis() * 1000;
+
+  @Test
+  void aDumpThatSaysItIsRestoredIsRaisedBeforeItIsServed() throws Exception {
+    Past.FORMAT_3.load(SERVER);
+    SERVER.sql(ADD_ROWS);
+    SERVER.sql("call leasehold.after_restore()");
+
+    TestMember member = SERVER.member("member");
+
+    assertThat(lowestVersion()).isGreaterThanOrEqualTo(startMicros);
+    assertThat(member.claim("new", 1).get().row().version()).isGreaterThanOrEqualTo(startMicros);
+    assertThat(member.read("ada").get()).isEqualTo("sword");
+  }
+
+  @Test
+  void aRestoreThatOnlyTheAnchorKnowsOfIsRaisedOnce() throws Exception {
+    TestMemory memory = new TestMemory(1, 50);
+    call(memory);
+    SERVER.sql(ADD_ROWS);
+    changeStore("lineage = gen_random_uuid(), horizon_millis = leasehold.now_millis()");
+
+    call(memory);
+    long raised = lowestVersion();
+    changeStore("horizon_millis = horizon_millis + 1");
+    call(memory);
+
+    assertThat(raised).isGreaterThanOrEqualTo(startMicros).isEqualTo(lowestVersion());
+  }
+
+  @Test
+  void aDumpThatWasOnlyMovedKeepsItsVersions() throws Exception {
+    Past.FORMAT_3.load(SERVER);
+    SERVER.sql(ADD_ROWS);
+
+    SERVER.member("member");
+
+    assertThat(lowestVersion()).isLessThanOrEqualTo(1);
+  }
+
+  private static void changeStore(String assignments) throws SQLException {
+    SERVER.sql("set session_replication_role = replica; update leasehold.store set " + assignments);
+  }
+
+  private static long lowestVersion() throws SQLException {
+    return Long.parseLong(
+        SERVER.sql("select min(version) from leasehold.rows where key < '\\xffff'").get(0));
+  }
+
+  private static void call(TestMemory memory) throws SQLException {
+    try (Session session = SERVER.session(memory, () -> "postgres")) {
+      session.heartbeat();
+    }
+  }
+}
