@@ -251,6 +251,15 @@ public final class Batch {
     return promisedMillis != 0 && !owned.isEmpty();
   }
 
+  boolean changesTimers() {
+    for (int i = 0; i < keyCount(); i++) {
+      if (draft(i).timers != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   int keyCount() {
     return owned.size() + loans.size();
   }

@@ -139,7 +139,8 @@ public final class Committer {
     crowd = crowd == batch ? null : crowd;
     List<Commit.Write> writes = new ArrayList<>(batch.keyCount());
     List<Value> values = new ArrayList<>(batch.owned.size());
-    boolean showsOld = batch.isUnclaimable();
+    // Runners and listings take timers from the store at once, and hold nothing back.
+    boolean showsOld = batch.isUnclaimable() && !batch.changesTimers();
     batch.sentNanos = context.now();
     for (int i = 0; i < batch.owned.size(); i++) {
       KeyState state = batch.owned.get(i);

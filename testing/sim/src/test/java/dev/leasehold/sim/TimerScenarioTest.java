@@ -44,6 +44,26 @@ class TimerScenarioTest extends Stage {
   }
 
   @Test
+  void whatIsSentNeverShowsBeforeItsSendersWrite() {
+    finished(table(a).prefer("c0")).join();
+    finished(table(b).prefer("c1")).join();
+    finished(table(a).apply("c0", rules.one, "send:p:c1")).join();
+    world.runFor(3 * SECOND);
+
+    for (int i = 0; i < 20; i++) {
+      String id = "p" + i;
+      holdBackVerdicts(200 * MILLISECOND);
+      var unused = table(a).apply("c0", rules.one, "send:" + id + ":c1");
+      while (!finished(table(b).get("c1")).join().endsWith("ran:" + id)) {
+        world.runFor(MILLISECOND);
+      }
+
+      assertThat(finished(table(a).get("c0")).join()).endsWith("send:" + id + ":c1");
+      world.runFor((300 + 7 * i) * MILLISECOND);
+    }
+  }
+
+  @Test
   void aRunnerThatHasLostTheStoreIsReplaced() {
     setMany(a, 2100);
     world.runFor(2 * SECOND);
