@@ -1,5 +1,6 @@
 package dev.leasehold;
 
+import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.wire.Text;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +16,17 @@ import org.jspecify.annotations.Nullable;
  * that it {@linkplain OutcomeUnknownException#isTooOld is too old}, and does not run. After that
  * time the name is free for a new request.
  *
- * @param name the caller's name for the request; empty in the library's own ids
+ * <p>One of the library's ids that comes from a {@link History} or a {@link Feed} says by itself
+ * that its write was applied. Its text ends with {@code -applied}, and a call under it throws
+ * {@link AlreadyAppliedException}. It equals the same id from an {@link OutcomeUnknownException}.
+ *
+ * @param name the caller's name for the request; empty in the library's own ids, or {@code applied}
  * @param member the member that made one of the library's ids; otherwise 0
  * @param sequence that member's number for it; otherwise 0
  */
 public record RequestId(String name, long member, long sequence, long issuedAtMillis) {
+  private static final String APPLIED = "-" + RecordedIds.NAME;
+
   /** Checks the parts. Callers use {@link #of} or {@link #parse}. */
   public RequestId {
     if (member == 0) {
@@ -43,11 +50,17 @@ public record RequestId(String name, long member, long sequence, long issuedAtMi
   public static RequestId parse(String text) {
     try {
       int at = text.lastIndexOf('@');
-      String[] tail = text.substring(at + 1).split("/", -1);
+      boolean applied = text.endsWith(APPLIED) && text.lastIndexOf('/') > at;
+      int end = text.length() - (applied ? APPLIED.length() : 0);
+      String[] tail = text.substring(at + 1, end).split("/", -1);
       long millis = Instant.parse(tail[0]).toEpochMilli();
       return tail.length == 1
           ? new RequestId(text.substring(0, at), 0, 0, millis)
-          : new RequestId("", Long.parseLong(tail[1]), Long.parseLong(tail[2]), millis);
+          : new RequestId(
+              applied ? RecordedIds.NAME : "",
+              Long.parseLong(tail[1]),
+              Long.parseLong(tail[2]),
+              millis);
     } catch (RuntimeException e) {
       throw new IllegalArgumentException(
           "'" + text + "' is not a request id; one looks like order-17@2027-01-05T12:00:00Z", e);
@@ -65,7 +78,7 @@ public record RequestId(String name, long member, long sequence, long issuedAtMi
         && sequence == id.sequence
         && member == id.member
         && issuedAtMillis == id.issuedAtMillis
-        && name.equals(id.name);
+        && (member != 0 || name.equals(id.name));
   }
 
   /**
@@ -73,7 +86,7 @@ public record RequestId(String name, long member, long sequence, long issuedAtMi
    */
   @Override
   public int hashCode() {
-    return name.hashCode()
+    return (member == 0 ? name.hashCode() : 0)
         + Long.hashCode(
             member * 0x9E3779B97F4A7C15L + sequence + (member == 0 ? issuedAtMillis : 0));
   }
@@ -83,6 +96,7 @@ public record RequestId(String name, long member, long sequence, long issuedAtMi
     return name
         + "@"
         + Instant.ofEpochMilli(issuedAtMillis)
-        + (generated() ? "/" + member + "/" + sequence : "");
+        + (generated() ? "/" + member + "/" + sequence : "")
+        + (RecordedIds.isApplied(this) ? APPLIED : "");
   }
 }

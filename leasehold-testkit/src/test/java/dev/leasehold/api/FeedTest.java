@@ -5,6 +5,7 @@ import static dev.leasehold.api.Game.PAY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.Feed;
@@ -210,6 +211,20 @@ class FeedTest extends ClusterTest {
     await(() -> a.leasehold().stats().feedLagMillis() > 500);
     down.set(false);
     assertThat(List.of(got.take(), got.take())).containsExactly("sword", "axe");
+  }
+
+  @Test
+  void theLibrarysIdFromAnItemDoesNotRunAgain() {
+    changes.keepFor(DAY);
+    a.banks().prefer("ada");
+    a.banks().apply("ada", BUY, "sword");
+    a.banks().apply("ada", BUY, "axe");
+
+    for (Feed.Item<?> item : List.of(all(purchases).get(0), all(changes).get(0))) {
+      assertThatThrownBy(() -> a.banks().apply("ada", BUY, "sword", item.request().orElseThrow()))
+          .isInstanceOf(AlreadyAppliedException.class);
+    }
+    assertThat(all(purchases)).hasSize(2);
   }
 
   @Test

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.History;
@@ -15,6 +16,7 @@ import dev.leasehold.History.Entry;
 import dev.leasehold.Limits;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
+import dev.leasehold.RequestOutcome;
 import dev.leasehold.Table;
 import dev.leasehold.TableKey;
 import dev.leasehold.Transaction;
@@ -102,6 +104,39 @@ class HistoryTest extends ClusterTest {
     }
     assertThat(a.leasehold().stats().historyRecords() + b.leasehold().stats().historyRecords())
         .isEqualTo(24);
+  }
+
+  @Test
+  void theLibrarysIdFromARecordIsAppliedAndDoesNotRunAgain() {
+    history.keepFor(MONTH);
+    a.banks().prefer("ada");
+    a.banks().apply("ada", ADD, 100L);
+    a.banks().apply("ada", ADD, 1L);
+    RequestId shown = writes(a.banks(), "ada").get(0).request().orElseThrow();
+
+    for (RequestId id : List.of(shown, RequestId.parse(shown.toString()))) {
+      assertThat(b.leasehold().outcomeOf(id, b.banks().key("ada")))
+          .isEqualTo(RequestOutcome.APPLIED);
+      assertThatThrownBy(() -> b.banks().apply("ada", ADD, 100L, id))
+          .isInstanceOf(AlreadyAppliedException.class);
+      assertThatThrownBy(b.banks().async().put("ada", 0L, id)::join)
+          .hasCauseInstanceOf(AlreadyAppliedException.class);
+    }
+    assertThat(a.banks().get("ada")).isEqualTo(101);
+  }
+
+  @Test
+  void theIdOfAnUnknownOutcomeStillRunsAndEqualsItsRecords() {
+    history.keepFor(MONTH);
+    RequestId unknown = new RequestId("", 99, 1, System.currentTimeMillis());
+    assertThat(a.leasehold().outcomeOf(unknown, a.banks().key("ada")))
+        .isEqualTo(RequestOutcome.NOT_SO_FAR);
+
+    a.banks().apply("ada", ADD, 100L, unknown);
+
+    assertThat(writes(a.banks(), "ada").get(0).request().orElseThrow())
+        .isEqualTo(unknown)
+        .hasSameHashCodeAs(unknown);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.Topic;
 import dev.leasehold.internal.history.ChangeBody;
 import dev.leasehold.internal.history.EventBody;
+import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.Key;
@@ -84,7 +85,7 @@ interface FeedItems<T> {
 
     @Override
     public Optional<RequestId> request() {
-      return Optional.ofNullable(request);
+      return Optional.ofNullable(request).map(RecordedIds::shown);
     }
 
     @Override

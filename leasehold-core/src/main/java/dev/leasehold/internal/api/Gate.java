@@ -1,5 +1,6 @@
 package dev.leasehold.internal.api;
 
+import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.Codec;
 import dev.leasehold.Procedure;
 import dev.leasehold.RequestId;
@@ -11,6 +12,7 @@ import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.value.UserCode;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.watch.Watches;
@@ -230,6 +232,16 @@ public final class Gate {
         new CallFuture<>(calls, call, startNanos + timeoutNanos, decode, executor);
     if (!calls.listeners.isEmpty()) {
       future.onEnd = failure -> calls.report(call, clock.nanos() - startNanos, failure);
+    }
+    Stamp stamp = call.stamp();
+    if (stamp != null && stamp.supplied() && RecordedIds.isApplied(stamp.id())) {
+      future.refuse(
+          new AlreadyAppliedException(
+              "Request "
+                  + stamp.id()
+                  + " took effect, once. Its id comes from a record of that write, which has no result",
+              null));
+      return future;
     }
     int room = roomFor(call);
     boolean limited = room != Router.UNLIMITED;

@@ -3,6 +3,7 @@ package dev.leasehold.internal.api;
 import dev.leasehold.History;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.history.KeyPast;
+import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.Key;
 import java.time.Instant;
@@ -41,7 +42,7 @@ final class PastWrite<V> implements History.Entry<V> {
 
   @Override
   public Optional<RequestId> request() {
-    return Optional.ofNullable(record.request());
+    return Optional.ofNullable(record.request()).map(RecordedIds::shown);
   }
 
   @Override

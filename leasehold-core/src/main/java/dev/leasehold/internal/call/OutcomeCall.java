@@ -2,6 +2,7 @@ package dev.leasehold.internal.call;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestOutcome;
+import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.receipt.ReceiptSearch;
 import dev.leasehold.store.Key;
 import java.util.List;
@@ -18,6 +19,7 @@ public final class OutcomeCall extends Inquiry<RequestOutcome> {
     super(router, keys.get(0), Waits.STORE, completion);
     this.id = id;
     this.keys = keys;
+    found = RecordedIds.isApplied(id) ? RequestOutcome.APPLIED : null;
   }
 
   @Override

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Fingerprints;
+import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.receipt.Receipts;
 import dev.leasehold.internal.value.RefusalText;
 import dev.leasehold.internal.value.Value;
@@ -122,6 +123,14 @@ public final class RequestCommand extends InspectCommand {
     Store.Lookup lookup = inquiry.findReceipt(key, id);
     if (lookup.receipt() != null) {
       return Verdict.of(key, lookup.receipt());
+    }
+    if (RecordedIds.isApplied(id)) {
+      return new Verdict(
+          key,
+          id,
+          "applied",
+          "It happened, once: this id comes from a record of its write. Its result is not kept.",
+          null);
     }
     if (Receipts.mayBeForgotten(id, lookup)) {
       return new Verdict(
