@@ -7,13 +7,17 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractEventListener;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactionJobInfo;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
@@ -27,6 +31,7 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -48,10 +53,18 @@ final class Database implements AutoCloseable {
   private final FlushOptions waiting = own(new FlushOptions().setWaitForFlush(true));
   private final RateLimiter limiter =
       own(new RateLimiter(Backlog.LEAST_DISK_BYTES_PER_SECOND, PACE_MICROS));
+  private final CompletableFuture<UncheckedIOException> failedCompaction =
+      new CompletableFuture<>();
   private final RocksDB rocks;
 
-  /** Opens a database that is given about {@code bufferBytes} between flushes. */
-  Database(Path folder, boolean create, long bufferBytes) throws IOException {
+  /**
+   * Opens a database that is given about {@code bufferBytes} between flushes.
+   *
+   * @param onFailure told, on RocksDB's thread, if a compaction fails. No flush succeeds after that
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The task is itself the report of a failure.
+  Database(Path folder, boolean create, long bufferBytes, Consumer<Throwable> onFailure)
+      throws IOException {
     this.folder = folder;
     // A row that is read is seldom read again soon, and caching its block costs a third more.
     BlockBasedTableConfig tables =
@@ -59,6 +72,7 @@ final class Database implements AutoCloseable {
     Options options =
         own(new Options())
             .setCreateIfMissing(create)
+            .setListeners(List.of(own(new CompactionWatch())))
             .setTableFormatConfig(tables)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setWriteBufferSize(2 * bufferBytes)
@@ -81,6 +95,12 @@ final class Database implements AutoCloseable {
       close();
       throw failure(e).getCause();
     }
+    failedCompaction.thenAccept(
+        failure -> {
+          onFailure.accept(failure);
+          // This wakes a flush that waits for the number of files to fall.
+          rocks.cancelAllBackgroundWork(false);
+        });
   }
 
   /** Whether RocksDB never changes this file, so that a hard link is as good as a copy. */
@@ -219,8 +239,28 @@ final class Database implements AutoCloseable {
   }
 
   private UncheckedIOException failure(RocksDBException e) {
-    return new UncheckedIOException(
-        new IOException("The store's database in " + folder + " failed: " + e.getMessage(), e));
+    return failedCompaction.getNow(
+        new UncheckedIOException(
+            new IOException(
+                "The store's database in " + folder + " failed: " + e.getMessage(), e)));
+  }
+
+  /**
+   * RocksDB fails no call when a compaction finds the disk full. It puts compactions off, and lets
+   * a later flush wait for them without end.
+   */
+  private final class CompactionWatch extends AbstractEventListener {
+    CompactionWatch() {
+      super(EnabledEventCallback.ON_COMPACTION_COMPLETED);
+    }
+
+    @Override
+    public void onCompactionCompleted(RocksDB database, CompactionJobInfo job) {
+      Status status = job.status();
+      if (status.getCode() != Status.Code.Ok) {
+        failedCompaction.complete(failure(new RocksDBException(status)));
+      }
+    }
   }
 
   private final class RocksCursor implements Storage.Cursor {

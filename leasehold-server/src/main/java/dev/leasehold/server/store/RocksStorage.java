@@ -45,6 +45,7 @@ public final class RocksStorage implements Storage {
   private final ResidentRows resident;
   private final SlowDeleter deleter;
   private final Backlog backlog;
+  private final CompletableFuture<?> failure = new CompletableFuture<>();
   private final Prefetcher prefetcher = new Prefetcher();
   private final ExecutorService worker =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "leasehold-store-writer"));
@@ -89,7 +90,12 @@ public final class RocksStorage implements Storage {
     this.resident = new ResidentRows(ThreadLocalRandom.current().nextLong(), rowsBytes);
     Folders.delete(folder);
     NativeLibrary.load(Files.createDirectories(folder));
-    this.database = new Database(Files.createDirectories(databaseFolder()), true, bufferBytes);
+    this.database =
+        new Database(
+            Files.createDirectories(databaseFolder()),
+            true,
+            bufferBytes,
+            failure::completeExceptionally);
     this.deleter = new SlowDeleter(folder.resolve("links"));
   }
 
@@ -188,6 +194,11 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
+  public CompletableFuture<?> failure() {
+    return failure;
+  }
+
+  @Override
   public long bytesPerSecond() {
     return backlog.writeBytesPerSecond();
   }
@@ -242,6 +253,10 @@ public final class RocksStorage implements Storage {
               try {
                 database.limit(backlog.diskBytesPerSecond());
                 return task.get();
+              } catch (RuntimeException | Error e) {
+                // A leader whose buffers are full turns writes away, so no later write would tell.
+                failure.completeExceptionally(e);
+                throw e;
               } finally {
                 backlog.ended();
                 database.limit(backlog.diskBytesPerSecond());
@@ -383,7 +398,7 @@ public final class RocksStorage implements Storage {
       database.close();
       Folders.delete(databaseFolder());
       Folders.share(snapshot, Files.createDirectory(databaseFolder()), Database::isImmutable);
-      database = new Database(databaseFolder(), false, bufferBytes);
+      database = new Database(databaseFolder(), false, bufferBytes, failure::completeExceptionally);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

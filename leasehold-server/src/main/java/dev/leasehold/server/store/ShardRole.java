@@ -102,6 +102,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
     this.audit = audit;
     this.state = new ShardState(storage, founding, env, audit, TABLE_BYTES);
     state.heads.startEmpty();
+    Tasks.then(storage.failure(), env, never -> {});
   }
 
   /** Has the shard check its map against what its server remembers. */
