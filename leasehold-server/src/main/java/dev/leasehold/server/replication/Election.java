@@ -51,9 +51,13 @@ final class Election<G> {
     return election;
   }
 
+  boolean isOpen(long nowNanos) {
+    return nowNanos - startNanos <= OPEN_NANOS;
+  }
+
   /** Takes a grant, and returns the grants that may be counted because of it. */
   List<G> granted(Address voter, boolean inFull, G grant, long nowNanos) {
-    if (nowNanos - startNanos > OPEN_NANOS
+    if (!isOpen(nowNanos)
         || voters.contains(voter)
         || lists.stream().noneMatch(list -> list.contains(voter))) {
       return List.of();

@@ -7,6 +7,8 @@ import dev.leasehold.internal.protocol.Timing;
  * Keeps two replicas that miss their leader at once from both standing, and splitting the votes. A
  * replica backs the first that passes its pre-vote, and for a moment hinders only the clash between
  * that one and itself. It does so once a second at most, so one that cannot win blocks nobody.
+ *
+ * <p>Nor does it stand against a {@link Candidacy} that has its vote and is still asking.
  */
 final class Precedence {
   private static final long BACKING_NANOS = 150 * Timing.MILLISECOND_NANOS;
@@ -15,6 +17,7 @@ final class Precedence {
   private Address backed;
   private long backedNanos = -Timing.SECOND_NANOS;
   private long askedNanos = -Timing.SECOND_NANOS;
+  private long votedNanos = -Timing.SECOND_NANOS;
   private LogPosition ownLast = LogPosition.NONE;
 
   Precedence(Address self) {
@@ -28,8 +31,16 @@ final class Precedence {
     askedNanos = nowNanos;
   }
 
+  /** This replica has given another its vote, for the first time or again. */
+  void voted(long nowNanos) {
+    votedNanos = nowNanos;
+  }
+
   /** This replica has its pre-votes. Returns whether it may go on to the election. */
   boolean mayStand(long nowNanos) {
+    if (nowNanos - votedNanos < RaftSetup.LEADER_SILENCE_MILLIS * Timing.MILLISECOND_NANOS) {
+      return false;
+    }
     back(self, nowNanos);
     return !isBacking(nowNanos) || backed.equals(self);
   }

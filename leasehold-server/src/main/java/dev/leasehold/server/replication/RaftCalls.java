@@ -36,6 +36,7 @@ final class RaftCalls {
   final LeaderLease lease;
   final VotePromise promise;
   final Precedence precedence;
+  final Candidacy candidacy = new Candidacy();
 
   private final Env env;
   private final RestartRule rule;
@@ -86,8 +87,9 @@ final class RaftCalls {
   }
 
   /** The leader of a term has asked this replica to stand for the next. */
-  void urged(long term) {
+  void urged(Address leader, long term) {
     urgedInTerm = term;
+    candidacy.urgedBy(leader, env.clock().nanos());
   }
 
   static boolean isUrged(RequestVoteRequest vote) {
@@ -106,15 +108,21 @@ final class RaftCalls {
     if (request instanceof RequestVoteRequest vote) {
       // A pre-vote at or below the floor may go out: its answers raise this replica's term.
       LogPosition last = lastOf(vote);
-      if (!(vote.getPreVote() ? rule.mayElect(last) : rule.mayVote(vote.getTerm(), last))) {
-        return;
-      }
       boolean urged = vote.getTerm() == urgedInTerm + 1;
-      if (!vote.getPreVote() && !promise.allowsVote(vote.getTerm(), urged, now)) {
+      boolean mayAsk =
+          vote.getPreVote()
+              ? rule.mayElect(last)
+              : rule.mayVote(vote.getTerm(), last)
+                  && promise.allowsVote(vote.getTerm(), urged, now);
+      if (!mayAsk) {
+        candidacy.settled(peer);
         return;
       }
       if (vote.getPreVote()) {
         precedence.asks(last, now);
+        candidacy.canvasses(peer);
+      } else {
+        candidacy.asked(peer, () -> call(peer, request, callback, timeoutMillis));
       }
       body = urged ? vote.toBuilder().setGroupId(URGED).build() : vote;
       election = electionOf(vote, peer, now);
@@ -177,17 +185,25 @@ final class RaftCalls {
       lease.accepted(call.peer, call.append);
     }
     Runnable deliver = () -> call.end(result.body(), null);
-    if (call.election != null
-        && result.body() instanceof RequestVoteResponse vote
-        && vote.getGranted()) {
-      long now = env.clock().nanos();
-      List<Runnable> grants = call.election.granted(call.peer, result.inFull(), deliver, now);
-      boolean preVote = ((RequestVoteRequest) call.sent.body()).getPreVote();
-      if (!grants.isEmpty() && (!preVote || precedence.mayStand(now))) {
-        grants.forEach(Runnable::run);
-      }
-    } else {
+    if (call.election == null) {
       deliver.run();
+      return;
+    }
+    long now = env.clock().nanos();
+    boolean preVote = ((RequestVoteRequest) call.sent.body()).getPreVote();
+    boolean granted = result.body() instanceof RequestVoteResponse vote && vote.getGranted();
+    if (preVote && granted) {
+      candidacy.encouragedBy(call.peer, now);
+    } else if (!preVote && call.election.isOpen(now)) {
+      candidacy.settled(call.peer);
+    }
+    if (!granted) {
+      deliver.run();
+      return;
+    }
+    List<Runnable> grants = call.election.granted(call.peer, result.inFull(), deliver, now);
+    if (!grants.isEmpty() && (!preVote || precedence.mayStand(now))) {
+      grants.forEach(Runnable::run);
     }
   }
 
@@ -203,6 +219,7 @@ final class RaftCalls {
   }
 
   void disconnected(Address peer) {
+    candidacy.settled(peer);
     fail(call -> call.peer.equals(peer), () -> new RemotingException("disconnected"));
   }
 

@@ -45,6 +45,7 @@ final class RaftLink implements Actor {
 
   final RaftCalls calls;
   final LoopTimers timers;
+  final CatchUpMargin margin;
   private final Env env;
   private final Consumer<Address> onRestart;
 
@@ -89,6 +90,7 @@ final class RaftLink implements Actor {
     this.background = background;
     this.raftThread = raftThread;
     this.timers = new LoopTimers(raftThread);
+    this.margin = new CatchUpMargin(env.clock()::nanos);
     long now = env.clock().nanos();
     this.rule =
         new RestartRule(settings.self(), settings.replicas(), folder, env.random().nextLong(), now);
@@ -116,7 +118,13 @@ final class RaftLink implements Actor {
         || !calls.lease.wasRenewedSince(sinceNanos);
   }
 
+  /** A candidate's round of votes has run out. Returns whether it gives up its term. */
+  boolean endRoundOfVotes() {
+    return !calls.candidacy.goOn(env.clock().nanos());
+  }
+
   void propose(List<Task> entries) {
+    margin.proposed(entries.size());
     Objects.requireNonNull(pipeline).propose(entries);
   }
 
@@ -193,7 +201,7 @@ final class RaftLink implements Actor {
     } else if (request instanceof TimeoutNowRequest succession
         && rule.caughtUp()
         && !rule.isLeftOutOf(succession.getTerm())) {
-      calls.urged(succession.getTerm());
+      calls.urged(Peers.replicaAt(answerer.caller), succession.getTerm());
       answer = raft.handleTimeoutNowRequest(succession, done);
     } else {
       answer = busy("catching up");
@@ -265,7 +273,11 @@ final class RaftLink implements Actor {
           request, raft.handlePreVoteRequest(request.toBuilder().setServerId(listed).build()));
     }
     calls.lease.forfeit(request.getTerm() - 1);
-    return raft.handleRequestVoteRequest(request);
+    com.google.protobuf.Message answer = raft.handleRequestVoteRequest(request);
+    if (answer instanceof RequestVoteResponse vote && vote.getGranted()) {
+      calls.precedence.voted(env.clock().nanos());
+    }
+    return answer;
   }
 
   private com.google.protobuf.Message unlessStanding(

@@ -15,10 +15,11 @@ final class RaftSetup extends NodeOptions {
 
   static final int REPEAT_INSTALL_MILLIS = 1000;
 
-  private static final int LEADER_SILENCE_MILLIS = 600;
+  static final int LEADER_SILENCE_MILLIS = 600;
 
   final Executor raftThread;
   final RaftCalls calls;
+  private final CatchUpMargin margin;
 
   RaftSetup(
       ReplicaSettings settings,
@@ -26,7 +27,9 @@ final class RaftSetup extends NodeOptions {
       RaftMetaStorage votes,
       SnapshotStorage snapshots,
       Executor raftThread,
-      RaftCalls calls) {
+      RaftCalls calls,
+      CatchUpMargin margin) {
+    this.margin = margin;
     this.raftThread = raftThread;
     this.calls = calls;
     // No initial list of replicas: an empty replica stands for election only once it is given one.
@@ -58,5 +61,11 @@ final class RaftSetup extends NodeOptions {
     getRaftOptions().setMaxAppendBufferSize(4 << 20);
     getRaftOptions().setMaxBodySize(1 << 20);
     getRaftOptions().setMaxReplicatorInflightMsgs(8);
+  }
+
+  /** JRaft asks again after each election timeout for which a new replica has been behind. */
+  @Override
+  public int getCatchupMargin() {
+    return margin.entries();
   }
 }

@@ -27,11 +27,16 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
 
   private static final ThreadLocal<Owner> STARTING = new ThreadLocal<>();
 
-  private record Owner(LoopTimers timers, BooleanSupplier mayStepDown) {}
+  private record Owner(
+      LoopTimers timers, BooleanSupplier mayStepDown, BooleanSupplier givesUpCandidacy) {}
 
   /** Starts a node, which does not say who it is when it asks for its timers. */
-  static boolean start(LoopTimers timers, BooleanSupplier mayStepDown, BooleanSupplier init) {
-    STARTING.set(new Owner(timers, mayStepDown));
+  static boolean start(
+      LoopTimers timers,
+      BooleanSupplier mayStepDown,
+      BooleanSupplier givesUpCandidacy,
+      BooleanSupplier init) {
+    STARTING.set(new Owner(timers, mayStepDown, givesUpCandidacy));
     try {
       return init.getAsBoolean();
     } finally {
@@ -56,7 +61,7 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
 
   @Override
   public Timer getVoteTimer(boolean shared, String name) {
-    return new Watch(300, 500, () -> true);
+    return new Watch(300, 500, Objects.requireNonNull(STARTING.get()).givesUpCandidacy);
   }
 
   @Override

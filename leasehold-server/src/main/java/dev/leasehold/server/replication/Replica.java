@@ -168,7 +168,8 @@ public final class Replica<T> implements AutoCloseable {
             host.env,
             peer -> host.env.execute(() -> host.succession.restarted(peer)),
             pool);
-    this.options = new RaftSetup(settings, log, votes, snapshots, this::onRaftThread, link.calls);
+    this.options =
+        new RaftSetup(settings, log, votes, snapshots, this::onRaftThread, link.calls, link.margin);
     options.setFsm(applier);
   }
 
@@ -179,7 +180,9 @@ public final class Replica<T> implements AutoCloseable {
     raftNode.start(link);
 
     NodeManager.getInstance().addAddress(raft.getServerId().getEndpoint());
-    running = RaftTimers.start(link.timers, link::mayStepDown, () -> raft.init(options));
+    running =
+        RaftTimers.start(
+            link.timers, link::mayStepDown, link::endRoundOfVotes, () -> raft.init(options));
     Throwable cause = failure.get();
     if (cause != null) {
       throw cause instanceof IOException io ? io : new IOException(cause.toString(), cause);
