@@ -9,9 +9,8 @@ import java.util.concurrent.*;
  * instance refuses every put and update of every player. That lasts after the canary has left and
  * `schema --retire` has run. Only a restart ends it. The control's canary sells nothing.
  *
- * <p>Promise (docs/schemas.md, S6 and S7): old builds handle every value in which an added field is
- * unset, "so a canary makes no call of the old builds fail". After `--retire` "no process needs a
- * restart".
+ * <p>Promise (docs/schemas.md): old builds handle every value in which an added field is unset, "so
+ * a canary makes no call of the old builds fail". After `--retire` "no process needs a restart".
  *
  * <p>Cause: RunContext.emit encodes with the topic's plain codec, which writes the unset field.
  * FeedItems.EventItem.value decodes with Value.decode, which notes a read in part under no table

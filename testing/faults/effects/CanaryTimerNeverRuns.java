@@ -9,9 +9,9 @@ import java.util.*;
  * for ever at the old build, which has its command in that version, so the sword never comes back.
  * No command can mend a timer's argument. In the control the old build serves the call.
  *
- * <p>Promise (docs/timers.md, T1; docs/schemas.md, S6, S7 and S9): a timer runs if any member has
- * registered its command's version and opened its table. Old builds handle all in which an added
- * field is unset, a canary makes none of their calls fail, and after `--retire` none fails.
+ * <p>Promise (docs/timers.md; docs/schemas.md): a timer runs if any member has registered its
+ * command's version and opened its table. Old builds handle all in which an added field is unset, a
+ * canary makes none of their calls fail, and after `--retire` none fails.
  *
  * <p>Cause: RunContext.setTimer encodes the argument with its plain codec, which writes the unset
  * field. ScratchCells.call decodes it with decodeWhole and that plain codec, which does not have

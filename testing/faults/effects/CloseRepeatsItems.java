@@ -9,7 +9,7 @@ import java.util.*;
  * Its handler takes microseconds and never throws. The service is closed cleanly and started again,
  * with no fault. Each restart repeats about a hundred items. The control has one thread.
  *
- * <p>Promise (docs/feed.md, F9): after close(), "Nothing comes twice, unless the handler had to be
+ * <p>Promise (docs/feed.md): after close(), "Nothing comes twice, unless the handler had to be
  * interrupted".
  *
  * <p>Cause: Subscriptions.close has all workers leave at once, and each saves its cursors by its

@@ -9,8 +9,8 @@ import java.util.*;
  * transaction ends as unknown, and each repeat does the same. In the control the table keeps no
  * history, and it commits.
  *
- * <p>Promise (E4, L2, P11): a key that is due is absent to every write, so this transaction is far
- * within its limits. journal/bugs/expired-values-fail-transaction.md made it succeed.
+ * <p>Promise (P11): a key that is due is absent to every write, so this transaction is far within
+ * its limits. journal/bugs/expired-values-fail-transaction.md made it succeed.
  *
  * <p>Cause: Jobs.weigh counts a value that is due as 0 bytes, since the commit does not carry it.
  * But Writer.addToHistory gives that value to Recorder.add as the one before, and its Undo holds

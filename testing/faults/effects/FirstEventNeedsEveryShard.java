@@ -9,10 +9,9 @@ import java.util.*;
  * `coordinator` the coordinator is down instead, and an owner that has not yet emitted fails. In
  * the control the instance has made one purchase before the outage.
  *
- * <p>Promise (docs/promises.md, "Availability"; A8, A9, L7): a shard that is down stops calls on
- * its own keys, and the exceptions that are listed (erase, send, a JSON table's entry). Without the
- * coordinator, owners go on committing. docs/feed.md asks for every server only at "the first
- * event".
+ * <p>Promise (docs/promises.md, "Availability"): a shard that is down stops calls on its own keys,
+ * and the exceptions that are listed (erase, send, a JSON table's entry). Without the coordinator,
+ * owners go on committing. docs/feed.md asks for every server only at "the first event".
  *
  * <p>Cause: TimerPermit.refusalOf lets events pass only if the coordinator has logged timers, or
  * this member has, under this very lease, asked the coordinator (useHistory) and every shard

@@ -6,8 +6,8 @@
  * changes that is behind, or new, does the same. The control lists a player who never had the
  * field.
  *
- * <p>Promise (docs/schemas.md, S9 and S14): "To have no call of the old build fail, give the field
- * up first"; the refusals end "when the field is retired"; history's calls only "read the store".
+ * <p>Promise (docs/schemas.md): "To have no call of the old build fail, give the field up first";
+ * the refusals end "when the field is retired"; history's calls only "read the store".
  *
  * <p>Cause: PastState.value and FeedItems.ChangeItem.value decode by TableCalls.decode, as a get
  * does, so old bytes with the retired field count as a new read in part (OutdatedTypes.read). Only

@@ -7,7 +7,7 @@ import java.util.*;
  * often still has it, so the sword is seen twice: the sent command's effect shows before the write
  * that sent it. The control hands it over with a transfer, beside the same slow command.
  *
- * <p>Promise (T3, P2): a sent command runs after its sender has committed, and "the sender has
+ * <p>Promise (P2): a sent command runs after its sender has committed, and "the sender has
  * committed by the time that they run". Scans, history and feeds all hold back for this reason.
  *
  * <p>Cause: Committer.send lets the owner show the old value for 50 ms, also if the commit sends.

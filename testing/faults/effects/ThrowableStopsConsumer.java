@@ -10,8 +10,8 @@ import java.util.concurrent.atomic.*;
  * again, for any part. `feedFailed` stays 0, and `problems()` is empty. The control throws an
  * Exception.
  *
- * <p>Promise (docs/feed.md, F8; P12): if the handler throws, the items come again after 0.1 to 10
- * s, and the other parts go on.
+ * <p>Promise (docs/feed.md; P12): if the handler throws, the items come again after 0.1 to 10 s,
+ * and the other parts go on.
  *
  * <p>Cause: HandlerThread.handle catches only Exception and Error, so `done` is never called, and
  * Delivery stays busy for good. Effect.of catches Throwable for procedures.

@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.*;
  * unknown. In the control each consumer runs in an instance of its own, the first in the writer's.
  * They fill the link just as much, and no write fails.
  *
- * <p>Promise (F2, L8): writes never wait for a consumer, and small calls pass large ones.
+ * <p>Promise: writes never wait for a consumer, and small calls pass large ones.
  *
  * <p>Cause: each subscription asks for a page of 1 MiB of all 16 parts at once (Delivery.advance),
  * and these calls pass the member's budgets for bytes under way (MemberFeedCalls.read). From three

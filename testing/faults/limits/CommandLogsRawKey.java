@@ -8,7 +8,7 @@ import java.util.stream.*;
  * keys as it is, so the sequence reaches the terminal, and the rest of the key passes for a line of
  * the command's own. In the control the shard does not stall.
  *
- * <p>Promise (M4): the commands print control and invisible characters in keys as escapes.
+ * <p>Promise: the commands print control and invisible characters in keys as escapes.
  *
  * <p>Cause: a command that joins the cluster logs to standard error as any member does, and nothing
  * there passes through Terminal.safe. Troubles.storeIsLate logs the key. Troubles.threw,

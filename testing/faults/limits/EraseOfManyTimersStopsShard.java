@@ -8,8 +8,8 @@ import java.time.*;
  * so again at each restart, since the erasure is in its log. In the control the timers are on a
  * thousand keys.
  *
- * <p>Promise (T7, L3): no limit is stated for a key's timers, and "nothing is kept in memory for a
- * timer that waits". A key's history, feeds and receipts are erased in the background.
+ * <p>Promise: no limit is stated for a key's timers, and "nothing is kept in memory for a timer
+ * that waits". A key's history, feeds and receipts are erased in the background.
  *
  * <p>Cause: ShardTimers.erase removes all of them in the one step of the log, on every replica's
  * own thread, and SortedReads.timerNames first gathers all their records' keys in the heap.

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.*;
  * of that instance's writes fail, to the end of the run. Another instance writes as usual. In the
  * control there is one consumer.
  *
- * <p>Promise (F2, L8, P12): writes never wait for consumers, whose calls "do not count against
+ * <p>Promise (P12): writes never wait for consumers, whose calls "do not count against
  * maxInFlight", and a consumer gets every item.
  *
  * <p>Cause: the shard's queue of pages (RangeReads) gets longer than the 5 s for which Delivery

@@ -7,8 +7,8 @@ import java.time.*;
  * writes to another table, by another instance. In the control those matches emit to topics that
  * exist.
  *
- * <p>Promise (F1, F2): "topics need no creating", no limit is stated for their number, and none can
- * be discarded.
+ * <p>Promise: "topics need no creating", no limit is stated for their number, and none can be
+ * discarded.
  *
  * <p>Cause: every 5 s purge_history (history-removal.sql) makes 16 queries for each feed that there
  * has ever been, and holds advisory lock 6 meanwhile. A commit with a new topic needs that lock

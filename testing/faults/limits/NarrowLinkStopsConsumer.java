@@ -8,8 +8,7 @@ import java.util.concurrent.atomic.*;
  * item, though the link stays full for good, and problems() is empty. In the control two instances
  * consume, and they handle as much as the link carries.
  *
- * <p>Promise (P12, L5): a consumer gets every item. A narrow link should make it slow, and not stop
- * it.
+ * <p>Promise (P12): a consumer gets every item. A narrow link should make it slow, and not stop it.
  *
  * <p>Cause: a subscription asks for 16 pages of 1 MiB at once, and gives each 5 s
  * (FeedCalls.PATIENCE_NANOS). Delivery.advance then asks again, with no back-off and no smaller

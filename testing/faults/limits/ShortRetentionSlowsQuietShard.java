@@ -11,8 +11,8 @@ import java.util.concurrent.atomic.*;
  * consumer gets nothing more, while its events leave the store. In the control the shard has more
  * to do: it also takes a value of 1 MiB each second. Then nothing grows.
  *
- * <p>Promise (H1, H2, F14, P12): a history or feed may be kept for 1 s or more, old records leave
- * by themselves, and a consumer that keeps up lags by about 0.1 s.
+ * <p>Promise (P12): a history or feed may be kept for 1 s or more, old records leave by themselves,
+ * and a consumer that keeps up lags by about 0.1 s.
  *
  * <p>Cause: for each period that it drops, 16 in a feed's time, ShardHistory.expire deletes a range
  * that always starts at the feed's first key. RocksDB splits N such nested ranges into N * N / 2

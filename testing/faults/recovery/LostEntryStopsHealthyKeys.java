@@ -8,7 +8,7 @@ import dev.leasehold.*;
  * after a restart. Neither the command nor the manual mentions entries. In the control the other
  * shard is lost.
  *
- * <p>Promises: S6, old builds handle every value in which an added field is unset; S2; G11 and
+ * <p>Promises: old builds handle every value in which an added field is unset and
  * docs/replication.md, by which trust-disk costs "the writes that no remaining disk holds".
  *
  * <p>Cause: the entry is one key on one shard, and values on all shards depend on it.

@@ -7,7 +7,7 @@ import java.time.*;
  * and `restore-key --to TIME` refuse every earlier time for the healthy shard's keys too, though
  * their records are all there. The control restarts the shard on its own folder.
  *
- * <p>Promises: H7, X6 and BK5. trust-disk gives up P11 only "for the writes that are lost".
+ * <p>Promises: trust-disk gives up P11 only "for the writes that are lost".
  *
  * <p>Cause: the repaired shard notes the time of the loss as its horizon (TableHistory.age), and
  * TableHistory.merge makes the later of two horizons that of all keys.

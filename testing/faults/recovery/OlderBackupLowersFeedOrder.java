@@ -4,8 +4,8 @@
  * receiver that keeps each key's highest order() drops every new write of every key, for good. The
  * control restores the first backup all three times.
  *
- * <p>Promises: docs/feed.md, "or keep each key's highest order()"; BK9, that versions jump past
- * those that callers have kept. A restore gives up P12 only "for the writes that are lost".
+ * <p>Promises: docs/feed.md, "or keep each key's highest order()"; versions jump past those that
+ * callers have kept. A restore gives up P12 only "for the writes that are lost".
  *
  * <p>Cause: Restore.from adds the backup's age plus a day to the backup's own versions. So each
  * restore in a chain adds one more day, and an earlier backup of the chain lacks those days.

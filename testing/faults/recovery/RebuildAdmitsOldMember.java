@@ -7,8 +7,8 @@ import java.util.*;
  * coordinator is rebuilt by the manual, and admits it. While it runs, the timers that were waiting
  * do not, and no write can set one. In the control the coordinator restarts on its own folder.
  *
- * <p>Promises: U7, docs/timers.md: "From the first timer on, the coordinator admits no older
- * member"; T1; docs/replication.md, by which a rebuild loses nothing.
+ * <p>Promises: docs/timers.md: "From the first timer on, the coordinator admits no older member";
+ * docs/replication.md, by which a rebuild loses nothing.
  *
  * <p>Cause: HistoryPermit's flag is only in the coordinator's log. The shards know that they have
  * had timers, but their answers to the fence do not say so. TimerPermit then waits for the old

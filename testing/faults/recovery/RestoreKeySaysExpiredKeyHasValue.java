@@ -3,8 +3,7 @@
  * its last value. The command says that the key "has that value already" and exits with 0, though
  * every read finds it absent. In the control the key is read first, and the command refuses.
  *
- * <p>Promises: E4, a due key is absent to every read and write; H9, a restore of an expired state
- * fails.
+ * <p>Promises: a due key is absent to every read and write; a restore of an expired state fails.
  *
  * <p>Cause: RestoreKeyCommand.read takes the newest record's after() for the present value, and
  * does not look at its expiry time.

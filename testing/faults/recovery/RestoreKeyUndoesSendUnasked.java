@@ -4,9 +4,9 @@
  * exits with 0, and the 60 gold exist twice. In the control the gift is a transaction, and the same
  * command names bo and refuses.
  *
- * <p>Promise (H10, docs/history.md): restore-key names the other keys and asks again before it
- * undoes one side of a trade. The page words this for transactions; docs/timers.md offers send for
- * gold and items, and says nothing of the missing question.
+ * <p>Promise (docs/history.md): restore-key names the other keys and asks again before it undoes
+ * one side of a trade. The page words this for transactions; docs/timers.md offers send for gold
+ * and items, and says nothing of the missing question.
  *
  * <p>Cause: a write's record has only the keys of its transaction (Recorder.partners), and nothing
  * of what it sent. RestoreKeyCommand.partnersAfter goes by those alone.

@@ -9,8 +9,8 @@ import java.io.*;
  * wait, and the command itself says "Run this command again". The control lets the first run
  * finish.
  *
- * <p>Promises: P11 and P12, which trust-disk gives up only "for the writes that are lost". G16: "If
- * it is interrupted, run it again". docs/store.md: "trust-disk has the other shards give it the
+ * <p>Promises: P11 and P12, which trust-disk gives up only "for the writes that are lost". "If it
+ * is interrupted, run it again". docs/store.md: "trust-disk has the other shards give it the
  * settings back".
  *
  * <p>Cause: TrustDiskCommand calls LostData.restoreHistorySettings only if this very run gave the
