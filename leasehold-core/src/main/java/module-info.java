@@ -7,6 +7,7 @@ module dev.leasehold {
   requires transitive com.fasterxml.jackson.databind;
   requires com.fasterxml.jackson.datatype.jdk8;
   requires com.fasterxml.jackson.datatype.jsr310;
+  requires jdk.unsupported;
   requires transitive org.jspecify;
   requires org.objectweb.asm;
   requires org.objectweb.asm.tree;

@@ -135,3 +135,16 @@ class Banker : Funds by Ledger() { var name = "bob" }
 fun clan() = Clan("red").apply { leader = "ada"; join("bob"); gold = 5; motto = "on" }
 fun visit() = Visit("ada")
 fun banker() = Banker()
+
+sealed class Ware(val price: Int) {
+  data object Potion : Ware(9)
+  object Elixir : Ware(50)
+  @dev.leasehold.Retired("price") object Scroll : Ware(20)
+}
+
+data class Stall(val ware: Ware)
+
+fun stall() = Stall(Ware.Potion)
+fun priceAt(stall: Stall) = stall.ware.price
+fun prices() = listOf(Ware.Potion.price, Ware.Elixir.price, Ware.Scroll.price)
+fun nameAt(stall: Stall) = when (stall.ware) { Ware.Potion -> "potion"; Ware.Elixir -> "elixir"; Ware.Scroll -> "scroll" }

@@ -36,6 +36,11 @@ public final class Contents {
     return CollectionRules.of(container, Structure.of(container.getClass())).isUnordered();
   }
 
+  /** Returns an object, if there is one, and the collections that it is known to be a view of. */
+  public static List<Object> withAllBehind(@Nullable Object value) {
+    return value == null ? List.of() : Views.chainFrom(value);
+  }
+
   /** Whether a value is a scalar, or has it anywhere inside. */
   public static boolean holds(@Nullable Object value, Object scalar) {
     Predicate<Object> hasIt =

@@ -85,9 +85,7 @@ final class Views {
     IdentityHashMap<Object, Object> viewsByBacking = new IdentityHashMap<>();
     ClosedViews closed = new ClosedViews(declared);
     for (Object view : views) {
-      List<Object> chain = new ArrayList<>(List.of(view));
-      for (int i = 0; i < chain.size(); i++) {
-        Object shown = chain.get(i);
+      for (Object shown : chainFrom(view)) {
         if (shown != view && changeable.contains(shown)) {
           return view;
         }
@@ -96,17 +94,25 @@ final class Views {
         if (rival != null && (changeable.contains(rival) || changeable.contains(view))) {
           return view;
         }
-        for (Object behind : behind(shown)) {
-          if (chain.stream().noneMatch(known -> known == behind)) {
-            chain.add(behind);
-          }
-        }
         if (isClosed(shown)) {
           closed.add(new ClosedView(shown, view));
         }
       }
     }
     return closed.findShowingOneOf(changeable);
+  }
+
+  /** Returns a collection, what it shows if it is a view, and so on. */
+  static List<Object> chainFrom(Object view) {
+    List<Object> chain = new ArrayList<>(List.of(view));
+    for (int i = 0; i < chain.size(); i++) {
+      for (Object behind : behind(chain.get(i))) {
+        if (chain.stream().noneMatch(known -> known == behind)) {
+          chain.add(behind);
+        }
+      }
+    }
+    return chain;
   }
 
   private static List<Object> behind(Object view) {

@@ -153,6 +153,30 @@ class KotlinTest {
         .hasMessageContaining("LocalDate.now");
   }
 
+  private static Value stall(String ware, int price) {
+    return json("{'ware':{'@type':'%s','price':%d}}".formatted(ware, price));
+  }
+
+  @Test
+  void aDataObjectKeepsItsStoredConstantsAndLeavesTheProgramsAlone() {
+    Object old = stall("Potion", 5).decodeWhole(codecOf(call("stall")));
+    assertThat(call("prices")).isEqualTo(List.of(9, 50, 20));
+    assertThat(call("priceAt", old)).isEqualTo(5);
+    assertThat(call("nameAt", old)).isEqualTo("potion");
+  }
+
+  @Test
+  void anyOtherObjectIsNeverCopiedAndLosesItsStoredConstantsOnlyIfThatIsMeant() {
+    Codec<Object> codec = codecOf(call("stall"));
+    assertThat(call("nameAt", stall("Elixir", 50).decodeWhole(codec))).isEqualTo("elixir");
+    assertThat(call("priceAt", stall("Scroll", 5).decodeWhole(codec))).isEqualTo(20);
+    assertThat(call("nameAt", codec.decode(stall("Elixir", 5).bytes()))).isEqualTo("elixir");
+    assertThatThrownBy(() -> stall("Elixir", 5).decodeWhole(codec))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContainingAll("data object", "@Retired");
+    assertThat(call("prices")).isEqualTo(List.of(9, 50, 20));
+  }
+
   @Test
   void oneWithOnlyValsIsShared() {
     Object account = call("account");

@@ -31,6 +31,9 @@ final class Assembly {
   /** Is null if no code runs that could change what it is given. */
   private final @Nullable Settling settling;
 
+  /** Is null if all that is filled is sure to be new. */
+  private final @Nullable Creation creation;
+
   /**
    * The object or its builder. One that needs no arguments is made first, so cycles can reach it.
    */
@@ -55,9 +58,16 @@ final class Assembly {
     this.in = in;
     outer = in.at;
     given = new Object[shape.properties.length];
-    settling = shape.onlyAssigns ? null : new Settling(shape, in);
+    if (Creation.isNeededBy(shape)) {
+      settling = new Settling(shape, in);
+      creation = new Creation(shape, settling);
+    } else {
+      settling = shape.onlyAssigns ? null : new Settling(shape, in);
+      creation = null;
+    }
     if (shape.creator.absent.length == 0) {
-      target = shape.creator.create(shape.creator.absent, null);
+      Object made = createToFill(shape.creator.absent, null);
+      target = creation != null && creation.isShared(made) ? null : made;
     }
   }
 
@@ -220,13 +230,15 @@ final class Assembly {
       }
     }
     in.at = outer;
-    Object made = target != null ? target : create();
-    if (shape.creator.build != null) {
-      made = Creator.call(shape.creator.build, made);
+    for (int i = 0; target == null && i < given.length; i++) {
+      Object each = given[i];
+      if (each != null) {
+        remember(shape.properties[i], valueOf(each));
+      }
     }
-    if (made == null) {
-      throw new IOException("the creator of " + shape.type.getName() + " returned null");
-    }
+    Object made = build(target != null ? target : create());
+    Object own = creation == null ? made : creation.toSettle(made, () -> build(create()));
+    made = own == null ? made : own;
     if (shape.ids != null) {
       in.unfinished().remove(made);
       if (id != null) {
@@ -238,17 +250,30 @@ final class Assembly {
         in.lacked(made, shape.properties[i]);
       }
     }
-    for (int i = 0; i < shape.lazyGetters.size(); i++) {
-      Creator.call(shape.lazyGetters.get(i), made);
-    }
-    if (settling != null) {
-      settling.settle(made, !converts);
+    shape.runLazyGetters(made);
+    if (settling != null && own != null) {
+      settling.settle(own, !converts);
     }
     if (extras != null) {
       noteUnknown(made, extras);
       in.at = outer;
     }
+    return creation == null ? made : creation.result(in, made);
+  }
+
+  private Object build(Object filled) throws IOException {
+    Object made = shape.creator.build == null ? filled : Creator.call(shape.creator.build, filled);
+    if (made == null) {
+      throw new IOException("the creator of " + shape.type.getName() + " returned null");
+    }
     return made;
+  }
+
+  private Object createToFill(@Nullable Object[] arguments, @Nullable BitSet stored)
+      throws IOException {
+    return creation == null
+        ? shape.creator.create(arguments, stored)
+        : creation.create(arguments, stored);
   }
 
   private void giveUnnamed() throws IOException {
@@ -270,7 +295,6 @@ final class Assembly {
       Object each = given[i];
       if (each != null) {
         Property property = shape.properties[i];
-        remember(property, valueOf(each));
         if (property.parameter < 0) {
           left++;
           continue;
@@ -283,8 +307,17 @@ final class Assembly {
         throw new IOException("the required field " + shape.properties[i].place + " is missing");
       }
     }
-    Object made = creator.create(arguments, stored);
-    for (int i = 0; left > 0 && i < given.length; i++) {
+    if (left == 0) {
+      return creator.create(arguments, stored);
+    }
+    Object made = createToFill(arguments, stored);
+    if (creation != null && creation.isShared(made)) {
+      made = creation.copyIfOther(made, converts);
+      if (creation.isShared(made)) {
+        return made;
+      }
+    }
+    for (int i = 0; i < given.length; i++) {
       Object each = given[i];
       Property.Setter setter = shape.properties[i].setter;
       if (each != null && setter != null) {

@@ -215,7 +215,7 @@ final class BeanShapes {
 
   private @Nullable Creator creatorOf(BeanDeserializerBase fields, Callbacks.Reading reading)
       throws JsonMappingException {
-    ValueInstantiator maker = fields.getValueInstantiator();
+    ValueInstantiator maker = OwningInstantiator.plain(fields.getValueInstantiator());
     AnnotatedWithParams code =
         maker.canCreateFromObjectWith() ? maker.getWithArgsCreator() : maker.getDefaultCreator();
     if (code == null
@@ -230,6 +230,9 @@ final class BeanShapes {
       creator.build = build.getAnnotated();
     } else if (!reading.bean.getType().hasRawClass(raw)) {
       return null;
+    }
+    if (fields.getValueInstantiator() instanceof OwningInstantiator owning) {
+      creator.ownership = owning.ownership;
     }
     if (maker instanceof KotlinClasses.Instantiator kotlin) {
       creator.singleton = kotlin.singleton;

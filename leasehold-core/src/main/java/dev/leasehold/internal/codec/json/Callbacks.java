@@ -24,6 +24,7 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonPOJOBuilder;
 import com.fasterxml.jackson.databind.deser.BasicDeserializerFactory;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.BuilderBasedDeserializer;
 import com.fasterxml.jackson.databind.deser.DeserializerFactory;
@@ -155,6 +156,13 @@ final class Callbacks {
 
     Readers(MapperBinding binding) {
       this.binding = binding;
+    }
+
+    @Override
+    public BeanDeserializerBuilder updateBuilder(
+        DeserializationConfig config, BeanDescription bean, BeanDeserializerBuilder builder) {
+      OwningInstantiator.addTo(builder, bean);
+      return builder;
     }
 
     @Override
@@ -352,7 +360,7 @@ final class Callbacks {
       if (!(CALLER.get() instanceof Decoding in)
           || !in.binding.equals(binding)
           || in.leavesAllToJackson) {
-        return super.deserialize(json, context);
+        return readByJackson(json, context);
       }
       JsonToken token = json.currentToken();
       if (token != null && token.isScalarValue() && getObjectIdReader() != null) {
@@ -368,7 +376,7 @@ final class Callbacks {
           || (shape.isRow
               ? token != JsonToken.START_ARRAY
               : !inside && token != JsonToken.START_OBJECT)) {
-        return super.deserialize(json, context);
+        return readByJackson(json, context);
       }
       JsonParser outerJson = in.json;
       DeserializationContext outer = in.use(context);
@@ -385,6 +393,23 @@ final class Callbacks {
         in.json = outerJson;
         in.use(outer);
       }
+    }
+
+    @Override
+    public @Nullable Object deserialize(
+        JsonParser json, DeserializationContext context, Object merged) throws IOException {
+      if (_delegatee instanceof BeanDeserializerBase fields
+          && fields.getValueInstantiator() instanceof OwningInstantiator owning) {
+        owning.prepare(context, merged);
+      }
+      return super.deserialize(json, context, merged);
+    }
+
+    /** An object with an id stays the one that others refer to. */
+    private @Nullable Object readByJackson(JsonParser json, DeserializationContext context)
+        throws IOException {
+      Object read = super.deserialize(json, context);
+      return getObjectIdReader() == null ? OwningInstantiator.finished(context, read) : read;
     }
   }
 }

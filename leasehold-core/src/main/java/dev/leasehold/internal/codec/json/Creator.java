@@ -27,6 +27,9 @@ final class Creator {
   /** The field that holds a Kotlin {@code object}. */
   @Nullable Field singleton;
 
+  /** That of the class, or of its builder. */
+  Ownership ownership = Ownership.PLAIN;
+
   Creator(Executable code) {
     this.code = code;
     Class<?>[] types = code.getParameterTypes();

@@ -41,6 +41,7 @@ final class DoubtfulFields {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private static boolean isFilledAnew(
       JsonCodec<?> codec, byte[] bytes, Field field, Predicate<Object> holds) {
     Object zero = Creator.zeroOf(field.getType());
@@ -49,15 +50,16 @@ final class DoubtfulFields {
     try {
       Object copy = codec.read(bytes, true).value();
       Object holder = Contents.find(copy, codec.keptFields, filled);
-      if (holder == null) {
+      Object other = codec.read(bytes, true).value();
+      // An object that two readings share is the application's, and neither has filled it.
+      if (holder == null
+          || Contents.find(other, codec.keptFields, part -> part == holder) != null) {
         return false;
       }
       field.set(holder, zero);
       byte[] emptied = codec.binding.write(codec.binding.root(), copy, null, Map.of());
       return Arrays.equals(
-          emptied,
-          codec.binding.write(
-              codec.binding.root(), codec.read(bytes, true).value(), null, Map.of()));
+          emptied, codec.binding.write(codec.binding.root(), other, null, Map.of()));
     } catch (IllegalAccessException | IOException | RuntimeException usesTheField) {
       return false;
     }

@@ -51,7 +51,9 @@ final class FieldRun {
   /** Returns what a field behind it holds if an empty collection or map is stored for it. */
   @Nullable Object ifEmpty(Field backing) throws IOException, ReflectiveOperationException {
     if (needsNoOthers()) {
-      Object made = creator.create(creator.absent, null);
+      Ownership.Made first =
+          creator.ownership.make(() -> creator.create(creator.absent, null), creator.absent);
+      Object made = first.isShared() ? creator.ownership.copyOf(first.object()) : first.object();
       Object empty = property.shape.empty();
       if (empty != null) {
         Objects.requireNonNull(property.setter).set(made, empty);

@@ -230,6 +230,12 @@ final class ObjectShape extends Shape {
     return assembly.readFromName();
   }
 
+  void runLazyGetters(Object made) throws IOException {
+    for (int i = 0; i < lazyGetters.size(); i++) {
+      Creator.call(lazyGetters.get(i), made);
+    }
+  }
+
   /** A copy runs the constructor, as decoding would. */
   @Override
   Object copy(Object value) throws IOException {

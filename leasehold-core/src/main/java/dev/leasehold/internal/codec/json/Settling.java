@@ -40,8 +40,31 @@ final class Settling {
     }
   }
 
+  /** Whether an object that its setters have filled holds all that was stored. */
+  boolean isSettled(Object made) throws IOException {
+    for (Property property : shape.properties) {
+      if (stored[property.index] && changeOf(made, property) != Change.NONE) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether it does so although no setter has run. A cipher's text can never show that. */
+  boolean needsNoSetter(Object made) throws IOException {
+    for (Property property : shape.properties) {
+      if (stored[property.index]
+          && property.setter != null
+          && in.snapshots().compare(snapshots[property.index], property.valueIn(made))
+              != Change.NONE) {
+        return false;
+      }
+    }
+    return isSettled(made);
+  }
+
   /**
-   * Checks each stored field of the finished object.
+   * Checks each stored field of the finished object, which must be this decoding's own.
    *
    * @param mayPutBack false if a change may be the conversion of a former field, which would be
    *     lost

@@ -57,7 +57,7 @@ final class WrapperShape extends Shape {
     }
     Field field = fields.get(0);
     AnnotatedWithParams code =
-        bean.getValueInstantiator() instanceof StdValueInstantiator maker
+        OwningInstantiator.plain(bean.getValueInstantiator()) instanceof StdValueInstantiator maker
                 && MapperShapes.isStandard(maker)
             ? new Creators(maker).only()
             : null;

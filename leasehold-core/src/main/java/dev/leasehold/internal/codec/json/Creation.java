@@ -1,0 +1,92 @@
+package dev.leasehold.internal.codec.json;
+
+import dev.leasehold.internal.codec.Immutability;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The making of one object whose creator may return something that the application shares. A shared
+ * object is the result if it holds what is stored. Otherwise a copy of it is filled.
+ */
+@SuppressWarnings("ReferenceEquality") // Identity is what it asks about.
+final class Creation {
+  private final ObjectShape shape;
+  private final Creator creator;
+  private final Settling settling;
+
+  /** Whether the creator has run twice, so that {@link #shared} is known. */
+  private boolean isTried;
+
+  private @Nullable Object shared;
+
+  Creation(ObjectShape shape, Settling settling) {
+    this.shape = shape;
+    this.settling = settling;
+    creator = shape.creator;
+  }
+
+  /** Whether a shape's objects need one. Nothing is ever put back into a record. */
+  static boolean isNeededBy(ObjectShape shape) {
+    return shape.creator.ownership.isInDoubt()
+        || (shape.creator.build != null && !shape.type.isRecord());
+  }
+
+  /** Returns an object or a builder that setters are to fill, unless it {@link #isShared}. */
+  Object create(@Nullable Object[] arguments, @Nullable BitSet stored) throws IOException {
+    Ownership.Made made =
+        creator.ownership.make(() -> creator.create(arguments, stored), arguments);
+    isTried = true;
+    shared = made.isShared() ? made.object() : null;
+    return made.object();
+  }
+
+  boolean isShared(@Nullable Object made) {
+    return shared != null && made == shared;
+  }
+
+  /**
+   * Takes a shared object, and returns a copy unless its setters have nothing to change.
+   *
+   * @param converts whether one of them is to be given a former field
+   */
+  Object copyIfOther(Object found, boolean converts) throws IOException {
+    if (!converts && creator.build == null) {
+      shape.runLazyGetters(found);
+      if (settling.needsNoSetter(found)) {
+        return found;
+      }
+    }
+    return creator.ownership.copyOf(found);
+  }
+
+  /**
+   * Returns what to settle in the place of a finished object, or null if that may be shared and
+   * needs no settling.
+   */
+  @Nullable Object toSettle(Object made, Ownership.Making anew) throws IOException {
+    if (creator.build == null && (isTried || !creator.ownership.mayShare)) {
+      return isShared(made) ? null : made;
+    } else if (shape.lazyGetters.isEmpty() && settling.isSettled(made)) {
+      return null;
+    }
+    Ownership.Made again = Ownership.again(made, anew);
+    return again.isShared() ? copyIfOther(made, false) : again.object();
+  }
+
+  /** Kotlin's code takes a copy for its {@code object} only if that is a {@code data object}. */
+  Object result(Decoding in, Object made) throws IOException {
+    if (shared == null || creator.singleton == null || shared.equals(made)) {
+      return made;
+    } else if (!Immutability.holdsFor(shared)) {
+      throw new Decoding.Changed(
+          shape.type.getName(), "an object has one state for all values, so make it a class");
+    }
+    in.unwritable(
+        List.of(),
+        "the object " + shape.type.getName() + " with other constants than it has in this build",
+        "by making it a data object, or if that change is meant, list them in its @Retired");
+    return shared;
+  }
+}
