@@ -17,13 +17,16 @@ public final class Contents {
 
   /** Whether a value holds a set or a map of several elements in the order of their insertion. */
   public static boolean holdOrder(@Nullable Object value, Function<Class<?>, Field[]> kept) {
-    return find(value, kept, Contents::hasOrder) != null;
+    return find(value, kept, part -> hasSeveral(part) && keepsOrder(part)) != null;
   }
 
-  private static boolean hasOrder(Object part) {
-    int size =
-        part instanceof Set<?> set ? set.size() : part instanceof Map<?, ?> map ? map.size() : 0;
-    return size > 1 && keepsOrder(part);
+  /** Whether it holds one whose elements have no order of their own. */
+  public static boolean holdUnordered(@Nullable Object value, Function<Class<?>, Field[]> kept) {
+    return find(value, kept, part -> hasSeveral(part) && isUnordered(part)) != null;
+  }
+
+  private static boolean hasSeveral(Object part) {
+    return (part instanceof Set || part instanceof Map) && Snapshots.sizeOf(part) > 1;
   }
 
   /** Whether a collection or a map keeps its elements in the order of their insertion. */

@@ -3,61 +3,46 @@ package dev.leasehold.internal.value;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.Comparison;
+import dev.leasehold.internal.codec.Contents;
 import dev.leasehold.internal.codec.MissingFields;
+import dev.leasehold.internal.codec.Noise;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.JsonForms;
 import java.lang.reflect.Field;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the fields that need not read back, since accessors or a codec may store them all the
- * same. Each value is encoded and decoded first, which empties its caches. A field that two
- * decodings of the stored value disagree on, such as the time of loading, is passed over.
+ * same. Each value is encoded and decoded first, which empties its caches. Only the {@link Noise}
+ * between two decodings of the stored value is passed over.
  */
 final class ExcusedState<V> {
   private final Codec<V> codec;
   private final Function<Class<?>, Field[]> kept;
 
-  /** The excused fields of the classes met so far. */
-  private final List<Field> excused = new ArrayList<>(0);
+  private final Map<Class<?>, Field[]> all = new HashMap<>();
 
-  private final Set<Class<?>> met = new HashSet<>();
-  private Set<Field> ignored = Set.of();
+  /** Whether any of the classes met so far has an excused field. */
+  private boolean hasExcused;
 
   ExcusedState(Codec<V> codec) {
     this.codec = codec;
     kept = Sameness.keptBy(codec);
   }
 
-  /**
-   * Leaves some fields that must read back out of its comparisons, since the caller has made them.
-   */
-  ExcusedState<V> ignoring(Set<Field> compared) {
-    ignored = compared;
-    return this;
-  }
-
   /** Gives the fields that must read back, and notes the others. */
   Field[] keptIn(Class<?> type) {
     Field[] fields = keptOrAll(type);
-    if (met.add(type)) {
-      Structure.of(type).declared().stream()
-          .filter(field -> !Arrays.asList(fields).contains(field) && !excused.contains(field))
-          .forEach(excused::add);
-    }
+    hasExcused |= allIn(type).length > fields.length;
     return fields;
   }
 
@@ -72,51 +57,68 @@ final class ExcusedState<V> {
 
   /** Takes two values in which a comparison by {@link #keptIn} has found no difference. */
   @Nullable String difference(V value, V read, Value stored, boolean inOrder) {
-    if (excused.isEmpty()) {
+    if (!hasExcused) {
       return null;
     }
+    byte[] theirs = ifWritable(() -> encode(read, inOrder));
+    byte[] ours = ifWritable(() -> encode(value, inOrder));
+    if (Arrays.equals(ours, theirs)) {
+      return null;
+    }
+    V first = theirs == null ? null : ifWritable(() -> decode(theirs));
+    V compared = ours == null ? null : ifWritable(() -> decode(ours));
+    if (first == null || compared == null) {
+      return first == null && compared == null ? null : " differs in a part that cannot be written";
+    }
+    String difference =
+        inOrder
+            ? Comparison.differenceOrOrder(compared, first, this::allIn)
+            : Comparison.differenceInAnyOrder(compared, first, this::allIn);
+    if (difference == null) {
+      return null;
+    }
+    MissingFields.awaitClockTick();
+    V second = decode(encode(decode(Objects.requireNonNull(stored.bytes())), inOrder));
+    difference = new Noise(first, second, this::allIn, inOrder).differenceOf(compared);
+    return difference == null && isEncodedOtherwise(compared, first, second)
+        ? " differs in what is stored of it"
+        : difference;
+  }
+
+  /**
+   * One text or array may hold both noise and state. If the bytes have no noise, they show that.
+   */
+  private boolean isEncodedOtherwise(V compared, V first, V second) {
+    byte[] before = encode(first, false);
+    byte[] bytes = encode(compared, false);
+    if (!Arrays.equals(before, encode(second, false))) {
+      return false;
+    }
+    // Code may list a hash set in another order for each decoding.
+    if (Contents.holdUnordered(first, this::allIn)) {
+      before = before.clone();
+      bytes = bytes.clone();
+      Arrays.sort(before);
+      Arrays.sort(bytes);
+    }
+    return !Arrays.equals(before, bytes);
+  }
+
+  private static <T> @Nullable T ifWritable(Supplier<T> step) {
     try {
-      byte[] theirs = encode(read, inOrder);
-      byte[] ours = encode(value, inOrder);
-      if (Arrays.equals(ours, theirs)) {
-        return null;
-      }
-      Object first = decode(theirs);
-      Object compared = decode(ours);
-      if (compare(compared, first, field -> true, inOrder) == null) {
-        return null;
-      }
-      MissingFields.awaitClockTick();
-      Object second = decode(encode(decode(Objects.requireNonNull(stored.bytes())), inOrder));
-      Set<Field> steady = new HashSet<>();
-      for (int i = 0; i < excused.size(); i++) {
-        steady.add(excused.get(i));
-        if (compare(first, second, steady::contains, inOrder) != null) {
-          steady.remove(excused.get(i));
-        }
-      }
-      return steady.isEmpty() ? null : compare(compared, first, steady::contains, inOrder);
+      return step.get();
     } catch (CodecException readOnlyInThisBuild) {
       return null;
     }
   }
 
-  private @Nullable String compare(
-      Object one, Object other, Predicate<Field> also, boolean inOrder) {
-    Map<Class<?>, Field[]> byClass = new HashMap<>();
-    Function<Class<?>, Field[]> fields =
-        type -> byClass.computeIfAbsent(type, unused -> fieldsOf(type, also));
-    return inOrder
-        ? Comparison.differenceOrOrder(one, other, fields)
-        : Comparison.differenceInAnyOrder(one, other, fields);
-  }
-
-  private Field[] fieldsOf(Class<?> type, Predicate<Field> also) {
-    return Stream.concat(
-            Arrays.stream(keptIn(type)).filter(field -> !ignored.contains(field)),
-            Structure.of(type).declared().stream().filter(also))
-        .distinct()
-        .toArray(Field[]::new);
+  private Field[] allIn(Class<?> type) {
+    return all.computeIfAbsent(
+        type,
+        unused ->
+            Stream.concat(Arrays.stream(keptOrAll(type)), Structure.of(type).declared().stream())
+                .distinct()
+                .toArray(Field[]::new));
   }
 
   /** A cache may follow the order of the bytes, so they are sorted unless order counts. */

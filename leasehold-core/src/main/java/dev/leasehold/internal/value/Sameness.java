@@ -9,9 +9,7 @@ import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,13 +51,9 @@ public final class Sameness {
     MissingFields.awaitClockTick();
     MissingFields second = new MissingFields(() -> Value.of(stored).decodeWhole(codec));
     List<MissingFields.Place> fresh = first.differingFrom(second);
-    Set<Field> fields = fresh.stream().map(MissingFields.Place::field).collect(Collectors.toSet());
     return Comparison.areSameBut(
             value, first.value, excused::keptIn, inOrder, MissingFields.among(fresh))
-        && excused
-                .ignoring(fields)
-                .difference((V) value, (V) first.value, Value.of(stored), inOrder)
-            == null;
+        && excused.difference((V) value, (V) first.value, Value.of(stored), inOrder) == null;
   }
 
   /**

@@ -13,10 +13,14 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
+import dev.leasehold.Stored;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -159,6 +163,112 @@ class ExcusedStateTest {
     Value expected = json("{'stock':{'a':2,'b':1}}");
     assertThat(Sameness.matches(codec, stored, expected, false)).isTrue();
     assertThat(Sameness.matches(codec, stored, expected, true)).isFalse();
+  }
+
+  static final class Charm {
+    public String name;
+    public int uses;
+    final transient UUID loadedAs = UUID.randomUUID();
+  }
+
+  /** Each of its stored parts is beside something that differs at each decoding. */
+  static final class Pack {
+    Hiker owner;
+    final long loadedAt = System.nanoTime();
+    List<String> items = new ArrayList<>();
+    final Set<Charm> charms = new HashSet<>();
+    final Map<String, Long> numbers = new HashMap<>(Map.of("loaded", System.nanoTime()));
+    final Set<String> tags = new HashSet<>(Set.of("session " + UUID.randomUUID()));
+  }
+
+  static final class Hiker {
+    private final transient Pack pack = new Pack();
+
+    Hiker() {
+      pack.owner = this;
+    }
+
+    public List<String> getItems() {
+      return pack.items;
+    }
+
+    public void setItems(List<String> items) {
+      pack.items = items;
+    }
+  }
+
+  @Test
+  void aStaleSwapFailsThoughItsHelperAlsoNotesTheTimeOfLoading() {
+    Codec<Hiker> codec = Codecs.json(Hiker.class);
+    assertMatches(codec, json("{'items':['sword']}"), json("{'items':[]}"), false);
+    assertMatches(codec, json("{'items':['sword']}"), json(" {'items':['sword']}"), true);
+  }
+
+  @Test
+  void onlyTheNoiseItselfIsPassedOverWhereTheBytesShowNothing() {
+    Codec<Hiker> sealed =
+        new Codec<>() {
+          @Override
+          public byte[] encode(Hiker hiker) {
+            Pack pack = hiker.pack;
+            List<String> words = new ArrayList<>(List.of("" + UUID.randomUUID()));
+            words.add(pack.items.get(0));
+            words.add("" + pack.numbers.get("gold"));
+            pack.tags.stream().filter(tag -> !tag.startsWith("session")).forEach(words::add);
+            pack.charms.forEach(charm -> words.add(charm.name + charm.uses));
+            return String.join(":", words).getBytes(UTF_8);
+          }
+
+          @Override
+          public Hiker decode(byte[] bytes) {
+            List<String> words = List.of(new String(bytes, UTF_8).split(":", -1));
+            Hiker hiker = new Hiker();
+            hiker.pack.items.add(words.get(1));
+            hiker.pack.numbers.put("gold", Long.valueOf(words.get(2)));
+            hiker.pack.tags.add(words.get(3));
+            for (String word : words.subList(4, words.size())) {
+              Charm charm = new Charm();
+              charm.name = word.substring(0, 1);
+              charm.uses = Integer.parseInt(word.substring(1));
+              hiker.pack.charms.add(charm);
+            }
+            return hiker;
+          }
+        };
+    String stored = ":sword:12:vip:a1:b2:c3";
+    for (int i = 0; i < 20; i++) {
+      assertMatches(sealed, json(stored), json("x" + stored), true);
+      for (List<String> change :
+          List.of(
+              List.of("sword", "stick"),
+              List.of("12", "21"),
+              List.of("vip", "new"),
+              List.of("a1:b2", "a2:b1"),
+              List.of(":c3", ""))) {
+        assertMatches(
+            sealed, json(stored), json(stored.replace(change.get(0), change.get(1))), false);
+      }
+    }
+  }
+
+  static final class Tally {
+    private final transient long[] goldAndLoading = {0, System.nanoTime()};
+
+    @Stored(Stored.As.GETTER)
+    public long getGold() {
+      return goldAndLoading[0];
+    }
+
+    public void setGold(long gold) {
+      goldAndLoading[0] = gold;
+    }
+  }
+
+  @Test
+  void theBytesShowStateThatSharesOneArrayWithNoise() {
+    Codec<Tally> codec = Codecs.json(Tally.class);
+    assertMatches(codec, json("{'gold':12}"), json("{'gold':21}"), false);
+    assertMatches(codec, json("{'gold':12}"), json(" {'gold':12}"), true);
   }
 
   private static Effect withoutSetting(Consumer<Chest> change) {

@@ -1,0 +1,219 @@
+package dev.leasehold.internal.codec;
+
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The smallest parts in which two decodings of one stored value differ, such as a time of loading.
+ * They say nothing about what is stored. All that is beside them may.
+ */
+@SuppressWarnings("ReferenceEquality") // It follows objects by their identity.
+public final class Noise {
+  /** The step to any element of a container that does not keep them in fixed places. */
+  private static final Object ANY = new Object();
+
+  /** A place that has noise. One below a set stands for that place in all of its elements. */
+  private static final class Place {
+    /** The noisy places inside it, by their fields, keys or indexes. */
+    final Map<Object, Place> inside = new HashMap<>();
+
+    /** The scalars that both decodings have here. */
+    final Set<@Nullable Object> steady = new HashSet<>();
+
+    boolean inAnyOrder;
+
+    /** Whether even the number of objects here differs. */
+    boolean variesInNumber;
+  }
+
+  private final Function<Class<?>, Field[]> fields;
+  private final boolean inOrder;
+  private final Object first;
+  private final IdentityHashMap<Object, Place> places = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Object> paired = new IdentityHashMap<>();
+  private final @Nullable Place top;
+
+  /**
+   * Takes two decodings.
+   *
+   * @param inOrder whether the order of linked sets and maps counts
+   */
+  public Noise(Object first, Object second, Function<Class<?>, Field[]> fields, boolean inOrder) {
+    this.first = first;
+    this.fields = fields;
+    this.inOrder = inOrder;
+    top = find(Collections.singletonList(first), Collections.singletonList(second));
+  }
+
+  /** Returns where another value differs from the first in more than noise, or null. */
+  public @Nullable String differenceOf(Object other) {
+    return compare(other, first, top);
+  }
+
+  private @Nullable Place find(List<@Nullable Object> ones, List<@Nullable Object> others) {
+    if (pairUp(ones, others, (one, other) -> exactly(one, other) == null)) {
+      return null;
+    } else if (!ones.isEmpty() && ones.stream().allMatch(places::containsKey)) {
+      return places.get(ones.get(0));
+    }
+    Place place = new Place();
+    place.variesInNumber = ones.size() != others.size();
+    ones.stream().filter(one -> !isLeaf(one)).forEach(one -> places.putIfAbsent(one, place));
+    place.steady.addAll(scalarsIn(ones));
+    place.steady.retainAll(scalarsIn(others));
+    Map<Object, List<@Nullable Object>> parts = partsOf(ones, false);
+    Map<Object, List<@Nullable Object>> otherParts = partsOf(others, false);
+    Map<Object, List<@Nullable Object>> pooled = partsOf(ones, true);
+    Map<Object, List<@Nullable Object>> otherPooled = partsOf(others, true);
+    place.inAnyOrder =
+        !parts.keySet().equals(otherParts.keySet())
+            || pairUp(at(ANY, pooled), at(ANY, otherPooled), (a, b) -> exactly(a, b) == null);
+    (place.inAnyOrder ? pooled : parts)
+        .forEach(
+            (step, each) -> {
+              Place inner = find(each, at(step, place.inAnyOrder ? otherPooled : otherParts));
+              if (inner != null) {
+                place.inside.put(step, inner);
+              }
+            });
+    return place;
+  }
+
+  private @Nullable String compare(
+      @Nullable Object other, @Nullable Object own, @Nullable Place place) {
+    if (place == null || (isScalar(own) && place.steady.contains(own))) {
+      return exactly(own, other);
+    } else if (own == null || isLeaf(own)) {
+      return null;
+    } else if (other == null || other.getClass() != own.getClass()) {
+      return " is of another class";
+    } else if (paired.put(own, other) == other) {
+      return null;
+    }
+    String difference = compareParts(other, own, place);
+    if (difference != null) {
+      paired.remove(own);
+    }
+    return difference;
+  }
+
+  private @Nullable String compareParts(Object other, Object own, Place place) {
+    var parts = partsOf(Collections.singletonList(own), place.inAnyOrder);
+    var otherParts = partsOf(Collections.singletonList(other), place.inAnyOrder);
+    otherParts.keySet().forEach(step -> parts.putIfAbsent(step, new ArrayList<>(0)));
+    for (Object step : parts.keySet()) {
+      Place inner = place.inside.get(step);
+      boolean same =
+          (inner != null && inner.variesInNumber)
+              ? scalarsIn(at(step, parts)).stream()
+                  .filter(inner.steady::contains)
+                  .allMatch(scalarsIn(at(step, otherParts))::contains)
+              : pairUp(at(step, otherParts), at(step, parts), (a, b) -> areAlike(a, b, inner));
+      if (!same) {
+        return step instanceof Field field ? "." + field.getName() + " differs" : " differs";
+      }
+    }
+    return null;
+  }
+
+  /** Noise must not take the partner of a steady scalar beside it. */
+  private boolean areAlike(@Nullable Object other, @Nullable Object own, @Nullable Place place) {
+    boolean isSteady = place != null && isScalar(other) && place.steady.contains(other);
+    return compare(other, own, isSteady ? null : place) == null;
+  }
+
+  private @Nullable String exactly(@Nullable Object one, @Nullable Object other) {
+    if (one == null || other == null) {
+      return one == other ? null : " is null in one of them";
+    }
+    return inOrder
+        ? Comparison.differenceOrOrder(one, other, fields)
+        : Comparison.differenceInAnyOrder(one, other, fields);
+  }
+
+  /** Returns what some objects hold, by the step that leads to it. */
+  private Map<Object, List<@Nullable Object>> partsOf(
+      List<@Nullable Object> all, boolean inAnyOrder) {
+    Map<Object, List<@Nullable Object>> parts = new LinkedHashMap<>();
+    for (Object each : all) {
+      if (each == null || isLeaf(each)) {
+        continue;
+      }
+      for (Field field : fields.apply(each.getClass())) {
+        parts.computeIfAbsent(field, f -> new ArrayList<>()).add(Structure.read(field, each));
+      }
+      if (Structure.of(each.getClass()).kind != Structure.Kind.OBJECT) {
+        boolean byIndex =
+            !(each instanceof Set || each instanceof Map) || (inOrder && Contents.keepsOrder(each));
+        int index = 0;
+        for (Object part : Structure.parts(each)) {
+          Object step = inAnyOrder ? ANY : byIndex ? (Object) index++ : keyOf(each, part);
+          parts.computeIfAbsent(step, unused -> new ArrayList<>()).add(part);
+        }
+      }
+    }
+    return parts;
+  }
+
+  private static Object keyOf(Object container, @Nullable Object part) {
+    return container instanceof Map
+            && part instanceof Map.Entry<?, ?> entry
+            && isScalar(entry.getKey())
+        ? Collections.singletonList(entry.getKey())
+        : ANY;
+  }
+
+  private static List<@Nullable Object> at(Object step, Map<Object, List<@Nullable Object>> parts) {
+    return parts.getOrDefault(step, new ArrayList<>(0));
+  }
+
+  /** Whether each has a partner of its own. That takes one pass if they are in the same order. */
+  private static boolean pairUp(
+      List<@Nullable Object> ones,
+      List<@Nullable Object> others,
+      BiPredicate<@Nullable Object, @Nullable Object> alike) {
+    if (ones.size() != others.size()) {
+      return false;
+    }
+    List<@Nullable Object> left = new ArrayList<>(others);
+    for (int i = 0; i < ones.size(); i++) {
+      int at = i;
+      while (at < left.size() && !alike.test(ones.get(i), left.get(at))) {
+        at++;
+      }
+      if (at == left.size()) {
+        return false;
+      }
+      Collections.swap(left, i, at);
+    }
+    return true;
+  }
+
+  private static Set<@Nullable Object> scalarsIn(Collection<@Nullable Object> all) {
+    Set<@Nullable Object> scalars = new HashSet<>();
+    all.stream().filter(Noise::isScalar).forEach(scalars::add);
+    return scalars;
+  }
+
+  private static boolean isScalar(@Nullable Object value) {
+    return value == null || Structure.of(value.getClass()).kind == Structure.Kind.SCALAR;
+  }
+
+  private static boolean isLeaf(@Nullable Object value) {
+    return value == null
+        || isScalar(value)
+        || Structure.of(value.getClass()).kind == Structure.Kind.OPAQUE;
+  }
+}
