@@ -49,7 +49,8 @@ public interface History<V> {
   Listing<V> list(String key, @Nullable Id before, int limit);
 
   /**
-   * Returns a key as it was at a time. A value whose time to live had run out by then is absent.
+   * Returns a key as it was at a time. A value whose time to live had run out by then is absent. If
+   * the key still holds that value, this removes it, as any read does.
    *
    * @throws IllegalArgumentException if the history does not reach back so far, or the key has been
    *     erased since. The message names the earliest time.
@@ -66,16 +67,24 @@ public interface History<V> {
 
   /**
    * Puts a key back to an earlier state, byte for byte, in a write that is itself recorded. The
-   * value has its old expiry time. Other keys stay as they are, so undoing one side of a trade
-   * duplicates what was traded: look at the {@link Entry#partners} of the later writes first. It
-   * has the outcomes of any write.
+   * value has its old expiry time. It has the outcomes of any write.
    *
    * @param version the {@link Listing#version} at which the caller looked at the key
    * @return false, with nothing changed, if the key is no longer at that version
    * @throws IllegalArgumentException if the state is not one of this key
+   * @throws IllegalStateException with nothing changed and the id unused, unless the history shows
+   *     that the later writes touched nothing but this key's value: no other key of a transaction,
+   *     no sent command and no timer. The message names them.
    * @throws UpdateFailedException if its time to live has run out
    */
   boolean restore(String key, State<V> state, long version, @Nullable RequestId id);
+
+  /**
+   * As {@link #restore}, whatever else the later writes did. Other keys and all timers stay as they
+   * are. So what this key gave, sent or paid for a timer then exists twice, and what it got is
+   * gone, until you mend the other side.
+   */
+  boolean restoreOneSided(String key, State<V> state, long version, @Nullable RequestId id);
 
   /**
    * Names a write among those of its key, and orders them. Ids skip numbers.

@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.AlreadyAppliedException;
+import dev.leasehold.Cell;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.History;
 import dev.leasehold.History.ArgumentStatus;
 import dev.leasehold.History.Entry;
+import dev.leasehold.Leasehold;
 import dev.leasehold.Limits;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -274,6 +277,99 @@ class HistoryTest extends ClusterTest {
     assertThat(writes(a.banks(), "ada").get(4).argument())
         .asString(UTF_8)
         .isEqualTo("before " + theft.id());
+  }
+
+  private static Command<Long, Void, Void> paying(String name, Consumer<Cell<Long>> effect) {
+    return new Command<>(
+        name,
+        1,
+        Codecs.none(),
+        Codecs.none(),
+        (bank, none) -> {
+          bank.set(bank.get() - 60);
+          effect.accept(bank);
+          return null;
+        });
+  }
+
+  private boolean undoLastWrite(String key) {
+    History.Listing<Long> shown = history.list(key, null, 1);
+    return history.restore(key, shown.entries().get(0).before(), shown.version(), null);
+  }
+
+  @Test
+  void aRestoreUndoesNeitherSideOfASendUnasked() {
+    history.keepFor(MONTH);
+    a.banks().putAll(Map.of("ada", 100L, "bo", 0L));
+    a.banks().apply("ada", paying("gift", bank -> bank.send("bank", "bo", ADD, 60L)), null);
+    cluster.awaitTimers();
+
+    assertThatThrownBy(() -> undoLastWrite("ada"))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("commands sent to bank/bo");
+    assertThatThrownBy(() -> undoLastWrite("bo")).hasMessageContaining("'add' sent or received");
+    assertThat(a.banks().getAll(List.of("ada", "bo"))).isEqualTo(Map.of("ada", 40L, "bo", 60L));
+
+    History.Listing<Long> shown = history.list("ada", null, 1);
+    assertThat(shown.entries().get(0).partners()).isEmpty();
+    assertThat(
+            history.restoreOneSided("ada", shown.entries().get(0).before(), shown.version(), null))
+        .isTrue();
+    assertThat(a.banks().get("ada")).isEqualTo(100);
+  }
+
+  @Test
+  void aRestoreLeavesNoTimerOrPartnerBehindUnasked() {
+    history.keepFor(MONTH);
+    a.banks().put("ada", 1000L);
+
+    a.banks()
+        .apply(
+            "ada",
+            paying("craft", bank -> bank.schedule("done", bank.now().plus(MONTH), ADD, 70L)),
+            null);
+    assertThatThrownBy(() -> undoLastWrite("ada")).hasMessageContaining("'craft'");
+    a.banks().apply("ada", paying("stop", bank -> bank.cancel("done")), null);
+    assertThatThrownBy(() -> undoLastWrite("ada")).hasMessageContaining("'stop'");
+    a.leasehold().transact(PAY, a.banks().key("ada"), a.banks().key("bo"), 1L);
+    assertThatThrownBy(() -> undoLastWrite("ada"))
+        .hasMessageContaining("transactions with bank/bo");
+
+    a.banks().apply("ada", paying("waste", bank -> {}), null);
+    assertThat(undoLastWrite("ada")).isTrue();
+  }
+
+  @Test
+  void aRestorePassesAnyNumberOfPlainCommandsButNoWriteThatTheHistoryLacks() {
+    history.keepFor(MONTH);
+    a.banks().put("ada", 1L);
+    History.State<Long> first = history.list("ada", null, 1).entries().get(0).after();
+    for (int i = 0; i < 70; i++) {
+      a.banks().apply("ada", ADD, 1L);
+    }
+    assertThat(history.restore("ada", first, history.list("ada", null, 1).version(), null))
+        .isTrue();
+
+    history.discard();
+    a.banks().put("ada", 2L);
+    history.keepFor(MONTH);
+    long version = history.list("ada", null, 1).version();
+    assertThatThrownBy(() -> history.restore("ada", first, version, null))
+        .hasMessageContaining("writes that the history does not hold");
+  }
+
+  @Test
+  void thePastShowsAValueAsExpiredOnlyOnceItIsRemoved() {
+    history.keepFor(MONTH);
+    // With it goes the table's sweeper.
+    try (Leasehold writer = cluster.member(member -> {})) {
+      Game.of(writer).banks().expiringAfter(Duration.ofHours(1)).put("ada", 2L);
+    }
+    cluster.advanceTime(Duration.ofHours(2));
+
+    assertThat(history.at("ada", Instant.now().plus(Duration.ofHours(2))).value()).isNull();
+
+    assertThat(story("ada")).endsWith("EXPIRE 2>null");
   }
 
   @Test

@@ -3,16 +3,24 @@ package dev.leasehold.internal.api;
 import dev.leasehold.History;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.history.KeyPast;
+import dev.leasehold.internal.history.OtherSides;
+import dev.leasehold.internal.history.TimerUse;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Row;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A table's calls about its history. Values are rebuilt on the caller's thread. */
-final class TableHistory<V> implements History<V> {
+public final class TableHistory<V> implements History<V> {
+  private static final long NO_VERSION = Long.MAX_VALUE;
+  private static final int MOST_LISTED = 10;
+
   private final Gate gate;
   private final TableCalls<V> calls;
   private final Retention retention;
@@ -47,7 +55,10 @@ final class TableHistory<V> implements History<V> {
     Key key = calls.key(name);
     KeyPast.Writes found = past(key).list(before, limit);
     return new Listing<>(
-        found.writes().stream().<Entry<V>>map(write -> new PastWrite<>(calls, key, write)).toList(),
+        found.writes().stream()
+            .map(TimerUse::withoutReceivers)
+            .<Entry<V>>map(write -> new PastWrite<>(calls, key, write))
+            .toList(),
         found.version(),
         Instant.ofEpochMilli(found.sinceMillis()),
         found.next());
@@ -65,6 +76,12 @@ final class TableHistory<V> implements History<V> {
     long millis = millis(time);
     KeyPast.Moment moment = past(key).at(millis);
     boolean expired = moment.value().expiresMillis() <= Math.min(millis, gate.clock.expiryMillis());
+    // As for any read, a value counts as expired only once its removal is committed.
+    if (expired
+        && !hasRecordFrom(moment.end(), newestPage(key))
+        && gate.await(gate.begin(calls.get(name))).bytes() != null) {
+      return at(name, time);
+    }
     return new PastState<>(
         calls, key, expired ? Value.ABSENT : moment.value(), moment.end(), "at " + time);
   }
@@ -79,17 +96,85 @@ final class TableHistory<V> implements History<V> {
 
   @Override
   public boolean restore(String name, State<V> state, long version, @Nullable RequestId id) {
+    return restore(checked(name, state), version, id, false);
+  }
+
+  @Override
+  public boolean restoreOneSided(
+      String name, State<V> state, long version, @Nullable RequestId id) {
+    return restore(checked(name, state), version, id, true);
+  }
+
+  private boolean restore(
+      PastState<V> state, long version, @Nullable RequestId id, boolean oneSided) {
+    HistoryQuery.Page newest = newestPage(state.key());
+    // A call that is out of date still goes to the owner, since it may be the retry of one that
+    // ran.
+    boolean outOfDate =
+        version < 0
+            || version > row(newest).version()
+            || hasRecordFrom(new Id(version + 1, 0), newest);
+    if (!outOfDate && !oneSided) {
+      List<String> staying = otherSides(state, newest).describe(Key::toString);
+      if (!staying.isEmpty()) {
+        throw new IllegalStateException(
+            "Restoring %s would not undo %s%s. Nothing was changed; restoreOneSided does it all the same"
+                .formatted(
+                    state,
+                    String.join("; ", staying.subList(0, Math.min(staying.size(), MOST_LISTED))),
+                    staying.size() > MOST_LISTED ? "; and more" : ""));
+      }
+    }
+    return gate.await(
+        calls.restore(
+            state.key(), state.stored(), state.name(), outOfDate ? NO_VERSION : version, id));
+  }
+
+  /** Whether a key has any record. A table that keeps no history has none. */
+  public boolean hasRecords(String name) {
+    return !newestPage(calls.key(name)).records().isEmpty();
+  }
+
+  /** Returns what a restore of this state would not undo. */
+  public OtherSides otherSides(String name, State<V> state) {
+    PastState<V> past = checked(name, state);
+    return otherSides(past, newestPage(past.key()));
+  }
+
+  private OtherSides otherSides(PastState<V> state, HistoryQuery.Page newest) {
+    return newest.setting().isOn()
+        ? OtherSides.after(
+            new KeyPast.Moment(state.stored(), state.end()),
+            Value.of(row(newest).value()),
+            past(state.key()))
+        : OtherSides.unrecorded();
+  }
+
+  private PastState<V> checked(String name, State<V> state) {
     Key key = calls.key(name);
     if (!(state instanceof PastState<V> past) || !past.key().equals(key)) {
       throw new IllegalArgumentException(state + " is not from the history of " + key);
     }
-    return gate.await(calls.restore(key, past.stored(), past.name(), version, id));
+    return past;
+  }
+
+  private static boolean hasRecordFrom(Id id, HistoryQuery.Page newest) {
+    return newest.records().stream().anyMatch(record -> record.id().compareTo(id) >= 0);
+  }
+
+  private static Row row(HistoryQuery.Page newest) {
+    return Objects.requireNonNull(newest.reading()).row();
+  }
+
+  private HistoryQuery.Page newestPage(Key key) {
+    return read(new HistoryQuery(key, null, 1));
+  }
+
+  private HistoryQuery.Page read(HistoryQuery query) {
+    return retention.ask(query.key(), (store, reply) -> store.readHistory(query, reply));
   }
 
   private KeyPast past(Key key) {
-    return new KeyPast(
-        key,
-        query -> retention.ask(key, (store, reply) -> store.readHistory(query, reply)),
-        gate.clock.historyMillis());
+    return new KeyPast(key, this::read, gate.clock.historyMillis());
   }
 }

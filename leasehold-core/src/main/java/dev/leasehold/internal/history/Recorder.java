@@ -8,6 +8,7 @@ import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters.Counter;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.peer.Cause;
+import dev.leasehold.internal.value.Intent;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
@@ -71,16 +72,19 @@ public final class Recorder {
       List<OpenRecords> all,
       Cause cause,
       Receipt receipt,
+      boolean ranTimer,
+      List<Intent> intents,
       Value before,
       Value after) {
     if (receipt.effect() != Receipt.Outcome.APPLIED || cause.kind() == History.Kind.EXPIRE) {
       // A write that is refused still removes a value that is due.
       boolean expired = before.bytes() != null && after.bytes() == null;
-      return expired ? add(open, Cause.EXPIRE, null, List.of(), before, after) : 0;
+      return expired ? add(open, Cause.EXPIRE, null, List.of(), null, before, after) : 0;
     } else if (cause.kind() == History.Kind.ERASE) {
-      return add(open, cause, receipt.id(), List.of(), Value.ABSENT, after);
+      return add(open, cause, receipt.id(), List.of(), null, Value.ABSENT, after);
     }
-    return add(open, cause, receipt.id(), partners(open, all), before, after);
+    TimerUse timers = TimerUse.of(ranTimer, intents, all.indexOf(open));
+    return add(open, cause, receipt.id(), partners(open, all), timers, before, after);
   }
 
   private static List<Partner> partners(OpenRecords open, List<OpenRecords> all) {
@@ -98,6 +102,7 @@ public final class Recorder {
       Cause cause,
       @Nullable RequestId request,
       List<Partner> partners,
+      @Nullable TimerUse timers,
       Value before,
       Value after) {
     long timeMillis = context.env.clock().historyMillis();
@@ -114,6 +119,7 @@ public final class Recorder {
     History.Id id = new History.Id(open.version, open.records.size());
     // Each key's record has the argument, and all must fit into one message.
     boolean fits = cause.argument().size() * (partners.size() + 1L) <= Limits.MAX_VALUE_BYTES;
+    boolean whole = holdsWholeValue(id, before.size());
     HistoryRecord record =
         new HistoryRecord(
             id,
@@ -124,8 +130,10 @@ public final class Recorder {
             cause.procedure().version(),
             fits ? ArgumentStatus.KEPT : ArgumentStatus.TOO_LARGE,
             fits ? cause.argument().bytes() : null,
-            partners,
-            Undo.of(before.bytes(), after.bytes(), holdsWholeValue(id, before.size())));
+            timers == null ? partners : timers.after(partners),
+            timers == null && cause.kind() == History.Kind.PROCEDURE
+                ? Undo.withoutTimers(before.bytes(), after.bytes(), whole)
+                : Undo.of(before.bytes(), after.bytes(), whole));
     open.add(record);
     return bytes + record.bytes();
   }

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bytes that make a key's value before a write from its value after it. They are a {@link
  * Form}, four bytes that check the value after, and what the form says.
+ *
+ * <p>A procedure's record also says here that it {@linkplain #leftTimersAlone left timers alone}:
+ * what the form says then starts with a zero byte. A second one marks a delta that copies nothing.
+ * To a reader of 0.9 these are empty pieces. The whole form has no room for them.
  */
 public final class Undo {
   /** The ordinals are stored. Another encoding would be a further form. */
@@ -23,6 +27,9 @@ public final class Undo {
   }
 
   private static final List<Form> FORMS = List.of(Form.values());
+
+  private static final int HEAD_BYTES = 1 + Integer.BYTES;
+  private static final byte[] NOTHING = {};
 
   private Undo() {}
 
@@ -39,13 +46,41 @@ public final class Undo {
     return out.toArray();
   }
 
+  /** As {@link #of}, for a write that {@link #leftTimersAlone}. A deletion cannot say so. */
+  static byte[] withoutTimers(byte @Nullable [] before, byte @Nullable [] after, boolean whole) {
+    if (before != null && after == null) {
+      return of(before, null, whole);
+    }
+    Buffer out =
+        start(new Buffer(64), before == null ? Form.ABSENT : Form.DELTA, after).writeByte(0);
+    if (before != null && after != null) {
+      Delta.write(whole ? out.writeByte(0) : out, whole ? NOTHING : after, before);
+    }
+    return out.toArray();
+  }
+
+  /**
+   * Whether its write is known to have sent nothing, and to have set, cancelled and run no timer.
+   */
+  static boolean leftTimersAlone(byte[] undo) {
+    return formOf(undo) != Form.WHOLE && isZero(undo, HEAD_BYTES);
+  }
+
+  private static Form formOf(byte[] undo) {
+    return Wire.getEnum(new Buffer(undo), FORMS);
+  }
+
+  private static boolean isZero(byte[] undo, int at) {
+    return at < undo.length && undo[at] == 0;
+  }
+
   private static Buffer start(Buffer out, Form form, byte @Nullable [] after) {
     return out.writeByte(form.ordinal()).writeInt(checksum(after));
   }
 
   /** Whether it gives the value before without the value after. */
   public static boolean standsAlone(byte[] undo) {
-    return Wire.getEnum(new Buffer(undo), FORMS) != Form.DELTA;
+    return formOf(undo) != Form.DELTA || (leftTimersAlone(undo) && isZero(undo, HEAD_BYTES + 1));
   }
 
   /** Whether its write left this value. If not, a record between the two is missing. */
@@ -60,10 +95,10 @@ public final class Undo {
     in.skipBytes(Integer.BYTES);
     if (form != Form.DELTA) {
       return form == Form.ABSENT ? null : in.readBytes(in.readableBytes());
-    } else if (after == null) {
+    } else if (after == null && !standsAlone(undo)) {
       throw new MalformedException("a delta from no value");
     }
-    return Delta.read(in, after);
+    return Delta.read(in, after == null ? NOTHING : after);
   }
 
   /** That of no bytes is 0, so an absent key differs from an empty value. */

@@ -20,7 +20,6 @@ import dev.leasehold.internal.member.Invocation;
 import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.member.TurnGuard;
 import dev.leasehold.internal.peer.Ask;
-import dev.leasehold.internal.peer.Cause;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
@@ -432,10 +431,17 @@ final class Writer {
       Draft draft = drafts.get(i);
       if (recorder.wants(draft.records)) {
         all = all != null ? all : drafts.stream().map(each -> each.records).toList();
-        Cause cause = ((Ask.Write) job.ask()).cause();
+        Ask.Write write = (Ask.Write) job.ask();
         bytes +=
             recorder.record(
-                draft.records, all, cause, receipt, draft.value, effect.values().get(i));
+                draft.records,
+                all,
+                write.cause(),
+                receipt,
+                write.stamp().timer() != null,
+                effect.intents(),
+                draft.value,
+                effect.values().get(i));
       }
     }
     return bytes;

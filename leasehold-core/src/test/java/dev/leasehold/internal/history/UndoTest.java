@@ -7,6 +7,7 @@ import dev.leasehold.Limits;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -81,5 +82,32 @@ class UndoTest {
         .asString(UTF_8)
         .isEqualTo("ab");
     assertThat(Undo.apply(HexFormat.of().parseHex("00e3069283"), after)).isNull();
+  }
+
+  @Test
+  void theStoredFormsThatRuleOutTimersOpenAndNoOlderOneSaysSo() {
+    byte[] after = "123456789".getBytes(UTF_8);
+    byte[] before = "ab23456789".getBytes(UTF_8);
+    byte[] delta = HexFormat.of().parseHex("02e3069283" + "00" + "0461621101");
+    byte[] whole = HexFormat.of().parseHex("02e3069283" + "0000" + "1461623233343536373839");
+    byte[] absent = HexFormat.of().parseHex("00e3069283" + "00");
+
+    assertThat(Undo.withoutTimers(before, after, false)).isEqualTo(delta);
+    assertThat(Undo.withoutTimers(before, after, true)).isEqualTo(whole);
+    assertThat(Undo.withoutTimers(null, after, false)).isEqualTo(absent);
+    assertThat(List.of(delta, whole, absent))
+        .allMatch(Undo::leftTimersAlone)
+        .map(Undo::standsAlone)
+        .containsExactly(false, true, true);
+    assertThat(Undo.apply(delta, after)).isEqualTo(before);
+    assertThat(Undo.apply(whole, null)).isEqualTo(before);
+    assertThat(Undo.apply(absent, null)).isNull();
+    assertThat(
+            List.of(
+                Undo.of(before, after, false),
+                Undo.of(new byte[3], after, true),
+                Undo.of(new byte[0], after, false),
+                Undo.of(null, after, false)))
+        .noneMatch(Undo::leftTimersAlone);
   }
 }

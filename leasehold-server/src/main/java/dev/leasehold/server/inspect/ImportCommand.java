@@ -267,7 +267,7 @@ public final class ImportCommand extends MemberCommand {
             && new String(text, StandardCharsets.UTF_8).matches("(?s)\ufeff?\\s*\\[.*")) {
           throw new IOException(
               file
-                  + " starts as a JSON array. Give each object a line of its own, as jq -c '.[]' does. Nothing was imported",
+                  + " starts as a JSON array. Give each object a line of its own, with a tool that rounds no large number, as jq may. Nothing was imported",
               e);
         }
         say("Line " + lines.number() + " is left out: " + e.getMessage());

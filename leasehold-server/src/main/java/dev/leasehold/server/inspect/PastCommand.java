@@ -1,6 +1,7 @@
 package dev.leasehold.server.inspect;
 
 import dev.leasehold.History;
+import dev.leasehold.Table;
 import dev.leasehold.store.Key;
 import java.io.IOException;
 import java.util.function.Predicate;
@@ -32,6 +33,9 @@ abstract class PastCommand extends MemberCommand {
     return null;
   }
 
+  /** Does what must come before the history is read. */
+  void prepare(Table<byte[]> table, Key key) {}
+
   abstract Report read(Past past) throws IOException;
 
   @Override
@@ -41,6 +45,7 @@ abstract class PastCommand extends MemberCommand {
         inquiry,
         key.table(),
         table -> {
+          prepare(table, key);
           History<byte[]> history = table.history();
           try {
             return read(

@@ -3,8 +3,11 @@ package dev.leasehold.server.inspect;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Limits;
+import dev.leasehold.Page;
 import dev.leasehold.RefusedException;
 import dev.leasehold.Table;
+import dev.leasehold.Timers;
+import dev.leasehold.internal.api.TableHistory;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
@@ -37,8 +40,11 @@ public abstract class RepairCommand extends MemberCommand {
     DELETED("was deleted."),
     ERASED("was erased."),
     ABSENT("has no value, so nothing was changed."),
-    RECEIPTS_ERASED("had no value. Whatever the receipts of its requests held of it is gone."),
-    UNKNOWN_KEY("is not in the store, so there was nothing to erase. Is it spelled right?");
+    RECEIPTS_ERASED(
+        "had no value. Whatever receipts, history and feeds held of it is gone, as is any timer."),
+    PAST_ERASED("had no value. Its history, its items in feeds and its timers are gone."),
+    UNKNOWN_KEY(
+        "had no value, receipts, history or timers, so there was nothing to erase but old items in feeds, if any. Is it spelled right?");
 
     final String sentence;
 
@@ -234,19 +240,41 @@ public abstract class RepairCommand extends MemberCommand {
   /** {@code erase}. */
   @CommandLine.Command(
       name = "erase",
-      description = "Removes a key's value, and its data in the receipts of its requests.")
+      description =
+          "Removes a key's value, its timers, and its data in receipts, history and feeds.")
   public static final class Erase extends RepairCommand {
+    private Timers timers;
+
+    @Override
+    void check(Leasehold member, String table) {
+      timers = member.timers();
+    }
+
+    /** These outlive a row, which is purged once it has neither a value nor receipts. */
+    private boolean hasRecordsOrTimers(Table<byte[]> table, Key key) {
+      Page<Timers.Entry> page = patiently(() -> timers.of(key.table(), key.name(), null, 1));
+      while (page.items().isEmpty() && page.next() != null) {
+        String after = page.next();
+        page = patiently(() -> timers.of(key.table(), key.name(), after, 1));
+      }
+      return !page.items().isEmpty()
+          || patiently(() -> ((TableHistory<byte[]>) table.history()).hasRecords(key.name()));
+    }
+
     @Override
     Report ask(Inquiry inquiry) throws IOException, InterruptedException {
       return repair(
           inquiry,
           (table, key, row) -> {
+            Effect effect = Effect.ERASED;
+            if (row.value() == null && row.newestRequestMillis() != 0) {
+              effect = Effect.RECEIPTS_ERASED;
+            } else if (row.value() == null) {
+              effect = hasRecordsOrTimers(table, key) ? Effect.PAST_ERASED : Effect.UNKNOWN_KEY;
+            }
             // Also without a row, since the store may not have dropped all expired receipts yet.
             table.erase(key.name());
-            if (row.value() != null) {
-              return Effect.ERASED;
-            }
-            return row.newestRequestMillis() == 0 ? Effect.UNKNOWN_KEY : Effect.RECEIPTS_ERASED;
+            return effect;
           });
     }
   }

@@ -2,11 +2,14 @@ package dev.leasehold.server.inspect;
 
 import dev.leasehold.History;
 import dev.leasehold.Leasehold;
+import dev.leasehold.Table;
+import dev.leasehold.internal.api.TableHistory;
+import dev.leasehold.internal.history.OtherSides;
+import dev.leasehold.store.Key;
 import java.io.IOException;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -41,7 +44,8 @@ public final class RestoreKeyCommand extends PastCommand {
 
   @Option(
       names = "--one-sided",
-      description = "Does not ask before it undoes this key's side of later transactions.")
+      description =
+          "Does not ask before it undoes this key's side of later transactions, sends and timers.")
   boolean oneSided;
 
   private FieldCheck fields;
@@ -56,10 +60,16 @@ public final class RestoreKeyCommand extends PastCommand {
    * What was done.
    *
    * @param version of the key, before this command
-   * @param partners the other keys of the transactions that it undoes
+   * @param partners the other keys of the transactions and sends that it undoes
+   * @param notUndone all that those writes did, or may have done, besides changing this value
    */
   record Restored(
-      String key, String outcome, long version, List<String> changes, List<String> partners)
+      String key,
+      String outcome,
+      long version,
+      List<String> changes,
+      List<String> partners,
+      List<String> notUndone)
       implements Report {
     @Override
     public void print(Terminal terminal) {
@@ -81,37 +91,50 @@ public final class RestoreKeyCommand extends PastCommand {
     fields = new FieldCheck(member, table);
   }
 
+  /** A read removes a value whose time is up, which the history would show as the present one. */
+  @Override
+  void prepare(Table<byte[]> table, Key key) {
+    var unused = patiently(() -> Optional.ofNullable(table.get(key.name())));
+  }
+
   @Override
   Report read(Past past) throws IOException {
     long seen = past.newest().version();
-    if (version != null && version != seen) {
+    List<History.Entry<byte[]>> newest = past.newest().entries();
+    // The version of a key with no value can rise without a write, so the restore judges that.
+    boolean absent = !newest.isEmpty() && newest.get(0).after().bytes() == null;
+    if (version != null && (absent ? version > seen : version != seen)) {
       throw new IOException(
           "Nothing was changed: the key is at version " + seen + ", not " + version);
     }
     History.State<byte[]> target = target(past);
-    List<History.Entry<byte[]>> newest = past.newest().entries();
     List<String> changes =
         newest.isEmpty() ? List.of() : PastWrite.changes(newest.get(0).after(), target);
-    Map<String, History.Id> partners = changes.isEmpty() ? Map.of() : partnersAfter(past, target);
-    Outcome outcome =
-        changes.isEmpty() ? Outcome.UNCHANGED : dryRun ? Outcome.DRY_RUN : Outcome.RESTORED;
-    if (outcome != Outcome.UNCHANGED) {
-      requireKnownFields(target.bytes());
-      show(past, changes, partners);
+    String key = Names.of(past.key());
+    if (changes.isEmpty()) {
+      return new Restored(
+          key, Terminal.word(Outcome.UNCHANGED), seen, changes, List.of(), List.of());
     }
-    if (outcome == Outcome.RESTORED) {
-      confirm(!partners.isEmpty());
-      if (!past.history().restore(past.key().name(), target, seen, null)) {
+    requireKnownFields(target.bytes());
+    TableHistory<byte[]> history = (TableHistory<byte[]>) past.history();
+    OtherSides sides = patiently(() -> history.otherSides(past.key().name(), target));
+    List<String> notUndone = sides.describe(Names::of);
+    show(key, changes, notUndone);
+    if (!dryRun) {
+      confirm(!notUndone.isEmpty());
+      if (!history.restoreOneSided(
+          past.key().name(), target, version != null ? version : seen, null)) {
         throw new IOException(
             "Nothing was changed: the key has been written since it was shown. Stop its writes, and run this again");
       }
     }
     return new Restored(
-        Names.of(past.key()),
-        Terminal.word(outcome),
+        key,
+        Terminal.word(dryRun ? Outcome.DRY_RUN : Outcome.RESTORED),
         seen,
         changes,
-        List.copyOf(partners.keySet()));
+        sides.keys().stream().map(Names::of).toList(),
+        notUndone);
   }
 
   private History.State<byte[]> target(Past past) {
@@ -132,20 +155,6 @@ public final class RestoreKeyCommand extends PastCommand {
                     "The history of " + Names.of(past.key()) + " has no record " + record));
   }
 
-  /** Returns each other key of a later transaction, with the first record that names it. */
-  private static Map<String, History.Id> partnersAfter(Past past, History.State<byte[]> target) {
-    Map<String, History.Id> partners = new LinkedHashMap<>();
-    past.goBack(
-        entry -> {
-          boolean later = target.precedes(entry.id());
-          if (later) {
-            entry.partners().forEach(other -> partners.put(PastWrite.nameOf(other), entry.id()));
-          }
-          return later;
-        });
-    return partners;
-  }
-
   private void requireKnownFields(byte @Nullable [] value) {
     try {
       if (value != null) {
@@ -156,23 +165,23 @@ public final class RestoreKeyCommand extends PastCommand {
     }
   }
 
-  private void show(Past past, List<String> changes, Map<String, History.Id> partners) {
-    say("This changes " + Names.of(past.key()) + ":");
+  private void show(String key, List<String> changes, List<String> notUndone) {
+    say("This changes " + key + ":");
     changes.forEach(change -> say("  " + change));
-    if (!partners.isEmpty()) {
-      say("It undoes only this key's side of its transactions with:");
-      partners.forEach((other, first) -> say("  " + other + ", from record " + first));
+    if (!notUndone.isEmpty()) {
+      say("It undoes only this key's side of:");
+      notUndone.forEach(line -> say("  " + line));
     }
   }
 
-  private void confirm(boolean hasPartners) throws IOException {
+  private void confirm(boolean hasOtherSides) throws IOException {
     Questions questions = new Questions(this::say);
     if (!yes) {
       questions.confirm("Make this change?", "--yes");
     }
-    if (hasPartners && !oneSided) {
+    if (hasOtherSides && !oneSided) {
       questions.confirm(
-          "Those keys stay as they are, so what they were given will exist twice, and what they gave will be gone. Restore this key all the same?",
+          "Other keys and all timers stay as they are (`leasehold timers KEY` lists them), so what they were given will exist twice, and what they gave will be gone. Restore this key all the same?",
           "--one-sided");
     }
   }

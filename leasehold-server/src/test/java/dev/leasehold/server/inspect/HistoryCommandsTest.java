@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.Codecs;
+import dev.leasehold.Command;
+import dev.leasehold.History;
 import dev.leasehold.Leasehold;
 import dev.leasehold.RequestId;
 import dev.leasehold.Table;
@@ -14,6 +16,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -153,6 +156,56 @@ class HistoryCommandsTest {
   }
 
   @Test
+  void undoingASendNamesItsReceiverAndTakesTheSecondAnswer() throws IOException {
+    cluster.run("keep-history", "gift", "1d");
+    Table<String> hands = game.table("gift", Codecs.string());
+    Command<String, String, Void> deliver =
+        new Command<>("deliver", 1, Codecs.string(), Codecs.none(), (hand, item) -> null);
+    hands.put("ada", "sword");
+    hands.apply(
+        "ada",
+        new Command<String, String, Void>(
+            "give",
+            1,
+            Codecs.string(),
+            Codecs.none(),
+            (hand, to) -> {
+              hand.send("gift", to, deliver, hand.get());
+              hand.set(null);
+              return null;
+            }),
+        "bo");
+    String armed = record("gift/ada", 0);
+
+    assertThat(cluster.run("restore-key", "gift/ada", "--to", armed, "--yes").err())
+        .contains("commands sent to gift/bo", "--one-sided");
+    assertThat(hands.get("ada")).isNull();
+
+    JsonNode done = cluster.json("restore-key", "gift/ada", "--to", armed, "--yes", "--one-sided");
+    assertThat(done.get("partners")).extracting(JsonNode::asText).containsExactly("gift/bo");
+    assertThat(hands.get("ada")).isEqualTo("sword");
+  }
+
+  @Test
+  void aValueWhoseTimeIsUpIsNotTheKeysPresentOne() throws InterruptedException {
+    cluster.run("keep-history", "brief", "1d");
+    String put;
+    // With it goes the table's sweeper.
+    try (Leasehold writer = cluster.member(builder -> builder)) {
+      Table<String> brief = writer.table("brief", Codecs.string());
+      brief.expiringAfter(Duration.ofSeconds(1)).put("ada", "boost");
+      List<History.Entry<String>> writes = brief.history().list("ada", null, 2).entries();
+      put = writes.get(writes.size() - 1).id().toString();
+    }
+    Thread.sleep(1500);
+
+    var ran = cluster.run("restore-key", "brief/ada", "--to", put, "--yes");
+
+    assertThat(ran.status()).isEqualTo(1);
+    assertThat(ran.err()).contains("time to live has run out");
+  }
+
+  @Test
   void aWriteThatComesWhileTheOperatorThinksIsNotLost() throws IOException {
     Table<Player> players = afterASale("race");
     players.put("ada", new Player(41, List.of()));
@@ -207,6 +260,7 @@ class HistoryCommandsTest {
         .contains("older than 30m", "--yes");
     assertThat(cluster.run("keep-history", "drop", "none").status()).isEqualTo(1);
     assertThat(cluster.run("keep-history", "drop").out()).contains("30d");
+    assertThat(cluster.run("keep-history", "drop", "30m", "--yes").out()).contains("for 30m");
     assertThat(cluster.run("keep-history", "drop", "none", "--yes").out()).contains("no history");
     assertThat(cluster.run("history", "drop/ada").err()).contains("keep-history");
   }

@@ -34,10 +34,15 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts one coordinator and one shard of this many replicas, and waits for them. */
   public TestCluster(Path folder, int shardReplicas, Protection protection) throws IOException {
+    this(folder, shardReplicas, file -> file.withProtection(protection));
+  }
+
+  TestCluster(Path folder, int shardReplicas, UnaryOperator<ClusterFile> settings)
+      throws IOException {
     this.folder = folder;
     file =
-        ClusterFile.create(TestPorts.servers(1), 2, List.of(TestPorts.servers(shardReplicas)))
-            .withProtection(protection);
+        settings.apply(
+            ClusterFile.create(TestPorts.servers(1), 2, List.of(TestPorts.servers(shardReplicas))));
     file.write(folder.resolve("cluster.properties"));
     for (Address address : file.servers()) {
       servers.put(address, Server.start(file, address, folder.resolve("data-" + address.port())));
