@@ -10,6 +10,7 @@ import dev.leasehold.server.disk.Folders;
 import dev.leasehold.store.Scan;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -96,7 +97,7 @@ final class Retirement {
       List<Found> found =
           page.items().stream()
               .map(item -> new Found(item.key(), item.value(), item.expiresAt().orElse(null)))
-              .filter(each -> !setIn(each.value).isEmpty())
+              .filter(each -> hasField(each.value))
               .toList();
       keys += found.size();
       found = skipMerging(found);
@@ -124,25 +125,49 @@ final class Retirement {
     return !isInLists && new StoredFields(entry, value).mergesElementsWithout(path);
   }
 
-  /** A value whose field has changed since it was saved is saved again. */
   private void remove(List<Found> batch, FileChannel saved) throws IOException {
-    for (List<Found> left = batch; !left.isEmpty(); ) {
-      ByteArrayOutputStream lines = new ByteArrayOutputStream();
-      for (Found each : left) {
-        JsonLines.write(lines, each.key, each.value, each.expires);
+    save(batch, saved);
+    List<CompletableFuture<byte[]>> writes = batch.stream().map(this::removeIfAsSaved).toList();
+    List<Found> changed = new ArrayList<>();
+    for (int i = 0; i < batch.size(); i++) {
+      if (hasField(await(writes.get(i)))) {
+        changed.add(batch.get(i));
       }
-      lines.writeTo(Channels.newOutputStream(saved));
-      saved.force(false);
-      List<CompletableFuture<byte[]>> writes = left.stream().map(this::removeIfAsSaved).toList();
-      List<Found> changed = new ArrayList<>();
-      for (int i = 0; i < left.size(); i++) {
-        byte[] now = await(writes.get(i));
-        if (now != null && !setIn(now).isEmpty()) {
-          changed.add(new Found(left.get(i).key, now, left.get(i).expires));
-        }
-      }
-      left = skipMerging(changed);
     }
+    for (Found each : changed) {
+      if (hasField(table.update(each.key, now -> saveAndRemove(each, now, saved)))) {
+        skipped.add(each.key);
+      }
+    }
+  }
+
+  /**
+   * Takes a key whose field has changed since it was saved. The game's writes wait for an update's
+   * function, so none comes between this save and the removal, however busy the key is.
+   */
+  private byte @Nullable [] saveAndRemove(Found found, byte @Nullable [] now, FileChannel saved) {
+    if (now == null || !hasField(now) || mergesElements(now)) {
+      return now;
+    }
+    try {
+      save(List.of(new Found(found.key, now, found.expires)), saved);
+    } catch (IOException e) {
+      throw new UncheckedIOException("The value could not be saved: " + e.getMessage(), e);
+    }
+    return new StoredFields(entry, now).without(path);
+  }
+
+  private synchronized void save(List<Found> all, FileChannel saved) throws IOException {
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    for (Found each : all) {
+      JsonLines.write(lines, each.key, each.value, each.expires);
+    }
+    lines.writeTo(Channels.newOutputStream(saved));
+    saved.force(false);
+  }
+
+  private boolean hasField(byte @Nullable [] value) {
+    return value != null && !setIn(value).isEmpty();
   }
 
   private CompletableFuture<byte[]> removeIfAsSaved(Found found) {

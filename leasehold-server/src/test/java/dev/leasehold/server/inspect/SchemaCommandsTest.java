@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The commands go by a table's entry. */
 @Timeout(180)
 class SchemaCommandsTest {
+  private static final int CHEERS_AT_ONCE = 64;
+
   private static TestCluster cluster;
   private static Leasehold game;
 
@@ -252,6 +256,47 @@ class SchemaCommandsTest {
     assertThat(players.update("ada", ada -> new Player(ada.gold() + 1))).isEqualTo(new Player(2));
     assertThat(member().table("rolled", Codecs.json(Glorious.class)).update("bo", bo -> bo))
         .isEqualTo(new Glorious(2, 0));
+  }
+
+  @Test
+  void retiringGetsPastAKeyWhoseFieldChangesAllTheTimeAndSavesAllThatItRemoves() throws Exception {
+    try (Leasehold first = member()) {
+      first.table("cheered", Codecs.json(Player.class));
+    }
+    Command<Famous, Void, Void> cheer =
+        new Command<>(
+            "cheer",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (cell, none) -> {
+              cell.set(new Famous(cell.get().gold() + 1, cell.get().fame() + 1));
+              return null;
+            });
+    Path saved = folder.resolve("fame.jsonl");
+    try (Leasehold busy =
+        cluster.member(builder -> builder.timeout(Duration.ofSeconds(30)).register(cheer))) {
+      Table<Famous> players = busy.table("cheered", Codecs.json(Famous.class));
+      players.put("boss", new Famous(1, 1));
+      CompletableFuture<Outcome> retired =
+          CompletableFuture.supplyAsync(
+              () -> cluster.run("schema", "cheered", "--retire", "$.fame", "--save", "" + saved));
+      Semaphore room = new Semaphore(CHEERS_AT_ONCE);
+      // The file's size ends the cheering for a command that would go on for ever.
+      while (!retired.isDone() && saved.toFile().length() < 5000) {
+        room.acquire();
+        var unused =
+            players.async().apply("boss", cheer, null).whenComplete((r, e) -> room.release());
+      }
+      room.acquire(CHEERS_AT_ONCE);
+
+      assertThat(retired.get().status()).isZero();
+      List<String> lines = Files.readAllLines(saved);
+      assertThat(lines).hasSizeLessThan(50);
+      Famous boss = players.get("boss");
+      assertThat(lines.get(lines.size() - 1))
+          .contains("\"fame\":" + (boss.gold() - boss.fame()) + "}");
+    }
   }
 
   record Ban(@JsonFormat(pattern = "dd/MM/yyyy") LocalDate until) {}
