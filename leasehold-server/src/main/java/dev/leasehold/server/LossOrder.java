@@ -113,6 +113,10 @@ final class LossOrder {
     if (!dropped.isEmpty()) {
       say("%s will be dropped from it, and must never run again.".formatted(dropped));
     }
+    if (!led && registered.isEmpty()) {
+      say(
+          "The coordinator is new, so only the shards' disks have the settings of history and feeds. If none of them is whole, run keep-history, keep-changes and each topic's keepFor again before any member writes.");
+    }
     if (!accepted) {
       return true;
     }
@@ -222,10 +226,10 @@ final class LossOrder {
 
   private void requireUpgraded(List<ReplicaStatus> answers) throws IOException {
     List<Address> old =
-        addresses(answers).stream().filter(a -> !client.has(a, Level.V0_8)).toList();
+        addresses(answers).stream().filter(a -> !client.has(a, Level.V0_10)).toList();
     if (!old.isEmpty()) {
       throw new IOException(
-          "The replicas %s of %s run a release before 0.8.0, which does not go by the registry. Restart their servers on this release, with the folders that they have, and run this command again"
+          "The replicas %s of %s run a release before 0.10.0, which would serve without the settings and versions that it has lost. Restart their servers on this release, with the folders that they have, and run this command again"
               .formatted(old, group.name()));
     }
   }

@@ -83,10 +83,8 @@ final class TrustDiskCommand implements Callable<Integer> {
                   out)
               .give(acceptLoss);
     }
-    if (acceptLoss && needed) {
-      LostData.restoreHistorySettings(cluster).ifPresent(out::println);
-    }
     if (acceptLoss) {
+      LostData.stillAwaitedFacts(cluster, cluster.groupsOf(server).get(0)).ifPresent(out::println);
       out.println(needed ? "Done." : "Nothing was changed.");
     } else {
       out.println("Nothing was changed." + (needed ? " Add --accept-loss to go ahead." : ""));

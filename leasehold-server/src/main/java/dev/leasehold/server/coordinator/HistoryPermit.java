@@ -40,21 +40,34 @@ final class HistoryPermit implements LeasePart {
   /** Whether each member that this leader has heard from is too old, by the nonce of its join. */
   private final Map<Long, Boolean> tooOld = new HashMap<>();
 
-  private final LoggedFlag given =
-      new LoggedFlag('H', "history-permit", "Leasehold history permit");
+  private final LoggedFlag given;
+  private final FactsCopy facts;
   private long nextWarningNanos;
 
-  HistoryPermit(Env env, ReplicatedLog<Runnable> log, Supplier<Collection<Holder>> holders) {
+  HistoryPermit(
+      Env env,
+      ReplicatedLog<Runnable> log,
+      Supplier<Collection<Holder>> holders,
+      LoggedFlag given,
+      FactsCopy facts) {
     this.env = env;
     this.log = log;
     this.holders = holders;
+    this.given = given;
+    this.facts = facts;
   }
 
   @Override
   public boolean serve(Caller caller, Message body) {
     if (body instanceof Renew renew) {
-      heard(renew.identity().nonce(), caller);
-    } else if (body instanceof Join join && heard(join.nonce(), caller) && given.isSet()) {
+      // One that joined before a backup was restored loses its lease.
+      if (heard(renew.identity().nonce(), caller) && facts.storeHasAttachments()) {
+        caller.busy(env);
+        return true;
+      }
+    } else if (body instanceof Join join
+        && heard(join.nonce(), caller)
+        && (given.isSet() || facts.storeHasAttachments())) {
       turnAway(caller, join);
       return true;
     } else if (body instanceof UseHistory) {

@@ -110,17 +110,22 @@ public final class LeaseRole implements Role<Runnable> {
     this.groupClock = new GroupClock(env.clock());
     this.applicants = new Applicants(env.clock());
     this.relay = new MarkRelay(env, this::layout);
+    LoggedFlag historyPermit = new LoggedFlag('H', "history-permit", "Leasehold history permit");
+    LoggedFlag timersInUse = new LoggedFlag('T', "timers-in-use", "Leasehold timers in use");
+    FactsCopy facts = new FactsCopy(log, historyPermit, timersInUse);
     this.mandate =
         new Mandate(
             new PartContext(),
             new Generation(generation),
             !layout.shards().isEmpty(),
             () -> table,
-            this::heardShardMap);
+            this::heardShardMap,
+            facts);
     parts.add(mandate);
+    parts.add(facts);
     parts.add(new AnchorPart(new PartContext()));
-    parts.add(new HistoryPermit(env, log, () -> table.holders()));
-    parts.add(new TimerRunners(new PartContext()));
+    parts.add(new HistoryPermit(env, log, () -> table.holders(), historyPermit, facts));
+    parts.add(new TimerRunners(new PartContext(), timersInUse));
   }
 
   private void heardShardMap(RangeMap map) {

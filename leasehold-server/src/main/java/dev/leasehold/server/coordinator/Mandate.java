@@ -69,6 +69,7 @@ public final class Mandate implements LeasePart {
 
   final Context context;
   final Assurance assurance;
+  final FactsCopy facts;
 
   /** The cluster file's generation, below which none is chosen. */
   final int listed;
@@ -89,7 +90,9 @@ public final class Mandate implements LeasePart {
       Generation listed,
       boolean hasShards,
       Supplier<LeaseTable> leases,
-      Consumer<RangeMap> heardMap) {
+      Consumer<RangeMap> heardMap,
+      FactsCopy facts) {
+    this.facts = facts;
     this.context = context;
     this.assurance = new Assurance(context.env(), context.log());
     this.listed = listed.number();

@@ -9,24 +9,28 @@ import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.Mandate.Stage;
 import dev.leasehold.server.fence.FenceMessages.AskFence;
+import dev.leasehold.server.fence.FenceMessages.AskShard;
 import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.server.fence.FenceMessages.FenceIs;
+import dev.leasehold.server.fence.FenceMessages.Resume;
+import dev.leasehold.server.fence.FenceMessages.ShardIs;
 import dev.leasehold.server.fence.Generation;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the lease group's leader knows of the shards' fences. It keeps asking every shard, and
  * raises each fence that is below its own: that of a new shard, or of one that has lost its disks.
+ * It also gives the latter its facts back.
  */
 final class ShardFences {
   static final long ASK_GAP_NANOS = 250 * Timing.MILLISECOND_NANOS;
-
-  private static final Message ASK = new AskFence();
 
   private final Mandate mandate;
   private final Rpc rpc;
@@ -120,11 +124,26 @@ final class ShardFences {
         shards.put(
             number, new Shard(number, rpc.group(GroupId.shard(number), listing.replicas(number))));
       } else if (known != null && map.removed(number)) {
-        known.group.retire(ASK);
+        known.group.retire(new AskFence());
         shards.remove(number);
         answers.remove(number);
       }
     }
+  }
+
+  /**
+   * Every shard that has keys and has lost no disk has every setting that was acknowledged. If none
+   * is whole, each may know something that the others and the coordinator's copy lack.
+   */
+  private boolean hasHeardFacts() {
+    List<Shard> owners =
+        map.owners().stream()
+            .map(shards::get)
+            .filter(Objects::nonNull)
+            .filter(shard -> shard.digest != 0)
+            .toList();
+    return owners.size() == map.owners().size()
+        || owners.stream().anyMatch(shard -> shard.waitingIn == 0);
   }
 
   private final class Shard {
@@ -132,6 +151,14 @@ final class ShardFences {
     final ReplicaGroup group;
     boolean asking;
     long dueNanos = Long.MIN_VALUE;
+
+    /** That of the facts which it last told, or 0. */
+    long digest;
+
+    /** See {@link ShardIs#waitingIn}. */
+    long waitingIn;
+
+    @Nullable Resume resumption;
 
     Shard(int number, ReplicaGroup group) {
       this.number = number;
@@ -142,9 +169,26 @@ final class ShardFences {
       if (!asking && (now >= dueNanos || needsFence())) {
         asking = true;
         dueNanos = now + ASK_GAP_NANOS;
-        group.call(needsFence() ? mandate.state().fence() : ASK, reply -> answered(reply, now));
+        group.call(nextCall(), reply -> answered(reply, now));
       }
       return asking ? Long.MAX_VALUE : dueNanos;
+    }
+
+    private Message nextCall() {
+      Fence own = mandate.state().fence();
+      if (needsFence()) {
+        return own;
+      }
+      FenceIs last = answers.get(number);
+      boolean ours = last != null && !own.equals(Fence.NONE) && last.fence().equals(own);
+      if (!ours || waitingIn == 0 || !hasHeardFacts()) {
+        return new AskShard(digest);
+      }
+      if (resumption == null || resumption.history() != waitingIn) {
+        resumption =
+            mandate.facts.resumption(waitingIn, mandate.context.env().clock().wallMillis());
+      }
+      return resumption;
     }
 
     private boolean needsFence() {
@@ -156,9 +200,19 @@ final class ShardFences {
     }
 
     private void answered(Message reply, long askedNanos) {
-      if (!(reply instanceof FenceIs answer)) {
-        return;
+      if (reply instanceof ShardIs answer) {
+        waitingIn = answer.waitingIn();
+        if (answer.facts() != null) {
+          digest = answer.facts().digest();
+          mandate.facts.heard(answer.facts());
+        }
+        heardFence(answer.standing(), askedNanos);
+      } else if (reply instanceof FenceIs answer) {
+        heardFence(answer, askedNanos);
       }
+    }
+
+    private void heardFence(FenceIs answer, long askedNanos) {
       asking = false;
       answers.put(number, answer);
       if (answer.map().version() > map.version()) {

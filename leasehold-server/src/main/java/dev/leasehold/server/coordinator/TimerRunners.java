@@ -34,7 +34,7 @@ final class TimerRunners implements LeasePart {
 
   private final Context context;
   private final Env env;
-  private final LoggedFlag inUse = new LoggedFlag('T', "timers-in-use", "Leasehold timers in use");
+  private final LoggedFlag inUse;
 
   /** By their members, the one heard longest ago first. */
   private final Map<Long, Offered> offers = new LinkedHashMap<>();
@@ -46,7 +46,8 @@ final class TimerRunners implements LeasePart {
 
   private long firstOfferNanos;
 
-  TimerRunners(Context context) {
+  TimerRunners(Context context, LoggedFlag inUse) {
+    this.inUse = inUse;
     this.context = context;
     env = context.env();
     turns = new SectorTurns(context::isMember);

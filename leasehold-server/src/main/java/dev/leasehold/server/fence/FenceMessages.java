@@ -7,11 +7,17 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.server.reshape.Move;
+import dev.leasehold.store.HistorySetting;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** How the lease group's leader reads and raises a shard's fence. These have tags 210-212. */
+/** How the lease group's leader reads and raises a shard's fence, and its {@link StoreFacts}. */
 public final class FenceMessages {
   public static final Message.Reader READER = Messages.declaredIn(FenceMessages.class);
+
+  /** What an operator is told after the name of a shard that waits for a {@link Resume}. */
+  public static final String AWAITS_RESUME =
+      "serves once the coordinator has given it the settings of history and feeds back. For that, its servers and the coordinators must run 0.10.0 or later, and so must another shard that is whole, or all of the others. No command is needed.";
 
   private FenceMessages() {}
 
@@ -55,4 +61,44 @@ public final class FenceMessages {
   public record FenceIs(
       Fence fence, int highest, boolean blank, RangeMap map, @Nullable Move sealed)
       implements Message {}
+
+  /**
+   * Asks a shard for {@link ShardIs}. One before 0.10.0 answers with {@link FenceIs}.
+   *
+   * @param heard the digest of the facts that it last told, or 0
+   */
+  @Tag(251)
+  public record AskShard(@Fixed long heard) implements Message {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_10) ? this : new AskFence().at(level);
+    }
+  }
+
+  /**
+   * How a shard stands, and what it knows.
+   *
+   * @param waitingIn the history in which it waits for a {@link Resume}, or 0
+   * @param facts null if they are as they were last heard
+   */
+  @Tag(252)
+  public record ShardIs(FenceIs standing, long waitingIn, @Nullable StoreFacts facts)
+      implements Message {}
+
+  /**
+   * Lets a shard serve in a history that trust-disk began, as a request and as a log step. It is
+   * answered with {@link ShardIs}.
+   *
+   * @param versionFloor the version to which each of its keys jumps
+   * @param timeMillis from when a table's history is whole, if the shard has lost that
+   */
+  @Tag(253)
+  public record Resume(
+      long history, long versionFloor, long timeMillis, List<HistorySetting> settings)
+      implements Message {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_10) ? this : new AskFence().at(level);
+    }
+  }
 }

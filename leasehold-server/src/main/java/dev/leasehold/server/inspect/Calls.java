@@ -20,14 +20,13 @@ import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Routes;
 import dev.leasehold.internal.rpc.Rpc;
-import dev.leasehold.internal.shard.HistoryMessages.HistorySettings;
 import dev.leasehold.internal.shard.ShardMessages;
-import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.coordinator.RosterMessages;
+import dev.leasehold.server.fence.FenceMessages;
 import dev.leasehold.server.replication.ServerFacts;
 import dev.leasehold.server.reshape.PlanMessages;
 import dev.leasehold.store.Key;
@@ -100,6 +99,7 @@ final class Calls implements AutoCloseable {
                 .or(ShardMessages.READER)
                 .or(InspectMessages.READER)
                 .or(PlanMessages.READER)
+                .or(FenceMessages.READER)
                 .or(ServerFacts.READER));
     node =
         Node.bind(
@@ -147,19 +147,6 @@ final class Calls implements AutoCloseable {
             routes
                 .computeIfAbsent(tier, unused -> new Routes(rpc, cluster.layout(), tier))
                 .call(key, body, reply));
-  }
-
-  /**
-   * Reads the tables' settings of history from all shards, and gives them to any that lacks one.
-   */
-  Pending historySettings() {
-    return start(
-        "A shard",
-        cluster.servers(),
-        PATIENCE,
-        (id, reply) ->
-            new ShardedStore(rpc, cluster.layout())
-                .historySettings(all -> reply.accept(new HistorySettings(all))));
   }
 
   /** Sends members one copy each of a question. The first answer counts. */

@@ -3,10 +3,12 @@ package dev.leasehold.server.inspect;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.coordinator.RosterMessages.Running;
+import dev.leasehold.server.fence.FenceMessages;
+import dev.leasehold.server.fence.FenceMessages.AskShard;
+import dev.leasehold.server.fence.FenceMessages.ShardIs;
 import dev.leasehold.server.replication.ReplicaStatus;
 import java.io.IOException;
 import java.util.List;
@@ -91,21 +93,27 @@ public final class LostData {
     }
   }
 
-  /**
-   * Has the other shards give back the settings of history that one has lost, before any member
-   * writes again. Returns what the operator must do, if that may not have been enough.
-   */
-  public static Optional<String> restoreHistorySettings(ClusterFile cluster) {
+  /** Returns the sentence for an operator, if a shard's leader says that it waits for its facts. */
+  static Optional<String> awaitedFacts(Calls calls, Group shard) {
+    Calls.Pending asked = calls.leader(shard, new AskShard(0));
+    return asked.isAnswered()
+            && asked.answer().join() instanceof ShardIs answer
+            && answer.waitingIn() != 0
+        ? Optional.of(shard.name() + " " + FenceMessages.AWAITS_RESUME)
+        : Optional.empty();
+  }
+
+  /** Does the same, once the coordinator has had time to give them. */
+  public static Optional<String> stillAwaitedFacts(ClusterFile cluster, Group shard) {
     try (Calls calls = new Calls(cluster)) {
-      calls.historySettings().await(Message.class);
-    } catch (IOException e) {
-      return Optional.of(
-          "Not every shard answers. If any table keeps its history or changes, run keep-history once they do, before you start the members.");
+      long endNanos = Clock.SYSTEM.nanos() + Calls.PATIENCE.toNanos();
+      Optional<String> awaited = awaitedFacts(calls, shard);
+      while (awaited.isPresent() && Clock.SYSTEM.nanos() < endNanos) {
+        LockSupport.parkNanos(100 * Timing.MILLISECOND_NANOS);
+        awaited = awaitedFacts(calls, shard);
+      }
+      return awaited;
     }
-    return cluster.layout().shardMap().owners().size() > 1
-        ? Optional.empty()
-        : Optional.of(
-            "No other shard knows which tables keep their history or changes. If any did, run keep-history or keep-changes for each before you start the members.");
   }
 
   private static boolean isCatchingUp(ReplicaStatus status) {

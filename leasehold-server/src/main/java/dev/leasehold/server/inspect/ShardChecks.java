@@ -40,10 +40,21 @@ final class ShardChecks {
     problems.addAll(MapCheck.of(inquiry, Tier.PARTITIONS, partitions).problems(partitions));
     for (int shard : problems.isEmpty() ? shardMaps.map.owners() : List.<Integer>of()) {
       Instant now = Instant.now();
-      long horizonMillis =
-          inquiry
-              .findReceipt(keyOf(shard, shardMaps.map), RequestId.of("status", now))
-              .horizonMillis();
+      long horizonMillis;
+      try {
+        horizonMillis =
+            inquiry
+                .findReceipt(keyOf(shard, shardMaps.map), RequestId.of("status", now))
+                .horizonMillis();
+      } catch (IOException silence) {
+        problems.add(
+            shards.stream()
+                .filter(group -> group.index() == shard)
+                .findAny()
+                .flatMap(group -> LostData.awaitedFacts(inquiry.calls, group))
+                .orElseThrow(() -> silence));
+        continue;
+      }
       if (horizonMillis >= now.toEpochMilli()) {
         problems.add(
             "By this machine's clock, shard-%d refuses new requests until %s: its leader's clock is, or has long been, ahead."

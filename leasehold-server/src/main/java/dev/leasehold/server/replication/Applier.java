@@ -101,6 +101,10 @@ final class Applier<T> extends StateMachineAdapter {
     onRoleThread(host::caughtUp);
   }
 
+  void leaveOut(List<Address> absent) {
+    onRoleThread(() -> host.groupLevel.leaveOut(absent));
+  }
+
   void setFounder(boolean founder) {
     onRoleThread(() -> host.lossWatch.setFounder(founder));
   }

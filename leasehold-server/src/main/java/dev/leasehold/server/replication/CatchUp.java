@@ -86,6 +86,8 @@ final class CatchUp {
         given.present());
     rule.acceptLoss(given);
     applier.setFounder(false);
+    applier.leaveOut(
+        given.replicas().stream().filter(each -> !given.present().contains(each)).toList());
     // JRaft would keep the old list of an unfinished replacement if it had the new one already.
     raft.resetPeers(Peers.configuration(List.of(settings.self())));
     raft.resetPeers(Peers.configuration(given.replicas()));

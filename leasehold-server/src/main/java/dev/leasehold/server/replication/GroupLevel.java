@@ -31,6 +31,7 @@ final class GroupLevel {
   private final Env env;
   private final Consumer<Level> raised;
   private Level level = Level.V0_3;
+  private List<Address> leftOut = List.of();
   private boolean proposed;
   private long pauseNanos;
   private long probeNanos;
@@ -57,13 +58,23 @@ final class GroupLevel {
     probeNanos = 0;
   }
 
+  /**
+   * Stops waiting for the replicas that trust-disk goes on without. They can only come back empty,
+   * and the level may have been lost with the disks.
+   */
+  void leaveOut(List<Address> absent) {
+    leftOut = absent;
+  }
+
   /** Ends a leader's turn, and returns when another is needed. */
   long lead(ReplicatedLog<?> log) {
     if (proposed || level == Level.CURRENT) {
       return Long.MAX_VALUE;
     }
     List<Address> behind =
-        log.replicas().stream().filter(replica -> env.level(replica) != Level.CURRENT).toList();
+        log.replicas().stream()
+            .filter(replica -> env.level(replica) != Level.CURRENT && !leftOut.contains(replica))
+            .toList();
     if (behind.isEmpty()) {
       proposed = true;
       log.append(entry(Level.CURRENT), null);

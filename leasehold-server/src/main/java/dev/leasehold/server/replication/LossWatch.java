@@ -30,6 +30,7 @@ final class LossWatch {
   /** The term that this replica leads, or 0. */
   private long term;
 
+  private long origin;
   private boolean reignProposed;
   private @Nullable LogMark missing;
   private boolean lossProposed;
@@ -51,6 +52,7 @@ final class LossWatch {
   /** Call it before anything else is appended in the term. */
   void startedLeading(long newTerm) {
     term = newTerm;
+    origin = reigns.originFor(term, founder);
     reignProposed = false;
     lossProposed = false;
     lead();
@@ -61,12 +63,16 @@ final class LossWatch {
     missing = null;
   }
 
+  /** See {@link ReplicatedLog#trustedHistory}. */
+  long trustedHistory() {
+    return Math.max(0, -origin);
+  }
+
   /** Appends what is due. */
   void lead() {
     if (!reignProposed) {
       reignProposed = true;
-      long unordered = founder ? Terms.history(term) : 0;
-      log.append(Reigns.beginning(term, env.random().nextLong(), unordered), null);
+      log.append(Reigns.beginning(term, env.random().nextLong(), origin), null);
     }
     if (missing != null && !lossProposed) {
       lossProposed = true;

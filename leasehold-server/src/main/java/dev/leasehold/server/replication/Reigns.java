@@ -39,15 +39,19 @@ final class Reigns {
   private @Nullable LogMark newest;
   private long forgottenTerm;
 
-  /** The history that began from empty folders with no operator's order, if that is known. */
-  private long unorderedHistory;
+  /**
+   * The last history whose beginning is known. It is positive if that began from empty folders with
+   * no operator's order, and negative if trust-disk began it. Releases before 0.10.0 note only the
+   * first kind, and pass over the second.
+   */
+  private long origin;
 
   /** The term in which a loss was last logged. */
   private long lossTerm;
 
   /** Returns the entry that a leader must append before any other, once the group can read it. */
-  static byte[] beginning(long term, long nonce, long unorderedHistory) {
-    return entry(REIGN, term, nonce, unorderedHistory);
+  static byte[] beginning(long term, long nonce, long origin) {
+    return entry(REIGN, term, nonce, origin);
   }
 
   /**
@@ -75,7 +79,8 @@ final class Reigns {
     ByteBuffer reign = numbersOf(REIGN, entry);
     if (reign != null) {
       begin(new LogMark(reign.getLong(), reign.getLong(), index));
-      unorderedHistory = Math.max(unorderedHistory, reign.getLong());
+      long noted = reign.getLong();
+      origin = noted == 0 ? origin : noted;
       return true;
     }
     if (newest != null) {
@@ -114,7 +119,17 @@ final class Reigns {
   }
 
   long unorderedHistory() {
-    return unorderedHistory;
+    return Math.max(0, origin);
+  }
+
+  /** Returns the {@link #origin} as the leader of a new term must log it. */
+  long originFor(long term, boolean founder) {
+    if (founder) {
+      return Terms.history(term);
+    }
+    return Terms.leapsPast(term, newest == null ? 0 : newest.term())
+        ? -Terms.history(term)
+        : origin;
   }
 
   /** Returns the term of the loss that halts a group in this term, or 0. A new history ends it. */
@@ -132,7 +147,7 @@ final class Reigns {
       all.put(newest.term(), newest);
     }
     ByteBuffer out = ByteBuffer.allocate(THREE_NUMBERS * (1 + all.size()));
-    out.putLong(forgottenTerm).putLong(unorderedHistory).putLong(lossTerm);
+    out.putLong(forgottenTerm).putLong(origin).putLong(lossTerm);
     all.values().forEach(end -> out.putLong(end.term()).putLong(end.nonce()).putLong(end.index()));
     return folder -> {
       snapshot.writeTo(folder);
@@ -152,7 +167,7 @@ final class Reigns {
       ByteBuffer in = ByteBuffer.wrap(Files.readAllBytes(file));
       try {
         reigns.forgottenTerm = in.getLong();
-        reigns.unorderedHistory = in.getLong();
+        reigns.origin = in.getLong();
         reigns.lossTerm = in.getLong();
         while (in.hasRemaining()) {
           reigns.begin(new LogMark(in.getLong(), in.getLong(), in.getLong()));

@@ -55,6 +55,11 @@ public interface ReplicatedLog<T> {
     return 0;
   }
 
+  /** At the leader, returns the last {@link #history} that trust-disk began, or 0. */
+  default long trustedHistory() {
+    return 0;
+  }
+
   /**
    * Returns what every replica can read, and so which entries may be appended. It rises soon after
    * all have been seen at the new level, and never falls. {@link Role#apply} must not depend on it.

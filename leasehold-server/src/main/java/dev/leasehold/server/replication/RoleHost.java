@@ -391,6 +391,11 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   }
 
   @Override
+  public long trustedHistory() {
+    return lossWatch.trustedHistory();
+  }
+
+  @Override
   public Level level() {
     return groupLevel.get();
   }

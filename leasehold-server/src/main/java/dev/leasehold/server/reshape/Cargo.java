@@ -1,6 +1,7 @@
 package dev.leasehold.server.reshape;
 
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,12 +26,9 @@ public interface Cargo {
    */
   void adopt(byte[] floors, RangeMap before);
 
-  /**
-   * Whether its records or floors may hold history, feeds or timers, which a target before 0.9.0
-   * cannot read.
-   */
-  default boolean hasHistory() {
-    return false;
+  /** Returns the level that a target needs in order to take its records and floors. */
+  default Level neededLevel() {
+    return Level.OLDEST;
   }
 
   /** Whether the group has never served a key. */

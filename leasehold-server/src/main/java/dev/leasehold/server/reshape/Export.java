@@ -3,11 +3,13 @@ package dev.leasehold.server.reshape;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.ReplicaGroup;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.reshape.MoveMessages.Abandon;
 import dev.leasehold.server.reshape.MoveMessages.Adopt;
 import dev.leasehold.server.reshape.MoveMessages.Begin;
 import dev.leasehold.server.reshape.MoveMessages.ExpectHistory;
+import dev.leasehold.server.reshape.MoveMessages.ExpectLevel;
 import dev.leasehold.server.reshape.MoveMessages.Learn;
 import dev.leasehold.server.reshape.MoveMessages.Order;
 import dev.leasehold.server.reshape.MoveMessages.Page;
@@ -81,8 +83,8 @@ final class Export {
   /** Whether a page of the scan is. The scan reads ahead while the target takes the page before. */
   private boolean scanning;
 
-  /** Whether the target has been sent {@link ExpectHistory}. Nothing follows until it answers. */
-  private boolean announcedHistory;
+  /** The level that the target has been asked for. Nothing follows until it answers. */
+  private Level announced = Level.OLDEST;
 
   private List<Item> unsent = new ArrayList<>();
   private long unsentBytes;
@@ -143,13 +145,14 @@ final class Export {
   }
 
   private void copy(boolean scanned) {
-    if (mustAnnounceHistory()) {
+    if (mustAnnounceLevel()) {
+      announced = cargo.neededLevel();
       LOG.info(
-          "Group {} has history, feeds or timers, so its move goes on once all servers of group {} run 0.9.0 or later",
+          "The move from group {} goes on once all servers of group {} run {} or later",
           move.from(),
-          move.to());
-      announcedHistory = true;
-      send(new ExpectHistory());
+          move.to(),
+          announced);
+      send(announced == Level.V0_9 ? new ExpectHistory() : new ExpectLevel(announced));
     } else if (unsentBytes >= LEAST_PAGE_BYTES || (scanned && !unsent.isEmpty())) {
       sendPage(unsent);
       unsent = new ArrayList<>();
@@ -167,8 +170,8 @@ final class Export {
     }
   }
 
-  private boolean mustAnnounceHistory() {
-    return cargo.hasHistory() && !announcedHistory;
+  private boolean mustAnnounceLevel() {
+    return !announced.has(cargo.neededLevel());
   }
 
   private void readAhead(Cargo.Scan records) {
@@ -195,7 +198,7 @@ final class Export {
   private long finish(long now) {
     Predicate<Key> moving = move::takes;
     if (!cargo.isUnsettled(moving)
-        && !mustAnnounceHistory()
+        && !mustAnnounceLevel()
         && changes.bytes() <= 2 * restBytes + PAGE_BYTES) {
       state = State.DECIDING;
       send(

@@ -34,6 +34,15 @@ public final class MoveMessages {
     }
   }
 
+  /** Changes nothing. It is answered only once the target's group has this level. */
+  @Tag(254)
+  public record ExpectLevel(Level needed) implements Order {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(needed) ? this : null;
+    }
+  }
+
   /** Carries records. The pages of a session are numbered from zero. */
   @Tag(179)
   record Page(long session, long number, List<Item> items) implements Order {}

@@ -74,9 +74,13 @@ final class BackupMessages {
   /** Gives a shard that is loading a backup its tables' settings, before any record of history. */
   @Tag(198)
   record LoadHistory(@Fixed long backup, HistoryTables tables) implements Message {
+    Level neededLevel() {
+      return tables.hasLosses() ? Level.V0_10 : Level.V0_9;
+    }
+
     @Override
     public @Nullable Message at(Level level) {
-      return level.has(Level.V0_9) ? this : null;
+      return level.has(neededLevel()) ? this : null;
     }
   }
 }

@@ -62,10 +62,7 @@ final class HistoryRequests {
   }
 
   void list(Caller caller, ListHistory request) {
-    answer(
-        caller,
-        request.map(),
-        tables.all().stream().map(TableHistory::setting).filter(s -> s.revision() > 0).toList());
+    answer(caller, request.map(), tables.settings());
   }
 
   /** Sealed keys may be at their target already, under the settings that went with them. */
@@ -109,7 +106,9 @@ final class HistoryRequests {
   }
 
   private long horizonOf(Key key) {
-    return tables.of(key.table()).horizonAt(Math.max(clock.wallMillis(), state.summary.timeMillis));
+    return tables
+        .of(key.table())
+        .horizonOf(key, Math.max(clock.wallMillis(), state.summary.timeMillis));
   }
 
   private Message page(

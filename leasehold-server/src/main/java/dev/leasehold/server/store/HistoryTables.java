@@ -4,6 +4,7 @@ import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.store.HistorySteps.Age;
 import dev.leasehold.store.Feeds;
+import dev.leasehold.store.HistorySetting;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ final class HistoryTables {
   private static final int HAS_MERGED = 1;
   private static final int HAS_ARRIVALS = 2;
   private static final int HAS_SPLIT_ARRIVALS = 4;
+  private static final int HAS_LOSSES = 8;
 
   /** By the name of the table, or of the feed. */
   private final Map<String, TableHistory> tables = new LinkedHashMap<>();
@@ -45,6 +47,23 @@ final class HistoryTables {
    */
   boolean inUse() {
     return !tables.isEmpty();
+  }
+
+  /** Whether that has come as far as a setting or an event. */
+  boolean hasBeenUsed() {
+    return tables.values().stream().anyMatch(TableHistory::hasBeenUsed);
+  }
+
+  boolean hasLosses() {
+    return tables.values().stream().anyMatch(table -> !table.lostUntil.isEmpty());
+  }
+
+  /** Returns the settings that members have made. */
+  List<HistorySetting> settings() {
+    return tables.values().stream()
+        .map(TableHistory::setting)
+        .filter(s -> s.revision() > 0)
+        .toList();
   }
 
   boolean keepsAny() {
@@ -145,15 +164,20 @@ final class HistoryTables {
 
   static void put(Buffer out, HistoryTables history) {
     boolean hasArrivals = history.arrivals.newestMember() != 0 || history.arrivals.isSplit();
+    boolean hasLosses = history.hasLosses();
     out.writeLong(history.lastSerial);
     out.writeByte(
         (history.hasMerged ? HAS_MERGED : 0)
             | (hasArrivals ? HAS_ARRIVALS : 0)
+            | (hasLosses ? HAS_LOSSES : 0)
             | (history.arrivals.isSplit() ? HAS_SPLIT_ARRIVALS : 0));
     if (hasArrivals) {
       Arrivals.put(out, history.arrivals);
     }
     Wire.putList(out, history.tables.values(), TableHistory::put);
+    if (hasLosses) {
+      history.tables.values().forEach(table -> RangeFloors.put(out, table.lostUntil));
+    }
   }
 
   static HistoryTables get(Buffer in) {
@@ -165,6 +189,9 @@ final class HistoryTables {
       history.arrivals = Arrivals.get(in, (flags & HAS_SPLIT_ARRIVALS) != 0);
     }
     Wire.getList(in, TableHistory::get).forEach(history::add);
+    if ((flags & HAS_LOSSES) != 0) {
+      history.tables.values().forEach(table -> table.lostUntil = RangeFloors.get(in));
+    }
     return history;
   }
 

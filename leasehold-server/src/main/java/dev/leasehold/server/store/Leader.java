@@ -25,7 +25,9 @@ import dev.leasehold.internal.shard.TimerMessages.ReadKeyTimers;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.fence.FenceMessages.AskFence;
+import dev.leasehold.server.fence.FenceMessages.AskShard;
 import dev.leasehold.server.fence.FenceMessages.Fence;
+import dev.leasehold.server.fence.FenceMessages.Resume;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.reshape.Handovers;
@@ -33,6 +35,7 @@ import dev.leasehold.server.reshape.Leadership;
 import dev.leasehold.server.reshape.MapMemory;
 import dev.leasehold.server.reshape.MoveMessages;
 import dev.leasehold.server.reshape.MoveMessages.ExpectHistory;
+import dev.leasehold.server.reshape.MoveMessages.ExpectLevel;
 import dev.leasehold.server.reshape.PlanMessages.Survey;
 import dev.leasehold.server.reshape.Reshaping;
 import dev.leasehold.server.store.BackupMessages.Load;
@@ -67,6 +70,7 @@ final class Leader implements Leadership {
   private final boolean hasCoordinator;
 
   private final Proposals proposals;
+  private final Resumption resumption;
   private final LockWaits lockWaits;
   private final Attempts attempts;
   private final Upkeep upkeep;
@@ -119,6 +123,7 @@ final class Leader implements Leadership {
             maps,
             new Verdict(false));
     this.proposals = new Proposals(log);
+    this.resumption = new Resumption(state, log, proposals, env.clock().nanos());
     this.lockWaits = new LockWaits(state, proposals, handovers, env.clock());
     this.attempts =
         new Attempts(state, proposals, lockWaits, handovers, rpc.book().sightings(), env);
@@ -148,11 +153,16 @@ final class Leader implements Leadership {
   }
 
   void handle(Caller caller, Message request) {
-    if (request instanceof AskFence || request instanceof Fence) {
+    if (request instanceof AskFence
+        || request instanceof Fence
+        || request instanceof AskShard
+        || request instanceof Resume) {
       fence(caller, request);
     } else if (awaitsFence() && !(request instanceof Survey)) {
       caller.busy();
-    } else if (!log.level().has(Level.V0_9) && bringsAttachments(request)) {
+    } else if (resumption.holdsBack(request)) {
+      caller.busy();
+    } else if (log.level() != Level.CURRENT && !log.level().has(levelFor(request))) {
       caller.busy();
     } else if (request instanceof Reshaping reshaping) {
       reshape(caller, reshaping);
@@ -245,9 +255,22 @@ final class Leader implements Leadership {
       caller.busy();
     } else if (request instanceof Fence) {
       proposals.propose(request, outcome -> caller.reply(state.describeFence()));
+    } else if (request instanceof Resume order) {
+      resumption.resume(caller, order);
+    } else if (request instanceof AskShard ask) {
+      queries.add(caller, () -> caller.reply(resumption.describe(ask.heard())));
     } else {
       queries.add(caller, () -> caller.reply(state.describeFence()));
     }
+  }
+
+  private static Level levelFor(Message request) {
+    if (request instanceof ExpectLevel expect) {
+      return expect.needed();
+    } else if (request instanceof LoadHistory load) {
+      return load.neededLevel();
+    }
+    return bringsAttachments(request) ? Level.V0_9 : Level.V0_3;
   }
 
   /**
@@ -256,7 +279,6 @@ final class Leader implements Leadership {
    */
   private static boolean bringsAttachments(Message request) {
     return request instanceof KeepHistory
-        || request instanceof LoadHistory
         || request instanceof ExpectHistory
         || request instanceof ExpectTimers
         || (request instanceof CommitWrites writes && !CommitForm.canDetach(writes.commit()))
@@ -319,12 +341,21 @@ final class Leader implements Leadership {
     boolean late =
         load.stage() == Load.Stage.CHECK && upkeep.horizonMillis() >= load.horizonMillis();
     if (late
+        || hasOwnSettings()
         || state.holdings.map().version() > 0
         || load.entries().stream().anyMatch(e -> !state.holdings.has(Records.keyOf(e.key())))) {
       caller.verdict(false);
     } else {
       proposals.propose(load, outcome -> caller.reply(state.answerTo(load, outcome)));
     }
+  }
+
+  /** Such a setting could count as newer than the backup's, and so cut its history off. */
+  private boolean hasOwnSettings() {
+    Summary summary = state.summary;
+    return summary.backup == 0
+        && summary.resumedHistory == 0
+        && !summary.history.settings().isEmpty();
   }
 
   private void turnAway(Caller caller) {
@@ -444,7 +475,11 @@ final class Leader implements Leadership {
       lockWaits.resolveOverdue(now);
       backups.closeIdleView(now);
       upkeep.run(now);
-      historyUpkeep.run();
+      if (resumption.isAwaited()) {
+        resumption.explain(now);
+      } else {
+        historyUpkeep.run();
+      }
     }
     long movesNanos = handovers.run(now);
     waitingClaims.release(now, this::claim, this::turnAway);

@@ -5,6 +5,7 @@ import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.fence.VersionFloor;
 import dev.leasehold.server.store.BackupFile.Contents;
 import dev.leasehold.server.store.BackupFile.Origin;
 import dev.leasehold.server.store.BackupMessages.Load;
@@ -17,20 +18,15 @@ import dev.leasehold.store.Margins;
 import dev.leasehold.store.Row;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.IntFunction;
 
 /** The command's side of a restore. */
 final class Restore {
-  /** No key takes this many commits in a millisecond, since each waits for the one before. */
-  private static final long VERSIONS_PER_MILLISECOND = 1000;
-
-  /** Added to a backup's age, in case the clocks of the two commands differ. */
-  private static final long CLOCK_MARGIN_MILLIS = Duration.ofDays(1).toMillis();
 
   private final String clusterId;
   private final RangeMap listed;
@@ -50,15 +46,20 @@ final class Restore {
           "Shards have been added to this cluster or removed. Make a new cluster with init, and restore into that");
     }
     // The whole file is checked before any shard is touched.
-    Contents checked = BackupFile.read(source, page -> {});
+    LongAccumulator highest = new LongAccumulator(Math::max, 0);
+    Contents checked =
+        BackupFile.read(
+            source, page -> page.forEach(entry -> highest.accumulate(versionOf(entry))));
     Origin origin = checked.origin();
     if (origin.clusterId().equals(clusterId)) {
       throw new IllegalArgumentException(
           "The backup was taken from this cluster, whose members may hold newer values. Make a"
               + " new cluster with init, and restore into that");
     }
-    long ageMillis = Math.max(0, clock.wallMillis() - origin.takenMillis()) + CLOCK_MARGIN_MILLIS;
-    long jump = ageMillis * VERSIONS_PER_MILLISECOND;
+    highest.accumulate(checked.floors().versionFloor);
+    long nowMillis = Math.max(clock.wallMillis(), origin.takenMillis());
+    long version =
+        VersionFloor.after(highest.get() + 1, nowMillis - origin.takenMillis(), nowMillis);
     List<Integer> unfinished = unfinished(origin);
     load(unfinished, shard -> new Load(origin.id(), List.of(), Load.Stage.ADD, 0, 0));
     if (checked.floors().hasAttached()) {
@@ -77,7 +78,9 @@ final class Restore {
               }
               for (Entry entry : whole) {
                 int shard = Records.keyOf(entry.key()).slot(listed.groups().size());
-                parts.computeIfAbsent(shard, unused -> new ArrayList<>()).add(renew(entry, jump));
+                parts
+                    .computeIfAbsent(shard, unused -> new ArrayList<>())
+                    .add(renew(entry, version));
               }
               load(
                   unfinished,
@@ -86,11 +89,10 @@ final class Restore {
                           origin.id(), parts.getOrDefault(s, List.of()), Load.Stage.ADD, 0, 0));
             });
     Summary floors = contents.floors();
-    long versionFloor = floors.versionFloor + jump;
+
     load(
         unfinished,
-        shard ->
-            new Load(origin.id(), List.of(), Load.Stage.LAST, versionFloor, floors.horizonMillis));
+        shard -> new Load(origin.id(), List.of(), Load.Stage.LAST, version, floors.horizonMillis));
     return contents.rows();
   }
 
@@ -110,19 +112,26 @@ final class Restore {
         && ExpiryHeader.millis(RowRecord.of(entry.value()).row().value()) != ExpiryHeader.NEVER;
   }
 
+  private static long versionOf(Entry entry) {
+    if (Records.isClaim(entry.key())) {
+      return ClaimRecord.of(entry.value()).version();
+    }
+    return Records.isRow(entry.key()) || Records.isPatch(entry.key())
+        ? RowRecord.versionOf(entry.value())
+        : 0;
+  }
+
   /**
-   * Epochs and member ids start again in the new cluster. Versions jump past any that the old one
-   * can have given out since the backup, so that a caller who kept one never sees it again.
+   * Epochs and member ids start again in the new cluster. Versions jump past any that an earlier
+   * one can have given out, so that a caller who kept one never sees it again.
    */
-  private static Entry renew(Entry entry, long jump) {
+  private static Entry renew(Entry entry, long version) {
     if (Records.isClaim(entry.key())) {
       ClaimRecord old = ClaimRecord.of(entry.value());
-      return new Entry(
-          entry.key(), new ClaimRecord(0, old.version() + jump, old.claimedMillis()).toBytes());
+      return new Entry(entry.key(), new ClaimRecord(0, version, old.claimedMillis()).toBytes());
     }
     if (Records.isRow(entry.key())) {
-      Row old = RowRecord.of(entry.value()).row();
-      Row row = new Row(old.version() + jump, old.newestRequestMillis(), old.ledger(), old.value());
+      Row row = Rows.atLeast(version, RowRecord.of(entry.value()).row());
       return new Entry(entry.key(), new RowRecord(0, 0, 0, row, Margins.NONE).toBytes());
     }
     return entry;
@@ -160,7 +169,7 @@ final class Restore {
 
   private static IOException refusal() {
     return new IOException(
-        "The store has been used, or holds another backup, or its clock is far ahead of this one,"
+        "The store has been used, or given a setting of history or feeds, or holds another backup, or its clock is far ahead of this one,"
             + " or this cluster file orders the shards otherwise than the servers' own. Make a new cluster with init, and restore into it before any member starts");
   }
 }

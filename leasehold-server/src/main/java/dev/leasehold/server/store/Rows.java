@@ -50,6 +50,11 @@ final class Rows {
     return heads.get(Records.claimKey(key));
   }
 
+  /** Returns the version that members see, and that the key's next commit must follow. */
+  long versionOf(Key key, Head head) {
+    return Math.max(head.version(), summary.leastVersions.at(key));
+  }
+
   /** Hears that a move has written or deleted a record. */
   void replaced(byte[] recordKey) {
     if (recordKey[0] == Records.KEYS[0]) {
@@ -77,7 +82,7 @@ final class Rows {
     summary.fence.claimed(epoch);
     storage.put(
         raised.claimKey(), new ClaimRecord(epoch, raised.version(), summary.timeMillis).toBytes());
-    audit.claimed(index, key, epoch, raised.version());
+    audit.claimed(index, key, epoch, versionOf(key, raised));
   }
 
   /** Returns the answer to a claim that has been applied. A higher one may have fenced it since. */
@@ -88,7 +93,7 @@ final class Rows {
     }
     Head head = head(key);
     return new Store.Claim(
-        head != null && head.epoch() == epoch ? rowOf(head, stored(head)) : null,
+        head != null && head.epoch() == epoch ? rowOf(key, head, stored(head)) : null,
         head == null ? summary.epochFloor : head.epoch(),
         horizonMillis);
   }
@@ -101,7 +106,7 @@ final class Rows {
       Head head = head(write.key());
       if (head == null
           || head.epoch() != write.epoch()
-          || head.version() != write.row().version() - 1) {
+          || versionOf(write.key(), head) != write.row().version() - 1) {
         return null;
       }
       fitting[i] = head;
@@ -109,7 +114,18 @@ final class Rows {
     return fitting;
   }
 
-  /** Writes a commit, given what {@link #fit} returned for it. */
+  /**
+   * Returns the heads of a commit that fitted when it was prepared, maybe before versions jumped.
+   */
+  Head[] headsOf(Commit locked) {
+    Head[] found = new Head[locked.writes().size()];
+    for (int i = 0; i < found.length; i++) {
+      found[i] = Objects.requireNonNull(head(locked.writes().get(i).key()), "A locked key is gone");
+    }
+    return found;
+  }
+
+  /** Writes a commit, given its keys' heads. */
   void write(long index, Commit commit, Head[] fitting) {
     long now = clock.nanos();
     summary.use = Summary.Use.WRITTEN;
@@ -118,7 +134,10 @@ final class Rows {
       byte[] claimKey = fitting[i].claimKey();
       Row row = write.row();
       Invariant.check(write.epoch() == fitting[i].epoch(), "a commit lands at its key's epoch");
-      Invariant.check(row.version() == fitting[i].version() + 1, "a version follows the last");
+      Invariant.check(
+          row.version() == fitting[i].version() + 1
+              || row.version() == versionOf(write.key(), fitting[i]) + 1,
+          "a version follows the last");
       heads.put(new Head(claimKey, write.epoch(), row.version(), now, write.isPatch()));
       storage.put(
           write.isPatch() ? Records.patchKey(claimKey) : Records.rowKey(claimKey),
@@ -163,7 +182,7 @@ final class Rows {
           Timing.surelyWithin(clock.nanos() - Math.max(head.landedNanos(), adoptedNanos));
       waitNanos = Math.max(0, last.showOldMillis() * Timing.MILLISECOND_NANOS - ageNanos);
     }
-    return new Store.Reading(rowOf(head, last), waitNanos, horizonMillis);
+    return new Store.Reading(rowOf(key, head, last), waitNanos, horizonMillis);
   }
 
   Store.Lookup findReceipt(Key key, RequestId id, long horizonMillis) {
@@ -174,11 +193,12 @@ final class Rows {
   /** Removes a key that is at this version, has no value, and was last used before the horizon. */
   void purge(Key key, long version) {
     Head head = head(key);
-    if (head == null || head.version() != version) {
+    if (head == null || versionOf(key, head) != version) {
       return;
     }
     ClaimRecord claim = ClaimRecord.of(Objects.requireNonNull(storage.get(head.claimKey())));
-    if (claim.claimedMillis() <= summary.horizonMillis && isVacant(rowOf(head, stored(head)))) {
+    if (claim.claimedMillis() <= summary.horizonMillis
+        && isVacant(rowOf(key, head, stored(head)))) {
       summary.epochFloor = Math.max(summary.epochFloor, head.epoch());
       summary.versionFloor = Math.max(summary.versionFloor, version);
       heads.remove(head.claimKey());
@@ -207,9 +227,16 @@ final class Rows {
     return newest;
   }
 
-  private Row rowOf(@Nullable Head head, @Nullable RowRecord last) {
+  private Row rowOf(Key key, @Nullable Head head, @Nullable RowRecord last) {
     return last != null
-        ? last.row()
-        : new Row(head == null ? summary.versionFloor : head.version(), 0, NO_LEDGER, null);
+        ? atLeast(summary.leastVersions.at(key), last.row())
+        : new Row(head == null ? summary.versionFloor : versionOf(key, head), 0, NO_LEDGER, null);
+  }
+
+  /** Returns a row at its own version or this one, whichever is higher. */
+  static Row atLeast(long version, Row row) {
+    return row.version() >= version
+        ? row
+        : new Row(version, row.newestRequestMillis(), row.ledger(), row.value());
   }
 }

@@ -9,10 +9,12 @@ import dev.leasehold.store.Scan;
 /** A leader's scans. */
 final class Scans {
   private final Holdings holdings;
+  private final Summary summary;
   private final RangeReads<RangeReads.Work> reads;
 
   Scans(ShardState state, LockWaits lockWaits, Env env) {
     this.holdings = state.holdings;
+    this.summary = state.summary;
     this.reads = RangeReads.withCursor(state, lockWaits, env);
   }
 
@@ -28,18 +30,25 @@ final class Scans {
         write ->
             write.key().table().equals(scan.table())
                 && write.key().name().startsWith(scan.prefix()),
-        () ->
-            caller.correctMap(request.map(), holdings)
-                ? null
-                : new RangeReads.Work(null, cursor -> read(caller, request, cursor)));
+        () -> caller.correctMap(request.map(), holdings) ? null : work(caller, request));
   }
 
-  private Runnable read(Caller caller, ScanKeys request, Storage.Cursor cursor) {
+  private RangeReads.Work work(Caller caller, ScanKeys request) {
+    RangeFloors leastVersions = summary.leastVersions;
+    return new RangeReads.Work(null, cursor -> read(caller, request, leastVersions, cursor));
+  }
+
+  private Runnable read(
+      Caller caller, ScanKeys request, RangeFloors leastVersions, Storage.Cursor cursor) {
     Scan scan = request.scan();
     Scan.Page page =
         scan.table().equals(Scan.TABLES)
             ? TableNames.page(scan, cursor)
-            : new TableScan(scan, key -> request.map().groupOf(key) == holdings.group(), cursor)
+            : new TableScan(
+                    scan,
+                    key -> request.map().groupOf(key) == holdings.group(),
+                    leastVersions,
+                    cursor)
                 .page();
     return () -> caller.reply(new KeysScanned(page));
   }

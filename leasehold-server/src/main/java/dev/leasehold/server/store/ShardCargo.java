@@ -2,6 +2,7 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.reshape.Cargo;
 import dev.leasehold.server.reshape.Item;
 import dev.leasehold.server.store.BackupMessages.Scan;
@@ -81,13 +82,17 @@ final class ShardCargo implements Cargo {
   private static void raise(Summary summary, Summary other) {
     summary.epochFloor = Math.max(summary.epochFloor, other.epochFloor);
     summary.versionFloor = Math.max(summary.versionFloor, other.versionFloor);
+    summary.leastVersions = summary.leastVersions.with(other.leastVersions);
     summary.hasErased |= other.hasErased;
     summary.history.merge(other.history);
   }
 
   @Override
-  public boolean hasHistory() {
-    return state.summary.hasAttached();
+  public Level neededLevel() {
+    if (state.summary.hasLosses()) {
+      return Level.V0_10;
+    }
+    return state.summary.hasAttached() ? Level.V0_9 : Level.OLDEST;
   }
 
   @Override

@@ -139,12 +139,26 @@ final class ShardHistory {
     }
   }
 
+  /** Takes up the cluster's settings after a loss of disks, which was over by this time. */
+  void regain(List<HistorySetting> settings, long timeMillis) {
+    RangeFloors until = RangeFloors.of(holdings, timeMillis);
+    for (HistorySetting setting : settings) {
+      TableHistory table = tables.open(setting.table());
+      if (table.regain(setting, until)) {
+        expire(table);
+      }
+    }
+  }
+
   void age(Age step) {
     tables.age(step, summary.timeMillis);
     // A period that is due here may hold young records of keys that are on their way in.
     if (step.mayDrop() && !holdings.holdsOthers()) {
       for (TableHistory table : tables.allKept()) {
         if (table.dropOld()) {
+          // The count may have gone back with the disks, and a reader may hold any that it had
+          // reached.
+          table.raiseDrops(summary.leastVersions.highest());
           expire(table);
         }
       }

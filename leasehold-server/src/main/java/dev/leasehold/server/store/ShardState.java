@@ -12,6 +12,7 @@ import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.server.fence.FenceMessages.FenceIs;
+import dev.leasehold.server.fence.FenceMessages.Resume;
 import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.reshape.MoveMessages;
 import dev.leasehold.server.store.BackupMessages.Load;
@@ -152,6 +153,8 @@ final class ShardState {
       }
     } else if (step instanceof Fence fence) {
       summary.fence.raise(fence);
+    } else if (step instanceof Resume order) {
+      resume(order);
     } else if (step instanceof MoveMessages.Step move) {
       holdings.apply(move, cargo);
     } else if (step instanceof KeepHistory keep) {
@@ -168,6 +171,16 @@ final class ShardState {
       throw new MalformedException("a log entry holds a step with tag " + step.tag());
     }
     return Outcome.ACCEPTED;
+  }
+
+  private void resume(Resume order) {
+    if (order.history() > summary.resumedHistory) {
+      summary.resumedHistory = order.history();
+      summary.versionFloor = Math.max(summary.versionFloor, order.versionFloor());
+      summary.leastVersions =
+          summary.leastVersions.with(RangeFloors.of(holdings, order.versionFloor()));
+      history.regain(order.settings(), Math.max(order.timeMillis(), summary.timeMillis));
+    }
   }
 
   private Outcome claim(long index, Key key, long epoch) {
@@ -234,7 +247,7 @@ final class ShardState {
     locked.writes().forEach(write -> locks.remove(write.key()));
     List<Integer> others = summary.staged.remove(finish.attempt());
     if (finish.committed()) {
-      write(index, part, Objects.requireNonNull(rows.fit(locked), "A locked key has changed"));
+      write(index, part, rows.headsOf(locked));
       if (onlyDelivers(part)) {
         summary.delivered.add(finish.attempt());
       }
@@ -305,7 +318,7 @@ final class ShardState {
       Head head = rows.head(write.key());
       if (head == null
           || head.epoch() != write.epoch()
-          || head.version() >= write.row().version()) {
+          || rows.versionOf(write.key(), head) >= write.row().version()) {
         return true;
       }
     }

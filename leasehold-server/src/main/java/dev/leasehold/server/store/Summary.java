@@ -19,10 +19,11 @@ import java.util.function.Function;
 /** The replicated state that belongs to no one key. It is stored only when a snapshot is taken. */
 final class Summary {
   /**
-   * The version of all of a shard's {@link Records}. 1 has no patches, 2 no erasures, and 3 no
-   * history, feeds or timers. A shard writes the lowest that will do, from 2.
+   * The version of all of a shard's {@link Records}. 1 has no patches, 2 no erasures, 3 no history,
+   * feeds or timers, and 4 nothing that follows a trust-disk. A shard writes the lowest that will
+   * do, from 2.
    */
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   /** Whether a key has been erased. Until then the records are of version 2. */
   boolean hasErased;
@@ -37,6 +38,12 @@ final class Summary {
 
   /** The highest version of any purged key. A key with no record has this version. */
   long versionFloor;
+
+  /** A key whose record has a lower version is at this one, since it may have lost later writes. */
+  RangeFloors leastVersions = RangeFloors.NONE;
+
+  /** The last history from trust-disk in which the shard was allowed to serve, or 0. */
+  long resumedHistory;
 
   final ShardFence fence = new ShardFence();
 
@@ -99,7 +106,15 @@ final class Summary {
     return history.inUse() || hasTimers;
   }
 
+  /** Whether some keys have floors from a trust-disk, which only 0.10.0 and later read. */
+  boolean hasLosses() {
+    return !leastVersions.isEmpty() || history.hasLosses();
+  }
+
   private int version() {
+    if (hasLosses() || resumedHistory != 0) {
+      return 5;
+    }
     if (hasAttached() || prepared.values().stream().anyMatch(Commit::hasAttachments)) {
       return 4;
     }
@@ -116,6 +131,9 @@ final class Summary {
           if (version >= 4) {
             HistoryTables.put(out, history);
             delivered.write(out.writeBoolean(hasTimers));
+          }
+          if (version >= 5) {
+            RangeFloors.put(out.writeLong(resumedHistory), leastVersions);
           }
           out.writeLong(timeMillis).writeLong(horizonMillis);
           out.writeLong(epochFloor).writeLong(versionFloor);
@@ -151,6 +169,10 @@ final class Summary {
       summary.history = HistoryTables.get(in);
       summary.hasTimers = in.readBoolean();
       summary.delivered.read(in);
+    }
+    if (version >= 5) {
+      summary.resumedHistory = in.readLong();
+      summary.leastVersions = RangeFloors.get(in);
     }
     summary.timeMillis = in.readLong();
     summary.horizonMillis = in.readLong();

@@ -5,6 +5,7 @@ import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistorySetting;
+import dev.leasehold.store.Key;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -39,6 +40,9 @@ final class TableHistory {
   /** Whether this shard has lost the era's records with its disks, and has yet to note when. */
   private boolean lost;
 
+  /** Up to when the records of some keys are missing, since their shard lost the era. */
+  RangeFloors lostUntil = RangeFloors.NONE;
+
   /** Makes the state of a shard that has filed nothing in this setting's era. */
   TableHistory(HistorySetting setting) {
     this.setting = setting;
@@ -49,6 +53,7 @@ final class TableHistory {
     periods.clear();
     dropped = new Period();
     lost = false;
+    lostUntil = RangeFloors.NONE;
     if (setting.isOn()) {
       periods.put(0L, new Period());
     }
@@ -64,6 +69,22 @@ final class TableHistory {
     // The whole store is known to have had this era, so this shard had it too.
     lost |= began && setting.isOn() && setting.sinceMillis() != HistorySetting.NOT_YET;
     return began;
+  }
+
+  /** Does the same for a shard that has lost its disks, and so any era that it lacks. */
+  boolean regain(HistorySetting other, RangeFloors until) {
+    boolean began = follow(other);
+    if (began && setting.isOn() && !Feeds.isFeed(setting.table())) {
+      lostUntil = until;
+    }
+    return began;
+  }
+
+  /** Whether it has ever been given a setting, or an event. */
+  boolean hasBeenUsed() {
+    return setting.revision() > 0
+        || !dropped.isEmpty()
+        || !periods.values().stream().allMatch(Period::isEmpty);
   }
 
   private boolean follow(HistorySetting other) {
@@ -88,6 +109,7 @@ final class TableHistory {
       dropped = dropped.with(other.dropped);
       drops = Math.max(drops, other.drops);
       lost |= other.lost;
+      lostUntil = lostUntil.with(other.lostUntil);
     }
   }
 
@@ -123,6 +145,10 @@ final class TableHistory {
 
   long drops() {
     return drops;
+  }
+
+  void raiseDrops(long least) {
+    drops = Math.max(drops, least);
   }
 
   long periodMillis() {
@@ -166,6 +192,11 @@ final class TableHistory {
   /** Returns the latest time that a record can bear which is here no more. */
   long horizonAt(long nowMillis) {
     return Math.max(dropped.newestMillis, lost ? nowMillis : 0);
+  }
+
+  /** Does the same for one key's records. */
+  long horizonOf(Key key, long nowMillis) {
+    return Math.max(horizonAt(nowMillis), lostUntil.at(key));
   }
 
   /** Returns where its records are now, for a search on another thread. */

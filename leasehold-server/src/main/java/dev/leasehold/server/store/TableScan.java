@@ -31,6 +31,7 @@ final class TableScan {
   /** Leaves out the records that a move has brought early or left behind. */
   private final Predicate<Key> own;
 
+  private final RangeFloors leastVersions;
   private final Storage.Cursor cursor;
   private final byte[] table;
   private final byte[] prefix;
@@ -38,7 +39,8 @@ final class TableScan {
   private long bytesRead;
   private long bytesKept;
 
-  TableScan(Scan scan, Predicate<Key> own, Storage.Cursor cursor) {
+  TableScan(Scan scan, Predicate<Key> own, RangeFloors leastVersions, Storage.Cursor cursor) {
+    this.leastVersions = leastVersions;
     this.own = own;
     this.scan = scan;
     this.cursor = cursor;
@@ -97,11 +99,12 @@ final class TableScan {
       }
       cursor.next();
     }
-    if (whole == null || !own.test(new Key(scan.table(), name))) {
+    Key found = new Key(scan.table(), name);
+    if (whole == null || !own.test(found)) {
       return;
     }
     bytesRead += whole.length;
-    Row row = RowRecord.newest(whole, patch).row();
+    Row row = Rows.atLeast(leastVersions.at(found), RowRecord.newest(whole, patch).row());
     byte[] value = row.value();
     if (value != null) {
       byte[] sent = scan.values() ? value : NOTHING;

@@ -189,6 +189,23 @@ class StoredFormatTest {
     assertThat(ShardTimersTest.due(cluster, 2000)).containsExactly("close", "tidy");
   }
 
+  @Test
+  void lossesThatAreInASnapshotInTheLogOrInABackup(@TempDir Path folder) throws IOException {
+    Path samples = Path.of("src/test/resources/store-v5");
+    long startMillis = TestShards.START_MILLIS;
+    openState(
+        samples,
+        folder,
+        state -> {
+          assertThat(state.rows.read(ADA).row().version()).isEqualTo(1000 * startMillis);
+          assertThat(List.of(ADA, LOT))
+              .map(key -> state.summary.history.of(key.table()).horizonOf(key, 0) - startMillis)
+              .containsExactly(5000L, 9000L);
+        });
+    restore(samples.resolve("backup"));
+    assertThat(new HistoryCluster(cluster).page(ADA).horizonMillis()).isEqualTo(startMillis + 5000);
+  }
+
   /** Consumers store them. */
   @ParameterizedTest
   @CsvSource({

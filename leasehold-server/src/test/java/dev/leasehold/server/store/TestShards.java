@@ -293,6 +293,7 @@ final class TestShards implements AutoCloseable {
     private int leader;
     private long index;
     private boolean paused;
+    private long trustedHistory;
 
     Shard(int number) {
       this.number = number;
@@ -353,6 +354,17 @@ final class TestShards implements AutoCloseable {
       shards.set(number, empty);
       settle();
       return empty;
+    }
+
+    /** Begins a new history, as trust-disk does. */
+    void trustDisk(long history) {
+      trustedHistory = history;
+      changeLeader(false);
+    }
+
+    @Override
+    public long trustedHistory() {
+      return trustedHistory;
     }
 
     /** Returns the follower's summary. */

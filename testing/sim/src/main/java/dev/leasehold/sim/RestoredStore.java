@@ -10,6 +10,7 @@ import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.store.Audit;
+import dev.leasehold.server.store.BackedUpVersions;
 import dev.leasehold.server.store.Backups;
 import dev.leasehold.server.store.MemoryStorage;
 import dev.leasehold.server.store.ShardRole;
@@ -32,8 +33,9 @@ final class RestoredStore implements AutoCloseable {
   /** The commands' clock. It stands still, so that every backup is restored at an age of zero. */
   static final Clock CLOCK = new Machine(new World(0, null), "commands", 1);
 
-  private static final long VERSION_JUMP = 1000 * Duration.ofDays(1).toMillis();
+  private static final long LEAST_JUMP = 1000 * Duration.ofDays(1).toMillis();
 
+  private final Map<Key, Long> versions;
   private final RangeMap map;
   private final ShardCaller shards;
 
@@ -60,13 +62,18 @@ final class RestoredStore implements AutoCloseable {
     }
     shards = new ShardCaller(world, network, "restore", map);
     new Backups("restored", map, shards, CLOCK, world.random()).restore(backup);
+    versions = BackedUpVersions.in(backup);
   }
 
   /** Returns a key's row, with the version that it had in the backup. */
   Row row(Key key) throws IOException {
     Row row = ((KeyRead) ask(key, new ReadKey(key))).reading().row();
-    return new Row(
-        row.version() - VERSION_JUMP, row.newestRequestMillis(), row.ledger(), row.value());
+    long version = versions.getOrDefault(key, 0L);
+    if (row.version() < version + LEAST_JUMP) {
+      throw new IOException(
+          key + " has gone from version " + version + " only to " + row.version());
+    }
+    return new Row(version, row.newestRequestMillis(), row.ledger(), row.value());
   }
 
   boolean hasReceipt(Key key, RequestId id) throws IOException {

@@ -18,6 +18,7 @@ import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,8 +26,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A member that does nothing but count up the keys' versions. It keeps its lease and calls the
- * servers with the production classes, but has no engine, so that every answer is the servers' own.
+ * A member that does nothing but count each key's writes in its value. It keeps its lease and calls
+ * the servers with the production classes, but has no engine, so that every answer is the servers'
+ * own.
  */
 final class Clerk implements Actor, Membership {
   private static final long PATIENCE_NANOS = 3 * World.SECOND;
@@ -102,7 +104,7 @@ final class Clerk implements Actor, Membership {
       dueNanos = machine.nanos() + world.between(20 * World.MILLISECOND, 300 * World.MILLISECOND);
       if (holdsLease()) {
         present.owned.forEach(
-            (key, own) -> tally.shown(key, own.version, tally.floorOf(key), "the heap of " + this));
+            (key, own) -> tally.shown(key, own.count, tally.floorOf(key), "the heap of " + this));
       }
       present.use(world.pick(tally.keys));
     }
@@ -114,7 +116,15 @@ final class Clerk implements Actor, Membership {
     return machine.name();
   }
 
-  private record Owned(long epoch, long version) {}
+  private record Owned(long epoch, long version, long count) {
+    Owned(long epoch, Row row) {
+      this(epoch, row.version(), countIn(row));
+    }
+  }
+
+  private static long countIn(Row row) {
+    return row.value() == null ? 0 : ByteBuffer.wrap(row.value()).getLong();
+  }
 
   private record Waiting(Call call, long untilNanos) {}
 
@@ -169,7 +179,7 @@ final class Clerk implements Actor, Membership {
           key,
           reading -> {
             waiting.remove(key);
-            tally.shown(key, reading.row().version(), floor, "a read");
+            tally.shown(key, countIn(reading.row()), floor, "a read");
           });
     }
 
@@ -194,14 +204,15 @@ final class Clerk implements Actor, Membership {
             waiting.remove(key);
             Row row = claim.row();
             if (row != null) {
-              tally.shown(key, row.version(), floor, "a claim");
-              owned.put(key, new Owned(epoch, row.version()));
+              tally.shown(key, countIn(row), floor, "a claim");
+              owned.put(key, new Owned(epoch, row));
             }
           });
     }
 
     private Call commit(Key key, Owned own) {
-      Row row = new Row(own.version + 1, 0, new byte[0], new byte[1]);
+      byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(own.count + 1).array();
+      Row row = new Row(own.version + 1, 0, new byte[0], value);
       Commit commit =
           new Commit(
               lease.member().id(),
@@ -213,8 +224,8 @@ final class Clerk implements Actor, Membership {
           accepted -> {
             waiting.remove(key);
             if (accepted) {
-              tally.acknowledged(key, row.version());
-              owned.put(key, new Owned(own.epoch, row.version()));
+              tally.acknowledged(key, countIn(row), row.version());
+              owned.put(key, new Owned(own.epoch, row));
             }
           });
     }

@@ -123,8 +123,12 @@ final class Repairs {
     }
     site.start(present);
     insist(commands -> commands.trustDisk(present.get(0).address, List.of(), rebuilt));
+    site.tally.spendVersions();
     if (lost) {
       site.tally.giveUp(shard);
+    }
+    if (lost && rebuilt) {
+      site.tally.forgetVersions(shard);
     }
     site.addClerk();
     List<Host> absent = group.stream().filter(host -> !present.contains(host)).toList();

@@ -19,10 +19,15 @@ final class Tally {
   private final World world;
   private final RangeMap shards;
 
-  /** The highest version that has been acknowledged or shown. */
+  /** The highest count that has been acknowledged or shown. */
   private final Map<Key, Long> floors = new HashMap<>();
 
   private final Map<Key, Set<Long>> acknowledged = new HashMap<>();
+
+  private final Map<Key, Long> highestVersions = new HashMap<>();
+
+  /** The same, as they were at the last trust-disk. */
+  private final Map<Key, Long> spentVersions = new HashMap<>();
 
   /** Picks two keys of each shard. */
   Tally(World world, RangeMap shards) {
@@ -41,22 +46,36 @@ final class Tally {
     return floors.getOrDefault(key, 0L);
   }
 
-  /** Checks a version that a call has found, given the key's floor when that call began. */
-  void shown(Key key, long version, long floor, String where) {
+  /** Checks a count that a call has found, given the key's floor when that call began. */
+  void shown(Key key, long count, long floor, String where) {
     world.require(
-        version >= floor,
+        count >= floor,
         "P1, P2",
-        () ->
-            "%s has version %d in %s, after %d was answered".formatted(key, version, where, floor));
-    floors.merge(key, version, Math::max);
+        () -> "%s has %d writes in %s, after %d was answered".formatted(key, count, where, floor));
+    floors.merge(key, count, Math::max);
   }
 
-  void acknowledged(Key key, long version) {
+  void acknowledged(Key key, long count, long version) {
     world.require(
-        acknowledged.computeIfAbsent(key, unused -> new HashSet<>()).add(version),
+        acknowledged.computeIfAbsent(key, unused -> new HashSet<>()).add(count),
         "P1",
-        () -> "two writes to " + key + " were acknowledged as version " + version);
-    floors.merge(key, version, Math::max);
+        () -> "two writes to " + key + " were acknowledged as number " + count);
+    long spent = spentVersions.getOrDefault(key, 0L);
+    world.require(
+        version > spent, "P12", () -> "%s got version %d after %d".formatted(key, version, spent));
+    floors.merge(key, count, Math::max);
+    highestVersions.merge(key, version, Math::max);
+  }
+
+  /** Requires every later write to get a higher version than its key has had. */
+  void spendVersions() {
+    spentVersions.putAll(highestVersions);
+  }
+
+  /** A shard and the coordinator are lost together, so only a clock could order its versions. */
+  void forgetVersions(int shard) {
+    highestVersions.keySet().removeIf(key -> shards.groupOf(key) == shard);
+    spentVersions.keySet().removeIf(key -> shards.groupOf(key) == shard);
   }
 
   /** An operator has accepted that a shard may lack any of its writes. */
