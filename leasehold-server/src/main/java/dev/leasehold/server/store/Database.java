@@ -42,6 +42,9 @@ final class Database implements AutoCloseable {
   private static final long PACE_MICROS = 5000;
   private static final int FILES_BEFORE_COMPACTION = 8;
 
+  /** A read after a range's deletion takes time for all those in memory, squared if they nest. */
+  private static final int RANGES_BEFORE_FLUSH = 1000;
+
   /** New files are merged with each other, and with the oldest only once they are as large. */
   private static final int MOST_NEW_PERCENT = 100;
 
@@ -76,6 +79,7 @@ final class Database implements AutoCloseable {
             .setTableFormatConfig(tables)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setWriteBufferSize(2 * bufferBytes)
+            .setMemtableMaxRangeDeletions(RANGES_BEFORE_FLUSH)
             .setLevel0FileNumCompactionTrigger(FILES_BEFORE_COMPACTION)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setCompactionOptionsUniversal(

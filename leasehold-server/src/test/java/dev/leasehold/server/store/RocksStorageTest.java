@@ -60,6 +60,23 @@ class RocksStorageTest {
     }
   }
 
+  /** RocksDB sorts all deleted ranges that it has in memory anew at the first read after each. */
+  @Test
+  @Timeout(60)
+  void deletedRangesLeaveTheMemoryThoughLittleIsWritten() throws Exception {
+    try (Storage rocks = new RocksStorage(folder, 64 << 20, 1 << 20)) {
+      rocks.put(END, new byte[1]);
+      for (int period = 0; period < 1500; period++) {
+        rocks.deleteRange(FIRST, ByteBuffer.allocate(4).putInt(period).array());
+      }
+
+      while (Folders.list(folder.resolve("database")).stream().noneMatch(Database::isImmutable)) {
+        Thread.sleep(10);
+      }
+      assertThat(rocks.get(END)).hasSize(1);
+    }
+  }
+
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void whileTheWorkerIsStuckNothingWaitsForItUntilTheMemoryIsFull() throws Exception {
