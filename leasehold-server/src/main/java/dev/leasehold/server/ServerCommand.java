@@ -60,7 +60,8 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterFile cluster = OutgoingServer.fileFor(listen, config.read());
+    ClusterFile listed = config.read();
+    ClusterFile cluster = OutgoingServer.fileFor(listen, listed);
     Monitor monitor =
         http == null
             ? null
@@ -85,6 +86,7 @@ final class ServerCommand implements Callable<Integer> {
     }
     Server server =
         Server.start(cluster, listen, data, bindHost, audit, new TicketFile(config.path, cluster));
+    OutgoingServer.partitionsFor(cluster, listed).ifPresent(server::runPartitions);
     if (monitor != null) {
       monitor.watch(server);
     }

@@ -10,10 +10,14 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.OutgoingServer;
 import dev.leasehold.server.process.Server;
+import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.log.FileLog;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +49,48 @@ class OutgoingServerTest extends ServersOnFolders {
     assertThat(get()).isEqualTo("kept");
     assertThat(OutgoingServer.fileFor(dead, cluster)).as("once it is replaced").isEqualTo(cluster);
     assertThat(OutgoingServer.fileFor(TestPorts.servers(1).get(0), cluster)).isEqualTo(cluster);
+  }
+
+  @Test
+  void anOutgoingCoordinatorRunsThePartitionsThatWereAdded() throws Exception {
+    List<Address> coordinators = TestPorts.servers(3);
+    cluster = ClusterFile.create(coordinators, 1, List.of(TestPorts.servers(1)));
+    writeFileAndTicket();
+    start(cluster.servers());
+    awaitRemembered();
+    assertThat(run("set-partitions", "2")).as("%s", output).isZero();
+    Address dead = coordinators.get(0);
+    Address added = cluster.layout().listedPartition(1).get(0);
+    Address successor = TestPorts.servers(1).get(0);
+    try (ReplicaClient client = cluster.client()) {
+      for (Address replica : cluster.layout().listedPartition(1)) {
+        client.awaitCaughtUp(replica, Duration.ofMinutes(1));
+      }
+      stop(List.of(dead));
+      cluster = cluster.edit(root.resolve("cluster"), file -> file.replacing(dead, successor));
+      start(List.of(successor));
+      client.setReplicas(cluster.coordinators(), Duration.ofMinutes(1));
+
+      Process outgoing =
+          new ProcessBuilder(
+                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  Main.class.getName(),
+                  "server",
+                  "--config=" + root.resolve("cluster"),
+                  "--listen=" + dead,
+                  "--data=" + root.resolve("empty"))
+              .redirectErrorStream(true)
+              .redirectOutput(root.resolve("outgoing.log").toFile())
+              .start();
+      try {
+        assertThat(client.awaitCaughtUp(added, Duration.ofMinutes(1)).group())
+            .isEqualTo("directory-1");
+      } finally {
+        outgoing.destroyForcibly().waitFor();
+      }
+    }
   }
 
   /** Leaves a stopped replica's log as a crash in the middle of the change would. */

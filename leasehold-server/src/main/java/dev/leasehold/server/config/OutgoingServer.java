@@ -1,6 +1,8 @@
 package dev.leasehold.server.config;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
 import java.util.Collection;
@@ -22,6 +24,16 @@ public final class OutgoingServer {
     return successorOf(server, cluster)
         .map(successor -> cluster.replacing(successor, server))
         .orElse(cluster);
+  }
+
+  /**
+   * Returns the map of the partitions, if {@link #fileFor} has put a coordinator back. The lease
+   * group is the first to drop such a server, which then cannot learn the map from its log.
+   */
+  public static Optional<RangeMap> partitionsFor(ClusterFile own, ClusterFile listed) {
+    return own.coordinators().equals(listed.coordinators())
+        ? Optional.empty()
+        : LiveGroups.map(listed, Tier.PARTITIONS);
   }
 
   /**

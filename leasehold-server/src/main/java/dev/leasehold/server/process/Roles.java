@@ -23,6 +23,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -39,7 +40,7 @@ final class Roles {
   private final Consumer<Throwable> onFailure;
   private volatile @Nullable Partitions partitions;
 
-  /** The last map of the partitions that the lease group's replica here has applied. */
+  /** The last map of the partitions that this server has followed. */
   private volatile @Nullable RangeMap partitionMap;
 
   /** The lease group's servers, as its replica here last had them. */
@@ -103,16 +104,7 @@ final class Roles {
             settings(first, server, data),
             (env, log) ->
                 showingGeneration(
-                    new LeaseRole(
-                            env,
-                            log,
-                            layout,
-                            cluster.generation(),
-                            audit,
-                            map -> {
-                              partitionMap = map;
-                              hosted.follow(map);
-                            })
+                    new LeaseRole(env, log, layout, cluster.generation(), audit, this::follow)
                         .tellingReplicas(
                             present -> {
                               coordinators = present;
@@ -134,6 +126,12 @@ final class Roles {
     // A server that starts empty learns from the lease group which partitions were added.
     return CompletableFuture.allOf(
         hosted.start(), leases.ready().thenCompose(caughtUp -> hosted.followed()));
+  }
+
+  /** Has a coordinator run the partitions of a map. */
+  void follow(RangeMap map) {
+    partitionMap = map;
+    Objects.requireNonNull(partitions).follow(map);
   }
 
   private LeaseRole showingGeneration(LeaseRole role) {

@@ -4,6 +4,7 @@ import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that the cluster file gives one address: a coordinator's replicas, or a shard's. */
@@ -33,6 +35,7 @@ public final class Server implements AutoCloseable {
   private CompletableFuture<Void> ready = new CompletableFuture<>();
 
   private Runnable stopChanges = () -> {};
+  private Consumer<RangeMap> followPartitions = map -> {};
   private final Security security;
 
   private Server(Security security) {
@@ -87,6 +90,7 @@ public final class Server implements AutoCloseable {
           new Roles(cluster, network, memory, audit, server.files::push, server.failure::complete);
 
       server.stopChanges = roles::stop;
+      server.followPartitions = roles::follow;
       server.ready = roles.start(groups.get(0), self, folder.path, server.replicas);
       memoryNode.start(memory);
       var unused = memory.agreement.refusal.thenAcceptAsync(server::refuse);
@@ -119,6 +123,11 @@ public final class Server implements AutoCloseable {
       lines.add("directories=" + cluster.directories());
     }
     return lines;
+  }
+
+  /** Has a coordinator that gets the lease group's log no more run the partitions of this map. */
+  public void runPartitions(RangeMap map) {
+    followPartitions.accept(map);
   }
 
   /** Completes once every replica here has caught up with its group. */
