@@ -13,7 +13,6 @@ import dev.leasehold.Table;
 import dev.leasehold.TableKey;
 import dev.leasehold.Watch;
 import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.key.Entries;
 import dev.leasehold.internal.key.Entry;
 import java.time.Duration;
@@ -61,17 +60,15 @@ final class BlockingTable<V> implements Table<V> {
       }
     }
     try {
-      Object value = owned.read(key, clock, codec);
+      Object value = owned.read(calls.table.name, key, clock, codec);
       if (value != Entry.HIDDEN) {
         localReads.increment();
-        OutdatedTypes.readFrom(calls.table.name, key);
         return (V) value;
       }
       Entry copy = copies.get(key);
-      value = copy == null ? Entry.HIDDEN : copy.read(clock, codec);
+      value = copy == null ? Entry.HIDDEN : copy.read(calls.table.name, key, clock, codec);
       if (value != Entry.HIDDEN) {
         gate.calls.copyReads.increment();
-        OutdatedTypes.readFrom(calls.table.name, key);
       }
       return (V) value;
     } catch (CodecException e) {

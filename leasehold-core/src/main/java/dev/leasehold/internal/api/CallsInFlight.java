@@ -7,7 +7,7 @@ import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.call.Callers;
-import dev.leasehold.internal.codec.OutdatedTypes;
+import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.value.Value;
@@ -94,10 +94,13 @@ public final class CallsInFlight implements Callers {
 
   /** Decodes a value that a caller has read. */
   <V> @Nullable V decode(Key key, Value value, Codec<V> codec) {
+    return decode(key, value, codec, Source.ofKey(key.table(), key.name()));
+  }
+
+  /** The same for one that the key may have had long ago. */
+  <V> @Nullable V decode(Key key, Value value, Codec<V> codec, Source source) {
     try {
-      V decoded = value.decode(codec);
-      OutdatedTypes.readFrom(key.table(), key.name());
-      return decoded;
+      return value.decode(codec, source);
     } catch (CodecException e) {
       throw undecodable(key, e);
     }

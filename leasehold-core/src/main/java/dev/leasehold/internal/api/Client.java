@@ -219,12 +219,12 @@ public final class Client implements Leasehold {
 
   @Override
   public <E> Feed<Feed.Event<E>> events(Topic<E> topic) {
-    return StoredFeed.eventsOf(gate, topic);
+    return StoredFeed.eventsOf(gate, tables.schemas(), topic);
   }
 
   @Override
   public Timers timers() {
-    return new ClusterTimers(gate);
+    return new ClusterTimers(gate, tables.schemas());
   }
 
   @Override

@@ -7,8 +7,10 @@ import dev.leasehold.Timers;
 import dev.leasehold.internal.call.Change;
 import dev.leasehold.internal.call.TimerListCall;
 import dev.leasehold.internal.call.WriteCall;
+import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.schema.OpenSchemas;
 import dev.leasehold.internal.value.Intent;
 import dev.leasehold.internal.value.TimerBody;
 import dev.leasehold.internal.value.Value;
@@ -29,8 +31,10 @@ final class ClusterTimers implements Timers {
   private static final Key ALL = new Key("leasehold.timers", "*");
 
   private final Gate gate;
+  private final OpenSchemas schemas;
 
-  ClusterTimers(Gate gate) {
+  ClusterTimers(Gate gate, OpenSchemas schemas) {
+    this.schemas = schemas;
     this.gate = gate;
   }
 
@@ -84,7 +88,7 @@ final class ClusterTimers implements Timers {
             (router, done) -> new TimerListCall(router, key, query, done),
             page ->
                 new Page<>(
-                    page.timers().stream().map(ClusterTimers::shown).toList(),
+                    page.timers().stream().map(this::shown).toList(),
                     page.next() == null ? null : text(page.next()))));
   }
 
@@ -111,7 +115,7 @@ final class ClusterTimers implements Timers {
         Text.check("A key", key, Limits.MAX_KEY_BYTES));
   }
 
-  private static Timers.Entry shown(Timer timer) {
+  private Timers.Entry shown(Timer timer) {
     TimerBody body = TimerBody.of(timer.body());
     return new Timers.Entry(
         timer.key().table(),
@@ -121,7 +125,8 @@ final class ClusterTimers implements Timers {
         Instant.ofEpochMilli(timer.dueMillis()),
         timer.command(),
         body.version(),
-        body.argument().bytes(),
+        new PastSource(gate, schemas, Source.NO_TABLE, () -> "a timer's argument at " + timer.key())
+            .show(body.argument()),
         body.sender() == null ? null : body.sender().toString(),
         timer.failures(),
         body.problem());

@@ -1,8 +1,6 @@
 package dev.leasehold.internal.api;
 
 import dev.leasehold.CodecException;
-import dev.leasehold.internal.codec.OutdatedTypes;
-import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.schema.SchemaEntry;
@@ -10,8 +8,6 @@ import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.watch.Watcher;
 import dev.leasehold.store.Key;
-import java.util.Collection;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,13 +28,13 @@ final class EntryWatch implements Watcher {
   private final TableCalls<byte[]> entries;
   private volatile boolean writing;
   private volatile boolean outdated;
-  private volatile boolean hasRetired;
 
   EntryWatch(Gate gate, TableCalls<byte[]> entries, TableSchema schema) {
     this.gate = gate;
     this.entries = entries;
     this.schema = schema;
     deadlineNanos = gate.clock.nanos() + gate.timeoutNanos;
+    schema.freshness.onAsk(this::reread);
   }
 
   void tellEngine() {
@@ -51,7 +47,7 @@ final class EntryWatch implements Watcher {
     try {
       SchemaEntry entry = SchemaEntry.of(value.bytes());
       schema.learn(entry);
-      hasRetired = !entry.rollout().retired().isEmpty();
+      schema.freshness.learnt(gate.clock.nanos());
       if (!schema.verdict.isDone() && !writing) {
         join(entry, value.bytes());
       }
@@ -83,44 +79,13 @@ final class EntryWatch implements Watcher {
       schema.verdict.complete(Optional.empty());
     } else {
       writing = false;
-      outdated = true;
-      tellEngine();
+      reread();
     }
   }
 
-  /**
-   * Hears, on any thread, that a result has been shown without some fields. It may come from a
-   * receipt of any age. If a later read of the entry finds a field still held after its retirement,
-   * the result is older than that.
-   */
-  void excuseIfRetired(Collection<Setting> missed) {
-    if (!hasRetired) {
-      return;
-    }
-    String table = schema.key.name();
-    var unused =
-        gate.start(entries.get(table))
-            .future
-            .thenAccept(
-                stored -> {
-                  SchemaEntry entry = SchemaEntry.of(stored.bytes());
-                  OutdatedTypes.predateRetirement(
-                      table,
-                      missed.stream().filter(each -> isGivenUp(entry, each.field())).toList());
-                });
-  }
-
-  /** A name may stand for fields of several classes, and all that this build lacks must be. */
-  private boolean isGivenUp(SchemaEntry entry, String name) {
-    List<String> paths =
-        entry.list().stream()
-            .filter(each -> each.line().name().equals(name))
-            .map(SchemaEntry.Listed::path)
-            .filter(schema::lacks)
-            .toList();
-    return !paths.isEmpty()
-        && entry.rollout().retired().containsAll(paths)
-        && entry.rollout().held().containsAll(paths);
+  private void reread() {
+    outdated = true;
+    tellEngine();
   }
 
   @Override

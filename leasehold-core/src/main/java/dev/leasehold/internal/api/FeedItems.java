@@ -5,9 +5,13 @@ import dev.leasehold.Feed;
 import dev.leasehold.History;
 import dev.leasehold.RequestId;
 import dev.leasehold.Topic;
+import dev.leasehold.internal.codec.Source;
+import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.history.ChangeBody;
 import dev.leasehold.internal.history.EventBody;
 import dev.leasehold.internal.protocol.RecordedIds;
+import dev.leasehold.internal.schema.Legend;
+import dev.leasehold.internal.schema.OpenSchemas;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.Key;
@@ -35,12 +39,14 @@ interface FeedItems<T> {
                 action.accept(new ChangeItem<>(calls, entry.key(), change), change.after().size()));
   }
 
-  static <E> FeedItems<Feed.Event<E>> events(Topic<E> topic) {
+  static <E> FeedItems<Feed.Event<E>> events(Gate gate, OpenSchemas schemas, Topic<E> topic) {
     return (entry, action) ->
         EventBody.read(
             entry,
             event ->
-                action.accept(new EventItem<>(topic, entry.key(), event), event.bytes().length));
+                action.accept(
+                    new EventItem<>(gate, schemas, topic, entry.key(), event),
+                    event.bytes().length));
   }
 
   /** Where and when an item was written. */
@@ -98,17 +104,21 @@ interface FeedItems<T> {
   final class EventItem<E> extends Origin<E> implements Feed.Event<E> {
     private final Topic<E> topic;
     private final byte[] bytes;
+    private final PastSource past;
 
-    EventItem(Topic<E> topic, Key key, EventBody.Event event) {
+    EventItem(Gate gate, OpenSchemas schemas, Topic<E> topic, Key key, EventBody.Event event) {
       super(key, event.id(), event.timeMillis(), event.request());
       this.topic = topic;
       bytes = event.bytes();
+      past = new PastSource(gate, schemas, Source.NO_TABLE, () -> "the event " + id());
     }
 
     @Override
     public E value() {
       try {
-        return Objects.requireNonNull(Value.of(bytes).decode(topic.codec()));
+        // A consumer may take JSON events as texts or bytes.
+        Value stored = Value.of(topic.codec() instanceof JsonCodec ? bytes : bytes());
+        return Objects.requireNonNull(past.read(topic.codec(), stored));
       } catch (CodecException e) {
         throw new CodecException(
             "The event %s of '%s' cannot be read. %s".formatted(id(), topic.name(), e.getMessage()),
@@ -118,7 +128,7 @@ interface FeedItems<T> {
 
     @Override
     public byte[] bytes() {
-      return bytes.clone();
+      return Objects.requireNonNull(Legend.strip(Value.of(bytes)).bytes()).clone();
     }
   }
 
@@ -126,16 +136,18 @@ interface FeedItems<T> {
   final class ChangeItem<V> extends Origin<V> implements Feed.Change<V> {
     private final TableCalls<V> calls;
     private final ChangeBody.Change change;
+    private final Source past;
 
     ChangeItem(TableCalls<V> calls, Key key, ChangeBody.Change change) {
       super(key, change.id(), change.timeMillis(), change.request());
       this.calls = calls;
       this.change = change;
+      past = calls.pastOf(key);
     }
 
     @Override
     public @Nullable V value() {
-      return calls.decode(source.name(), change.after());
+      return calls.decode(source, change.after(), past);
     }
 
     @Override
@@ -161,12 +173,12 @@ interface FeedItems<T> {
     @Override
     public Optional<History.State<V>> before() {
       return Optional.ofNullable(change.before())
-          .map(value -> PastState.before(calls, source, value, order()));
+          .map(value -> PastState.before(calls, source, value, order(), past));
     }
 
     @Override
     public History.State<V> after() {
-      return PastState.after(calls, source, change.after(), order());
+      return PastState.after(calls, source, change.after(), order(), past);
     }
   }
 }

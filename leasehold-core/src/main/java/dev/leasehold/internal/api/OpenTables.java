@@ -6,6 +6,7 @@ import dev.leasehold.Codecs;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.OwnedTable;
+import dev.leasehold.internal.schema.OpenSchemas;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.UserCode;
@@ -36,7 +37,7 @@ final class OpenTables {
     }
     Opening opening = new Opening(name, codec);
     EntryWatch check = check(gate, opening, new TableSchema(name, json));
-    if (gate.isOpen() && !UserCode.isRunning() && !gate.entrance.mustNotBlock()) {
+    if (mayWait(gate)) {
       long leftNanos = check.deadlineNanos - gate.clock.nanos();
       check
           .schema
@@ -52,6 +53,15 @@ final class OpenTables {
     }
     table.open(check.schema);
     return table;
+  }
+
+  /** Whether this thread may wait for an entry. */
+  static boolean mayWait(Gate gate) {
+    return gate.isOpen() && !UserCode.isRunning() && !gate.entrance.mustNotBlock();
+  }
+
+  OpenSchemas schemas() {
+    return owned.schemas;
   }
 
   private synchronized EntryWatch check(Gate gate, Opening opening, TableSchema schema) {

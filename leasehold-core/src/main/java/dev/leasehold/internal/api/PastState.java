@@ -1,6 +1,7 @@
 package dev.leasehold.internal.api;
 
 import dev.leasehold.History;
+import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.time.Instant;
@@ -14,20 +15,28 @@ import org.jspecify.annotations.Nullable;
  * @param end the writes from this id up came after it
  * @param name what the record of a restore calls it
  */
-record PastState<V>(TableCalls<V> calls, Key key, Value stored, History.Id end, String name)
+record PastState<V>(
+    TableCalls<V> calls, Key key, Value stored, History.Id end, String name, Source source)
     implements History.State<V> {
-  static <V> PastState<V> before(TableCalls<V> calls, Key key, Value stored, History.Id write) {
-    return new PastState<>(calls, key, stored, write, "before " + write);
+  /** Makes one that has just been fetched. */
+  PastState(TableCalls<V> calls, Key key, Value stored, History.Id end, String name) {
+    this(calls, key, stored, end, name, calls.pastOf(key));
   }
 
-  static <V> PastState<V> after(TableCalls<V> calls, Key key, Value stored, History.Id write) {
+  static <V> PastState<V> before(
+      TableCalls<V> calls, Key key, Value stored, History.Id write, Source source) {
+    return new PastState<>(calls, key, stored, write, "before " + write, source);
+  }
+
+  static <V> PastState<V> after(
+      TableCalls<V> calls, Key key, Value stored, History.Id write, Source source) {
     History.Id end = new History.Id(write.version(), write.index() + 1);
-    return new PastState<>(calls, key, stored, end, "after " + write);
+    return new PastState<>(calls, key, stored, end, "after " + write, source);
   }
 
   @Override
   public @Nullable V value() {
-    return calls.decode(key.name(), stored);
+    return calls.decode(key, stored, source);
   }
 
   @Override

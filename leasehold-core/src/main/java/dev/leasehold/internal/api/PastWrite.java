@@ -2,8 +2,10 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.History;
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.history.KeyPast;
 import dev.leasehold.internal.protocol.RecordedIds;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.Key;
 import java.time.Instant;
@@ -17,12 +19,14 @@ final class PastWrite<V> implements History.Entry<V> {
   private final Key key;
   private final KeyPast.Write write;
   private final HistoryRecord record;
+  private final PastSource source;
 
   PastWrite(TableCalls<V> calls, Key key, KeyPast.Write write) {
     this.calls = calls;
     this.key = key;
     this.write = write;
     record = write.record();
+    source = calls.pastOf(key);
   }
 
   @Override
@@ -57,7 +61,13 @@ final class PastWrite<V> implements History.Entry<V> {
 
   @Override
   public byte @Nullable [] argument() {
-    return record.argument() == null ? null : record.argument().clone();
+    return new PastSource(
+            source.gate(),
+            source.schemas(),
+            Source.NO_TABLE,
+            () -> "the argument of " + this,
+            source.fetchedNanos())
+        .show(Value.of(record.argument()));
   }
 
   @Override
@@ -74,12 +84,12 @@ final class PastWrite<V> implements History.Entry<V> {
 
   @Override
   public History.State<V> before() {
-    return PastState.before(calls, key, write.before(), id());
+    return PastState.before(calls, key, write.before(), id(), source);
   }
 
   @Override
   public History.State<V> after() {
-    return PastState.after(calls, key, write.after(), id());
+    return PastState.after(calls, key, write.after(), id(), source);
   }
 
   @Override

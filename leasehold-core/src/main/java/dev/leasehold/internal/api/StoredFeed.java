@@ -3,8 +3,10 @@ package dev.leasehold.internal.api;
 import dev.leasehold.Feed;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.Topic;
+import dev.leasehold.internal.call.Change;
 import dev.leasehold.internal.feed.ConsumerState;
 import dev.leasehold.internal.feed.FeedScan;
+import dev.leasehold.internal.schema.OpenSchemas;
 import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.Feeds;
 import java.time.Duration;
@@ -35,12 +37,12 @@ public final class StoredFeed<T> implements Feed<T> {
         gate, Feeds.changesOf(table), "the changes of '" + table + "'", FeedItems.changes(calls));
   }
 
-  static <E> Feed<Event<E>> eventsOf(Gate gate, Topic<E> topic) {
+  static <E> Feed<Event<E>> eventsOf(Gate gate, OpenSchemas schemas, Topic<E> topic) {
     return new StoredFeed<>(
         gate,
         Feeds.eventsOf(topic.name()),
         "the events of '" + topic.name() + "'",
-        FeedItems.events(topic));
+        FeedItems.events(gate, schemas, topic));
   }
 
   @Override

@@ -21,6 +21,7 @@ import dev.leasehold.internal.call.ScanCall;
 import dev.leasehold.internal.call.WriteCall;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.OutdatedTypes.Excuse;
+import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.key.WrittenTables;
 import dev.leasehold.internal.peer.Ask;
@@ -29,6 +30,7 @@ import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.peer.Terms;
+import dev.leasehold.internal.schema.PayloadType;
 import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.value.Logic;
@@ -89,6 +91,15 @@ final class TableCalls<V> {
   }
 
   private V decode(Key key, Value value) {
+    return decode(key, value, Source.ofKey(key.table(), key.name()));
+  }
+
+  /** Returns the source of a value that has just been fetched, and that a key had at any time. */
+  PastSource pastOf(Key key) {
+    return new PastSource(gate, table.schemas, table.name, key::toString);
+  }
+
+  V decode(Key key, Value value, Source source) {
     TableSchema unchecked = table.isUsable() ? null : table.schema;
     byte[] bytes = unchecked == null ? null : value.bare().bytes();
     if (unchecked != null && bytes != null && !unchecked.readsWithoutEntry(bytes)) {
@@ -98,7 +109,7 @@ final class TableCalls<V> {
               + " cannot be read until this build's fields have been checked against "
               + unchecked.key);
     }
-    return gate.calls.decode(key, value, codec);
+    return gate.calls.decode(key, value, codec, source);
   }
 
   /** Encodes what a caller has given to a write. */
@@ -246,7 +257,10 @@ final class TableCalls<V> {
               return cells.value(0);
             });
     return write(
-        "update", "", running(key, stamp, null, Value.ABSENT, logic), value -> decode(key, value));
+        "update",
+        "",
+        running(key, stamp, null, Value.ABSENT, logic),
+        value -> decode(key, value, pastOf(key)));
   }
 
   <A, R> PreparedCall<Value, R> apply(
@@ -278,7 +292,7 @@ final class TableCalls<V> {
         procedure.name(),
         lives.isEmpty() ? request.change() : request.change().living(lives),
         request.arguments(),
-        result -> Results.decode(gate, keys, result, procedure.result()));
+        result -> Results.decode(gate, table.schemas, keys, result, procedure.result()));
   }
 
   private <A, R> WriteRequest calling(
@@ -294,13 +308,14 @@ final class TableCalls<V> {
     Terms terms =
         gate.hasNamesakeOf(procedure) ? null : Terms.of(procedure.argument(), tables.codecs());
     Signature signature = terms == null ? null : Signature.of(procedure, terms);
+    Value sent = PayloadType.withLegend(procedure.argument(), encoded);
     Logic logic =
         gate.settings.procedures().contains(procedure)
-            ? Logic.ofRegistered(procedure, encoded)
-            : Logic.of(procedure, encoded);
+            ? Logic.ofRegistered(procedure, sent)
+            : Logic.of(procedure, sent);
     return new WriteRequest(
-        Change.running(keys, codec, stamp, signature, encoded, tables.settingNoHeldField(logic))
-            .by(Cause.calling(Signature.of(procedure, Terms.NONE), encoded)),
+        Change.running(keys, codec, stamp, signature, sent, tables.settingNoHeldField(logic))
+            .by(Cause.calling(Signature.of(procedure, Terms.NONE), sent)),
         arguments);
   }
 

@@ -9,6 +9,7 @@ import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,8 @@ final class SecondChance {
    */
   void seek(FieldRefusal refusal, @Nullable Signature procedure, Consumer<Boolean> then) {
     Key key = write.keys.get(refusal.cell);
-    TableSchema schema = write.router.host.keys.table(key.table()).schema;
+    String table = Objects.requireNonNullElse(refusal.heldBy, key.table());
+    TableSchema schema = write.router.host.keys.table(table).schema;
     if (schema != null && refusal.remedy == Remedy.CENSUS) {
       awaitCensus(schema, refusal.fields(), then);
     } else if (schema != null

@@ -24,14 +24,19 @@ public final class FieldRefusal extends Exception {
 
   public final Remedy remedy;
 
+  /** The table whose entry holds the field, if the remedy is a census. */
+  public final @Nullable String heldBy;
+
   /** Whether the write may be tried again under its id, and so leaves no receipt. */
   public final boolean tentative;
 
   /** {@code fields} is as in {@link UnknownFields#example}, or the path of a held field. */
-  public FieldRefusal(String fields, int cell, Remedy remedy, boolean tentative) {
+  public FieldRefusal(
+      String fields, int cell, Remedy remedy, @Nullable String heldBy, boolean tentative) {
     super(fields, null, false, false);
     this.cell = cell;
     this.remedy = remedy;
+    this.heldBy = heldBy;
     this.tentative = tentative;
   }
 

@@ -2,10 +2,8 @@ package dev.leasehold.internal.codec;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
-import dev.leasehold.store.Key;
 import java.lang.reflect.Field;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -36,13 +34,14 @@ public final class OutdatedTypes {
   }
 
   /** {@code table} is null if the program has called a codec itself. */
-  private record Cause(@Nullable String table, Setting unseen) {}
-
-  /** A thread may keep it, so it holds its types weakly, and {@code unknown} has none. */
-  private record Read(Collection<?> types, UnknownFields unknown) {}
-
-  /** Stands for the table of a read, between its decoding and {@link #readFrom}. */
-  private static final String SOME_TABLE = "";
+  private record Cause(@Nullable String table, Setting unseen) {
+    /** What is in no table is judged by the entry of any that holds its class. */
+    boolean isUnset() {
+      return table == null || table.equals(Source.NO_TABLE)
+          ? UNSET.values().stream().anyMatch(unset -> unset.contains(unseen))
+          : UNSET.getOrDefault(table, Set.of()).contains(unseen);
+    }
+  }
 
   /** What to tell the caller, for each cause of each type. It keeps no class loader alive. */
   private static final Map<Object, Map<Cause, String>> CAUSES = new WeakHashMap<>();
@@ -53,7 +52,6 @@ public final class OutdatedTypes {
   /** What each table's entry says that other builds' fields hold while they are unset. */
   private static final Map<String, Set<Setting>> UNSET = new HashMap<>();
 
-  private static final ThreadLocal<Read> LAST_READ = new ThreadLocal<>();
   private static final ThreadLocal<Excuse> EXCUSE = ThreadLocal.withInitial(() -> Excuse.NONE);
 
   /** Whether any type has ever been outdated. Until then nothing here takes the lock. */
@@ -63,52 +61,36 @@ public final class OutdatedTypes {
 
   /** Notes that a codec's own {@code decode} is about to return a value without these fields. */
   static synchronized void decoded(UnknownFields unknown) {
-    add(unknown.types(), null, Setting.UNNAMED, unknown::consequence);
+    for (Setting unseen : unknown.unseen().isEmpty() ? Set.of(Setting.UNNAMED) : unknown.unseen()) {
+      add(unknown.types(), null, unseen, unknown::consequence);
+    }
   }
 
-  /** Notes that a read is about to show a value without these fields. */
-  public static synchronized void read(Codec<?> codec, UnknownFields unknown) {
+  /**
+   * Notes that a read is about to show an object without these fields.
+   *
+   * @param name says in later refusals what has been read
+   */
+  public static synchronized void read(
+      Codec<?> codec, UnknownFields unknown, String table, String name) {
     if (unknown.unseen().isEmpty()) {
       return;
     }
-    Set<Object> types = Collections.newSetFromMap(new WeakHashMap<>());
-    types.addAll(unknown.types());
+    Set<Object> types = new HashSet<>(unknown.types());
     if (!(codec instanceof Schema)) {
       OWN_CODECS.add(codec);
       OWN_CODECS.stream().filter(codec::equals).forEach(types::add);
     }
-    Read read =
-        new Read(
-            types,
-            new UnknownFields(List.of(), unknown.example(), unknown.removal(), unknown.unseen()));
-    add(read, SOME_TABLE, "a stored value");
-    LAST_READ.set(read);
-  }
-
-  /** Notes the key of the value that this thread has just decoded for a read. */
-  public static void readFrom(String table, String key) {
-    Read read = any ? LAST_READ.get() : null;
-    if (read != null) {
-      LAST_READ.remove();
-      place(read, new Key(table, key));
-    }
-  }
-
-  private static synchronized void place(Read read, Key key) {
-    add(read, key.table(), key);
-    read.types.forEach(type -> remove(CAUSES.get(type), SOME_TABLE, unseen -> true));
-  }
-
-  private static void add(Read read, String table, Object source) {
-    for (Setting unseen : read.unknown.unseen()) {
-      if (!UNSET.getOrDefault(table, Set.of()).contains(unseen)) {
-        add(read.types, table, unseen, () -> read.unknown.consequenceOfReading(source));
-      }
+    for (Setting unseen : unknown.unseen()) {
+      add(types, table, unseen, () -> unknown.consequenceOfReading(name));
     }
   }
 
   private static void add(
       Collection<?> types, @Nullable String table, Setting unseen, Supplier<String> reason) {
+    if (new Cause(table, unseen).isUnset()) {
+      return;
+    }
     for (Object type : types) {
       Map<Cause, String> causes = CAUSES.computeIfAbsent(type, unused -> new LinkedHashMap<>());
       Setting kept = UnknownFields.bounded(unseen, causes.keySet().stream().map(Cause::unseen));
@@ -120,22 +102,17 @@ public final class OutdatedTypes {
   /** Hears that reads of a table miss nothing by these, whether they are past or to come. */
   public static synchronized void unset(String table, Set<Setting> unset) {
     UNSET.put(table, unset);
-    CAUSES.values().forEach(causes -> remove(causes, table, unset::contains));
+    CAUSES.values().forEach(causes -> causes.keySet().removeIf(Cause::isUnset));
   }
 
   /** Hears that an operator has removed the fields with some names from a table's values. */
   public static synchronized void retired(String table, Predicate<String> field) {
-    CAUSES.values().forEach(causes -> remove(causes, table, unseen -> field.test(unseen.field())));
+    givenUp(table, unseen -> field.test(unseen.field()));
   }
 
-  /** Hears that some settings which have been shown date from before such a removal. */
-  public static synchronized void predateRetirement(String table, Collection<Setting> shown) {
-    CAUSES.values().forEach(causes -> remove(causes, table, shown::contains));
-  }
-
-  private static void remove(
-      @Nullable Map<Cause, String> causes, String table, Predicate<Setting> unseen) {
-    if (causes != null) {
+  /** Hears that nobody wants some of what reads from a table have missed so far. */
+  public static synchronized void givenUp(String table, Predicate<Setting> unseen) {
+    for (Map<Cause, String> causes : CAUSES.values()) {
       causes.keySet().removeIf(cause -> table.equals(cause.table) && unseen.test(cause.unseen));
     }
   }
@@ -196,7 +173,7 @@ public final class OutdatedTypes {
   public static synchronized List<String> unseenIn(Codec<?> codec) {
     return typesOf(codec).stream()
         .flatMap(type -> CAUSES.getOrDefault(type, Map.of()).keySet().stream())
-        .map(cause -> cause.unseen.field())
+        .map(cause -> (cause.table == null ? Setting.UNNAMED : cause.unseen).field())
         .toList();
   }
 

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,10 @@ public interface Schema<V> extends Codec<V> {
 
   @Override
   default V decode(byte[] bytes) {
+    ShownArguments.Reader stored = ShownArguments.readerOf(bytes);
+    if (stored != null) {
+      return Objects.requireNonNull(stored.read(this));
+    }
     Reading<V> reading = read(bytes, false);
     UnknownFields unknown = reading.unknown();
     if (unknown != null && !OwnCodecs.take(unknown)) {

@@ -5,6 +5,8 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -47,7 +49,18 @@ public record UnknownFields(
   static Setting bounded(Setting setting, Stream<Setting> kept) {
     long others =
         kept.filter(each -> each.field().equals(setting.field()) && !each.equals(setting)).count();
-    return others < MOST_CONTENTS ? setting : new Setting(setting.field(), "");
+    return others < MOST_CONTENTS ? setting : setting.withoutContent();
+  }
+
+  /** Returns these but for some fields that nobody wants any more. */
+  public UnknownFields without(Predicate<Setting> isGivenUp) {
+    Set<Setting> wanted = unseen.stream().filter(isGivenUp.negate()).collect(Collectors.toSet());
+    return new UnknownFields(types, example, removal, wanted);
+  }
+
+  /** Whether the decoding has left out some fields, and only such ones. */
+  public boolean areAll(Predicate<Setting> such) {
+    return !unseen.isEmpty() && unseen.stream().allMatch(such);
   }
 
   /** Whether the decoding has left a field out. */

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.due;
 
 import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
 import dev.leasehold.Command;
 import dev.leasehold.Procedure;
 import dev.leasehold.RefusedException;
@@ -10,6 +11,7 @@ import dev.leasehold.internal.call.Change;
 import dev.leasehold.internal.call.Completion;
 import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.call.WriteCall;
+import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.key.WrittenTables;
 import dev.leasehold.internal.log.Logs;
@@ -21,6 +23,7 @@ import dev.leasehold.internal.peer.Cause;
 import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.peer.Terms;
+import dev.leasehold.internal.schema.OpenSchemas;
 import dev.leasehold.internal.value.Intent;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.TimerBody;
@@ -68,13 +71,26 @@ final class TimerWrites {
 
   /** Has the command run, at the key's owner if that has it too, and then runs {@code ended}. */
   void run(Timer timer, TimerBody body, Command<?, ?, ?> command, Runnable ended) {
+    run(timer, body, command, null, ended);
+  }
+
+  /** With {@code dropping}, it runs here, and that judges its argument's unknown fields. */
+  private void run(
+      Timer timer,
+      TimerBody body,
+      Command<?, ?, ?> command,
+      @Nullable Source dropping,
+      Runnable ended) {
+    OpenSchemas schemas = tableOf(timer).schemas;
     WrittenTables table = new WrittenTables(List.of(tableOf(timer)));
     List<Codec<?>> codecs = table.codecs();
-    Terms own = Terms.of(command.argument(), codecs);
+    Terms own = dropping == null ? Terms.of(command.argument(), codecs) : null;
     // Nothing that this process has read in part has gone into the timer.
     Signature signature =
         own == null ? null : Signature.of(command, new Terms(own.argument(), List.of()));
-    Logic logic = Logic.ofRegistered(command, body.argument()).asTimer(body.setForMillis());
+    Logic logic =
+        Logic.ofRegistered(command, body.argument())
+            .asTimer(body.setForMillis(), dropping == null ? Source.ONLY_COPY : dropping);
     Change change =
         Change.running(
                 List.of(timer.key()),
@@ -91,6 +107,12 @@ final class TimerWrites {
           if (failure == null || failure instanceof RefusedException) {
             context.count(Counters.Counter.TIMERS_RUN);
             ended.run();
+          } else if (dropping == null
+              && failure.getCause() instanceof CodecException
+              && schemas.hasGivenUpAny()) {
+            var unused = schemas.refresh(Source.NO_TABLE, context.now());
+            Source source = droppingRetired(schemas, startNanos);
+            awaitEntries(schemas, startNanos, () -> run(timer, body, command, source, ended));
           } else if (failure instanceof UpdateFailedException
               || context.now() - startNanos > Tuning.TIMER_RUN_NANOS / 2) {
             postpone(timer, body, problemOf(body, failure), ended);
@@ -98,6 +120,28 @@ final class TimerWrites {
             ended.run();
           }
         });
+  }
+
+  /** A retirement does not reach the arguments of waiting timers, so they lose the field here. */
+  private static Source droppingRetired(OpenSchemas schemas, long fetchedNanos) {
+    return (codec, unknown) -> {
+      if (!schemas.cover(Source.NO_TABLE, fetchedNanos)
+          || !unknown.areAll(schemas.givenUpIn(Source.NO_TABLE))) {
+        throw unknown.refusal();
+      }
+    };
+  }
+
+  private void awaitEntries(OpenSchemas schemas, long startNanos, Runnable then) {
+    long nowNanos = context.now();
+    if (schemas.cover(Source.NO_TABLE, startNanos)
+        || nowNanos - startNanos > Tuning.TIMER_RUN_NANOS / 2) {
+      then.run();
+    } else {
+      context.timers.set(
+          dev.leasehold.internal.member.Timer.of(unused -> awaitEntries(schemas, startNanos, then)),
+          nowNanos + Tuning.FIRST_PAUSE_NANOS);
+    }
   }
 
   /** A try that hangs only times out. The next one at that member fails, and says why. */

@@ -41,21 +41,21 @@ public final class Entries {
    * Returns a key's committed value, decoded, or {@link Entry#HIDDEN}. Any thread may call it. It
    * takes no lock, and allocates nothing for a key that is awake and has a shared decoding.
    */
-  public @Nullable Object read(String name, Clock clock, Codec<?> codec) {
-    Object value = readAwake(name, clock, codec);
-    return value != Entry.HIDDEN ? value : readStowed(name, clock, codec);
+  public @Nullable Object read(String table, String name, Clock clock, Codec<?> codec) {
+    Object value = readAwake(table, name, clock, codec);
+    return value != Entry.HIDDEN ? value : readStowed(table, name, clock, codec);
   }
 
-  private @Nullable Object readAwake(String name, Clock clock, Codec<?> codec) {
+  private @Nullable Object readAwake(String table, String name, Clock clock, Codec<?> codec) {
     Entry entry = awake.get(name);
-    return entry == null ? Entry.HIDDEN : entry.read(clock, codec);
+    return entry == null ? Entry.HIDDEN : entry.read(table, name, clock, codec);
   }
 
-  private @Nullable Object readStowed(String name, Clock clock, Codec<?> codec) {
+  private @Nullable Object readStowed(String table, String name, Clock clock, Codec<?> codec) {
     IdleKeys stowed = idle;
-    Object value = stowed == null ? Entry.HIDDEN : stowed.read(name, clock, codec);
+    Object value = stowed == null ? Entry.HIDDEN : stowed.read(table, name, clock, codec);
     // It may have been woken since the first look.
-    return value != Entry.HIDDEN ? value : readAwake(name, clock, codec);
+    return value != Entry.HIDDEN ? value : readAwake(table, name, clock, codec);
   }
 
   /** Returns a key's entry, waking it if need be, or null if this member does not have it. */

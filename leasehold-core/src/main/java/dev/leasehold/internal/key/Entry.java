@@ -2,6 +2,7 @@ package dev.leasehold.internal.key;
 
 import dev.leasehold.Codec;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.member.SteadyClock;
 import dev.leasehold.internal.protocol.Timing;
@@ -116,7 +117,7 @@ public final class Entry {
   }
 
   /** Returns the committed value for a local caller, decoded, or {@link #HIDDEN}. */
-  public @Nullable Object read(Clock clock, Codec<?> codec) {
+  public @Nullable Object read(String table, String name, Clock clock, Codec<?> codec) {
     Until shownUntil = window;
     Object shown = ready;
     if (!shows(shownUntil, clock)) {
@@ -125,12 +126,12 @@ public final class Entry {
     used();
     if (!(shown instanceof byte[] encoded)) {
       if (shown instanceof Value checked) {
-        return checked.isDue(clock) ? HIDDEN : checked.decode(codec);
+        return checked.isDue(clock) ? HIDDEN : checked.decode(codec, Source.ofKey(table, name));
       }
       return shown;
     }
     Value value = Value.of(encoded);
-    Object decoded = value.decode(codec);
+    Object decoded = value.decode(codec, Source.ofKey(table, name));
     if (isReady(value.shared())) {
       READY.compareAndSet(this, encoded, decoded);
     } else if (value.isChecked()) {

@@ -4,6 +4,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.HeapSize;
+import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
@@ -96,7 +97,7 @@ final class IdleKeys {
   }
 
   /** Returns a key's value, newly decoded, or {@link Entry#HIDDEN}. */
-  @Nullable Object read(String name, Clock clock, Codec<?> codec) {
+  @Nullable Object read(String table, String name, Clock clock, Codec<?> codec) {
     int hash = hash(name);
     Segment segment = (Segment) SEGMENT.getAcquire(segments, hash / TAGS);
     for (int left = READ_ATTEMPTS; segment != null && left > 0; left--) {
@@ -120,7 +121,7 @@ final class IdleKeys {
         break;
       }
       count(slots, at, slot, name, nanos);
-      return value.decode(codec);
+      return value.decode(codec, Source.ofKey(table, name));
     }
     return Entry.HIDDEN;
   }

@@ -5,6 +5,7 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Counters.Counter;
 import dev.leasehold.internal.member.Observer;
+import dev.leasehold.internal.schema.OpenSchemas;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
@@ -24,6 +25,7 @@ public final class OwnedKeys {
   private static final int TRAFFIC_BYTES = 80;
 
   public final Stower stower;
+  public final OpenSchemas schemas = new OpenSchemas();
   private final Map<String, OwnedTable> tables = new ConcurrentHashMap<>();
   private final Counters counters;
   private final Observer observer;
@@ -67,7 +69,9 @@ public final class OwnedKeys {
 
   public OwnedTable table(String name) {
     OwnedTable table = tables.get(name);
-    return table != null ? table : tables.computeIfAbsent(name, key -> new OwnedTable(key, stower));
+    return table != null
+        ? table
+        : tables.computeIfAbsent(name, key -> new OwnedTable(key, stower, schemas));
   }
 
   /** Returns the names of the tables that {@linkplain OwnedTable#expires expire}. */

@@ -4,6 +4,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Signature;
+import dev.leasehold.internal.schema.OpenSchemas;
 import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.HeapGauge;
 import dev.leasehold.internal.value.LikelySize;
@@ -39,6 +40,9 @@ public final class OwnedTable {
   /** Null unless this process has opened the table with a JSON codec. */
   public volatile @Nullable TableSchema schema;
 
+  /** Those of all the member's tables. */
+  public final OpenSchemas schemas;
+
   private final LikelySize size = new LikelySize();
   private final Map<String, LikelySize> resultSizes = new HashMap<>();
   private volatile @Nullable Codec<?> codec;
@@ -46,7 +50,8 @@ public final class OwnedTable {
   private @Nullable HeapGauge gauge;
   private @Nullable Puts puts;
 
-  OwnedTable(String name, Stower stower) {
+  OwnedTable(String name, Stower stower, OpenSchemas schemas) {
+    this.schemas = schemas;
     this.name = name;
     entries = new Entries(stower, Cells.REGION_BYTES);
   }
@@ -65,6 +70,7 @@ public final class OwnedTable {
   public synchronized void open(TableSchema opened) {
     if (codec == null) {
       schema = opened;
+      schemas.add(opened);
     }
     open(opened.codec);
   }

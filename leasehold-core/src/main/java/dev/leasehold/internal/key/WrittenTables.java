@@ -3,6 +3,7 @@ package dev.leasehold.internal.key;
 import dev.leasehold.Codec;
 import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.Logic;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,16 +26,23 @@ public record WrittenTables(List<OwnedTable> tables) {
     return codecs;
   }
 
-  /** Returns the write's logic, as one that fails if it sets a field which an entry holds. */
+  /**
+   * Returns the write's logic, as one that fails if it sets a field which an entry holds, in a key
+   * or in anything that it sends out.
+   */
   public Logic settingNoHeldField(Logic logic) {
-    return logic.checkedBy(
+    return new Logic.Named(
+        logic.function(),
         cells -> {
+          cells.use(tables.get(0).schemas);
+          Value result = logic.run(cells);
           for (int i = 0; i < tables.size(); i++) {
             TableSchema schema = tables.get(i).schema;
             if (schema != null) {
               schema.held.requireUnset(cells, i);
             }
           }
+          return result;
         });
   }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.schema;
 
+import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.EnumConstant;
 import dev.leasehold.internal.codec.json.FieldDefault;
 import dev.leasehold.internal.codec.json.Form;
@@ -64,8 +65,14 @@ final class BuildFields {
                 (line.notes().contains(Note.LEFT_OUT) && !isComplete)
                     || line.step() == Step.COLUMN
                     || (line.step() == Step.FORM && !Forms.isPlain(line))
-                    || (line.step() == Step.CONSTANT
-                        && !line.name().equalsIgnoreCase(String.join("", line.kinds()))));
+                    || line.isCode());
+  }
+
+  /** Names a field by the class at a place, as a read that has missed it does. */
+  Setting fieldOfClass(int place, String name) {
+    Outline outline = outlines.get(place);
+    Class<?> type = outline == null ? null : outline.type();
+    return new Setting(name, "", type == null ? "" : type.getName());
   }
 
   Collection<Outline> outlines() {

@@ -32,6 +32,9 @@ public final class Forms {
    */
   private static final String DETAILS = "(details) ";
 
+  /** The one fact of a field that is stored as the library's own mapper stores its type. */
+  static final String PLAIN = IS + Form.PLAIN;
+
   private static final int CHANGES_NAMED = 5;
 
   private final Set<String> changes = new TreeSet<>();
@@ -59,10 +62,15 @@ public final class Forms {
     return new Line(Step.FORM, name, SchemaEntry.NOTHING, facts, source, null, Set.of());
   }
 
+  /** Returns the part of a field that a fact is about, or "" for the field itself. */
+  static String partOf(String fact) {
+    return fact.substring(0, fact.indexOf(IS));
+  }
+
   static boolean isPlain(Line form) {
     return hasDetails(form)
-        ? form.kinds().stream().allMatch(fact -> fact.endsWith(IS + Form.PLAIN))
-        : form.kinds().equals(Set.of(IS + Form.PLAIN));
+        ? form.kinds().stream().allMatch(fact -> fact.endsWith(PLAIN))
+        : form.kinds().equals(Set.of(PLAIN));
   }
 
   private static boolean hasDetails(Line form) {

@@ -45,12 +45,17 @@ final class Guests {
     return guests.lacked;
   }
 
-  /** Has a build keep to the entry's defaults. Returns what it must assume of missing fields. */
-  static List<Assumption> keepDefaults(SchemaEntry entry, BuildFields build) {
+  /** Returns each place of the entry with the build's place at the same path. */
+  static Set<Pair> pairs(SchemaEntry entry, BuildFields build) {
     Guests guests = new Guests(entry, build);
     guests.visit(new Pair(SchemaEntry.TOP, SchemaEntry.TOP));
+    return guests.visited;
+  }
+
+  /** Has a build keep to the entry's defaults. Returns what it must assume of missing fields. */
+  static List<Assumption> keepDefaults(SchemaEntry entry, BuildFields build) {
     List<Assumption> all = new ArrayList<>();
-    for (Pair pair : guests.visited) {
+    for (Pair pair : pairs(entry, build)) {
       for (Line known : entry.at(pair.known())) {
         BuildFields.Field own = known.isField() ? build.field(pair.own(), known) : null;
         if (own != null && !build.retired(pair.own()).contains(known.name())) {

@@ -1,7 +1,6 @@
 package dev.leasehold.internal.schema;
 
 import dev.leasehold.CodecException;
-import dev.leasehold.internal.codec.FieldRefusal.Remedy;
 import dev.leasehold.internal.value.ScratchCells;
 import dev.leasehold.internal.value.Value;
 import java.util.Map;
@@ -41,13 +40,21 @@ public final class HeldFields {
     SchemaEntry known = entry;
     for (String path : known.rollout().held()) {
       if (isSet(known, path, cells.value(index)) && !isSet(known, path, cells.original(index))) {
-        String reason =
-            ("The new field %s cannot be set yet, since %s. Repeat the call once every member that"
-                    + " uses the table has the field, or see `leasehold schema %s --allow`")
-                .formatted(path, obstacles.getOrDefault(path, "a member may lack it"), table);
-        throw cells.refusal(new CodecException(reason, null), path, index, Remedy.CENSUS);
+        throw refusal(cells, index, path);
       }
     }
+  }
+
+  boolean holds(String path) {
+    return entry.rollout().held().contains(path);
+  }
+
+  CodecException refusal(ScratchCells cells, int index, String path) {
+    String reason =
+        ("The new field %s cannot be set yet, since %s. Repeat the call once every member that"
+                + " uses the table has the field, or see `leasehold schema %s --allow`")
+            .formatted(path, obstacles.getOrDefault(path, "a member may lack it"), table);
+    return cells.refusalOfHeld(new CodecException(reason, null), table, path, index);
   }
 
   private static boolean isSet(SchemaEntry entry, String path, Value value) {

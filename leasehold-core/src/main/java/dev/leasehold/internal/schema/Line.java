@@ -106,6 +106,11 @@ public record Line(
         : new Guest(unset);
   }
 
+  /** Whether it is a constant that is stored as an ordinal or a code, and not as its name. */
+  boolean isCode() {
+    return step == Step.CONSTANT && !name.equalsIgnoreCase(String.join("", kinds));
+  }
+
   boolean isField() {
     return step == Step.FIELD || step == Step.COLUMN;
   }

@@ -44,16 +44,16 @@ public final class StoredFields {
   /** The lines of the fields that some object lacks, by the object's place. */
   final List<Lack> lacks = new ArrayList<>();
 
-  record Lack(int place, Line line) {}
+  record Lack(int place, Line line, String above, Span holder) {}
 
   /** A part of the value in which only a class could tell what stands where. */
-  private record Unclear(String path, Span part) {
+  record Unclear(int place, String path, Span part) {
     boolean holds(String below) {
       return below.startsWith(path + "<");
     }
   }
 
-  private final List<Unclear> unclear = new ArrayList<>();
+  final List<Unclear> unclear = new ArrayList<>();
   private final SchemaEntry entry;
   private final byte[] bytes;
 
@@ -211,7 +211,7 @@ public final class StoredFields {
       return;
     }
     if (!value.parts().isEmpty() && first(place, Step.PART) != null) {
-      unclear.add(new Unclear(path, value));
+      unclear.add(new Unclear(place, path, value));
     }
     Line typeId = first(place, Step.TYPE_ID);
     Line each =
@@ -252,7 +252,7 @@ public final class StoredFields {
     if (subtype != null) {
       enter(subtype, path, parts.get(parts.size() - 1), List.of());
     } else if (!parts.isEmpty()) {
-      unclear.add(new Unclear(path, wrapper));
+      unclear.add(new Unclear(place, path, wrapper));
     }
   }
 
@@ -279,7 +279,7 @@ public final class StoredFields {
       if (line.step() == Step.FIELD
           && object.get(line.name()) == null
           && line.aliases().stream().allMatch(alias -> object.get(alias) == null)) {
-        lacks.add(new Lack(place, line));
+        lacks.add(new Lack(place, line, path, object));
       }
     }
   }

@@ -34,11 +34,17 @@ public final class TableSchema {
   public final CompletableFuture<Optional<String>> verdict = new CompletableFuture<>();
 
   public final HeldFields held;
+  public final Freshness freshness = new Freshness();
+
+  volatile ClassFields byClass = ClassFields.NONE;
+
+  /** It runs when this member has learnt of a further retirement. */
+  volatile Runnable onRetirement = () -> {};
 
   private final BuildFields build;
   private final Map<String, Long> readNanos = new HashMap<>();
   private @Nullable Integer retirements;
-  private SchemaEntry known;
+  private volatile SchemaEntry known;
   private Set<Line> lacked = Set.of();
   private int entriesLearnt;
   private volatile Set<String> lackedNames = Set.of();
@@ -95,6 +101,7 @@ public final class TableSchema {
     lacked = Guests.lacked(known, build);
     codec.assume(Guests.keepDefaults(known, build));
     held.learn(known);
+    byClass = ClassFields.of(known, build, lacked);
     if (!lacked.isEmpty()) {
       OutdatedTypes.unset(key.name(), unsetGuests());
     }
@@ -145,6 +152,9 @@ public final class TableSchema {
               (path.endsWith("." + name) || path.endsWith("[" + name + "]")) && !missesAny(name));
     }
     retirements = paths.size();
+    if (seen < paths.size()) {
+      onRetirement.run();
+    }
   }
 
   /** Whether this build lacks a field of that name, in any class, that writes may set. */
@@ -185,8 +195,17 @@ public final class TableSchema {
     return readNanos.getOrDefault(fields, Long.MAX_VALUE) < byNanos;
   }
 
-  /** Returns the guests of a class, for a procedure's result that holds it too. */
-  public Map<String, Guest> guestsOf(@Nullable Class<?> type) {
+  /** Whether the entry has admitted builds with both of two facts about one field's form. */
+  boolean admitsBoth(String fact, int otherMeaning) {
+    return known.places().stream()
+        .flatMap(List::stream)
+        .filter(line -> line.step() == Line.Step.FORM && line.kinds().contains(fact))
+        .flatMap(line -> line.kinds().stream())
+        .anyMatch(other -> Legend.meaningOf(other) == otherMeaning);
+  }
+
+  /** Returns the guests of a class, for a payload that holds it too. */
+  Map<String, Guest> guestsOf(@Nullable Class<?> type) {
     return guests.entrySet().stream()
         .filter(each -> each.getKey().type() == type)
         .map(Map.Entry::getValue)

@@ -3,6 +3,7 @@ package dev.leasehold.internal.value;
 import dev.leasehold.Procedure;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.OutdatedTypes.Excuse;
+import dev.leasehold.internal.codec.Source;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -56,10 +57,15 @@ public interface Logic {
 
   /** Returns this logic as the command of a timer that was set for that time. */
   default Logic asTimer(long setForMillis) {
+    return asTimer(setForMillis, Source.ONLY_COPY);
+  }
+
+  /** The same, with what judges the fields of its argument that this build does not know. */
+  default Logic asTimer(long setForMillis, Source ofArgument) {
     return new Named(
         function(),
         cells -> {
-          cells.runAsTimer(setForMillis);
+          cells.runAsTimer(setForMillis, ofArgument);
           return run(cells);
         });
   }

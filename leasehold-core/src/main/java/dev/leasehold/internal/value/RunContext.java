@@ -20,12 +20,14 @@ final class RunContext {
 
   private final List<Key> keys;
   private final Clock clock;
+  private final ScratchCells cells;
   private long earliestMillis = Long.MIN_VALUE;
   private @Nullable Instant now;
   private List<Intent> intents = List.of();
   private long bytes;
 
-  RunContext(List<Key> keys, Clock clock) {
+  RunContext(List<Key> keys, Clock clock, ScratchCells cells) {
+    this.cells = cells;
     this.keys = keys;
     this.clock = clock;
   }
@@ -67,7 +69,8 @@ final class RunContext {
   }
 
   <E> void emit(int cell, Topic<E> topic, E event) {
-    byte[] bytes = Value.encode(topic.codec(), event).bytes();
+    byte[] bytes =
+        cells.seal(topic.codec(), ScratchCells.encodePayload(topic.codec(), event)).bytes();
     Objects.requireNonNull(bytes, "An event must not be null");
     add(new Intent.Emit(cell, topic.name(), bytes));
   }
@@ -75,14 +78,15 @@ final class RunContext {
   private <A> void setTimer(
       int cell, Key target, String name, long dueMillis, Command<?, A, ?> command, A argument) {
     Text.check("A procedure's name", command.name(), Limits.MAX_NAME_BYTES);
-    Value encoded = Value.encode(command.argument(), argument);
+    Value encoded = ScratchCells.encodePayload(command.argument(), argument);
     if (encoded.size() > Limits.MAX_TIMER_ARGUMENT_BYTES) {
       throw new IllegalArgumentException(
           "A timer's argument may hold at most %d bytes, not %d"
               .formatted(Limits.MAX_TIMER_ARGUMENT_BYTES, encoded.size()));
     }
     Key sender = name.isEmpty() ? key(cell) : null;
-    byte[] body = new TimerBody(command.version(), dueMillis, encoded, sender, "").toBytes();
+    Value sealed = cells.seal(command.argument(), encoded);
+    byte[] body = new TimerBody(command.version(), dueMillis, sealed, sender, "").toBytes();
     add(new Intent.SetTimer(cell, target, name, dueMillis, 0, command.name(), body));
   }
 

@@ -11,6 +11,7 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.FieldRefusal;
 import dev.leasehold.internal.codec.FieldRefusal.Remedy;
 import dev.leasehold.internal.codec.OutdatedTypes;
+import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.store.Key;
@@ -27,10 +28,17 @@ public final class ScratchCells implements Cells {
   private final Scratch<?>[] cells;
   private final Clock clock;
   private boolean isLastTry;
+  private Payloads payloads = Payloads.UNSTORED;
+
+  /** Where the argument comes from if a timer has kept it, and otherwise null. */
+  private @Nullable Source timer;
+
+  /** What {@link #seal} has thrown. */
+  private @Nullable CodecException unsealed;
 
   ScratchCells(List<Key> keys, List<? extends Codec<?>> codecs, List<Value> values, Clock clock) {
     this.clock = clock;
-    run = new RunContext(keys, clock);
+    run = new RunContext(keys, clock, this);
     cells = new Scratch<?>[values.size()];
     for (int i = 0; i < cells.length; i++) {
       cells[i] = new Scratch<>(i, codecs.get(i), values.get(i));
@@ -73,8 +81,33 @@ public final class ScratchCells implements Cells {
 
   /** Returns a failure, with a {@link FieldRefusal} for the engine. */
   public CodecException refusal(CodecException failure, String fields, int index, Remedy remedy) {
-    failure.addSuppressed(new FieldRefusal(fields, index, remedy, !isLastTry));
+    failure.addSuppressed(new FieldRefusal(fields, index, remedy, null, !isLastTry));
     return failure;
+  }
+
+  /** The same for setting the field that a table's entry holds at a path. */
+  public CodecException refusalOfHeld(
+      CodecException failure, String table, String path, int index) {
+    failure.addSuppressed(new FieldRefusal(path, index, Remedy.CENSUS, table, !isLastTry));
+    return failure;
+  }
+
+  public void use(Payloads ofMember) {
+    payloads = ofMember;
+  }
+
+  /** Encodes an unset field as a table's entry has it, by which a build that lacks it knows it. */
+  static <T> Value encodePayload(Codec<T> codec, @Nullable T payload) {
+    return Value.encode(codec instanceof JsonCodec<T> json ? json.forResults() : codec, payload);
+  }
+
+  Value seal(Codec<?> codec, Value encoded) {
+    try {
+      return payloads.seal(codec, encoded, this);
+    } catch (CodecException e) {
+      unsealed = e;
+      throw e;
+    }
   }
 
   /** Gives each key the time to live of its caller's view, or 0 for none. */
@@ -86,7 +119,8 @@ public final class ScratchCells implements Cells {
   }
 
   /** A timer has no caller to ask for expiry, which every member that runs timers honours. */
-  void runAsTimer(long setForMillis) {
+  void runAsTimer(long setForMillis, Source ofArgument) {
+    timer = ofArgument;
     run.notBefore(setForMillis);
     cells[0].mayExpire = true;
   }
@@ -133,7 +167,7 @@ public final class ScratchCells implements Cells {
   /** Runs a procedure on these keys, and returns its encoded result. */
   @SuppressWarnings("NullAway") // An argument is null only if the caller passed null.
   public <A, R> Value call(Procedure<A, R> procedure, Value argument) {
-    A decoded = argument.decodeWhole(procedure.argument());
+    A decoded = payloads.open(procedure.argument(), argument, timer);
 
     for (Scratch<?> cell : cells) {
       cell.mayStayUnset = true;
@@ -151,15 +185,17 @@ public final class ScratchCells implements Cells {
       cell.requireSetIfChanged();
       keeper = cell.holds(result) && !cell.expiresSooner() ? cell.index : keeper;
     }
-    if (!(procedure.result() instanceof JsonCodec<R> json)) {
-      return Value.encode(procedure.result(), result);
-    }
-    Value encoded = Value.encode(json.forResults(), result);
-    return keeper >= 0 ? KeptResults.marked(encoded, keeper) : encoded;
+    Value encoded = encodePayload(procedure.result(), result);
+    return keeper >= 0 && procedure.result() instanceof JsonCodec
+        ? KeptResults.marked(encoded, keeper)
+        : seal(procedure.result(), encoded);
   }
 
   /** Code that catches a cell's refusal must not go on to an outcome, which would be final. */
   private void repeatRefusal() {
+    if (unsealed != null) {
+      throw unsealed;
+    }
     for (Scratch<?> cell : cells) {
       if (cell.refusal != null) {
         throw cell.refusal;

@@ -8,6 +8,7 @@ import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.OwnCodecs;
 import dev.leasehold.internal.codec.Schema;
+import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.JsonForms;
@@ -26,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  * One state of a key: its bytes, which never change, and their decoding if it can be shared.
  *
  * <p>No write rests on a value that has fields which this build does not know. Such a value leaves
- * this class in one way, {@link #decode}, which notes its types in {@link OutdatedTypes}, and
- * {@link #encode} refuses those. Everything that writes uses {@link #decodeWhole}, which refuses
- * the value.
+ * this class in one way, {@link #decode}, whose {@link Source} notes its types in {@link
+ * OutdatedTypes}, and {@link #encode} refuses those. Everything that writes uses {@link
+ * #decodeWhole}, which refuses the value.
  */
 public final class Value {
   public static final Value ABSENT = new Value(null, false);
@@ -179,6 +180,17 @@ public final class Value {
         traits());
   }
 
+  /**
+   * Returns the same JSON with white space after it.
+   *
+   * @throws IllegalArgumentException if that is too large
+   */
+  public Value followedBy(byte[] space) {
+    byte[] longer = Arrays.copyOf(Objects.requireNonNull(bytes), size() + space.length);
+    System.arraycopy(space, 0, longer, size(), space.length);
+    return restore(withinLimit(longer), decoded, traits());
+  }
+
   /** Returns the same contents with no expiry time, so that its bytes are the codec's alone. */
   public Value bare() {
     return expiringAt(ExpiryHeader.NEVER);
@@ -190,11 +202,16 @@ public final class Value {
    * it.
    */
   @SuppressWarnings("unchecked") // A process has one codec for each table.
-  public <V> @Nullable V decode(Codec<V> codec) {
+  public <V> @Nullable V decode(Codec<V> codec, Source source) {
     Object shared = decoded;
     return shared != null
         ? (V) shared
-        : decodeBytes(codec, unknown -> OutdatedTypes.read(codec, unknown));
+        : decodeBytes(codec, unknown -> source.missed(codec, unknown));
+  }
+
+  /** The same for bytes that are not from the store, such as an argument that was just encoded. */
+  public <V> @Nullable V decode(Codec<V> codec) {
+    return decode(codec, unknown -> OutdatedTypes.read(codec, unknown, Source.NO_TABLE, "a value"));
   }
 
   /**

@@ -167,7 +167,7 @@ class EntriesTest {
   @Test
   void theEntryThatAReaderHoldsShowsNothingOnceItsKeyIsStowed() {
     Entry held = stow("k");
-    assertThat(held.read(table.env, Codecs.bytes())).isSameAs(Entry.HIDDEN);
+    assertThat(held.read("t", "k", table.env, Codecs.bytes())).isSameAs(Entry.HIDDEN);
   }
 
   static final class Purse {
@@ -184,15 +184,15 @@ class EntriesTest {
   void aMutableValueIsCheckedOnceAndCopiedForEachReader() {
     Codec<Purse> codec = Codecs.json(Purse.class);
     Entry entry = table.write("k", "{\"gold\":5}".getBytes(UTF_8));
-    ((Purse) entry.read(table.env, codec)).gold++;
+    ((Purse) entry.read("t", "k", table.env, codec)).gold++;
     int encodings = Purse.ENCODINGS.get();
-    assertThat(((Purse) entry.read(table.env, codec)).gold).isEqualTo(5);
+    assertThat(((Purse) entry.read("t", "k", table.env, codec)).gold).isEqualTo(5);
     assertThat(Purse.ENCODINGS).hasValue(encodings);
     assertThat(entry.committed().decode(codec).gold).isEqualTo(5);
 
     entry.publish(Value.of("{\"gold\":6,\"x\":1}".getBytes(UTF_8)));
     for (int read = 0; read < 2; read++) {
-      assertThat(((Purse) entry.read(table.env, codec)).gold).isEqualTo(6);
+      assertThat(((Purse) entry.read("t", "k", table.env, codec)).gold).isEqualTo(6);
       assertThatThrownBy(() -> entry.committed().decodeWhole(codec)).hasMessageContaining("[x]");
     }
   }

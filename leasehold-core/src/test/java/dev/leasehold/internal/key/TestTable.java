@@ -57,7 +57,7 @@ final class TestTable {
   }
 
   @Nullable Object read(String name, Codec<?> codec) {
-    return entries.read(name, env, codec);
+    return entries.read("t", name, env, codec);
   }
 
   /** Ends a turn, and returns whether the stower wants another at once. */

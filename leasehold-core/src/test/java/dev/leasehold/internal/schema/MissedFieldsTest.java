@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.internal.codec.OutdatedTypes;
+import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.Value;
 import java.util.List;
@@ -36,8 +37,8 @@ class MissedFieldsTest {
   }
 
   private void read(String json) {
-    Value.of(json.replace('\'', '"').getBytes(UTF_8)).decode(old.codec);
-    OutdatedTypes.readFrom("missed", "ada");
+    Value.of(json.replace('\'', '"').getBytes(UTF_8))
+        .decode(old.codec, Source.ofKey("missed", "ada"));
   }
 
   private List<String> missed() {

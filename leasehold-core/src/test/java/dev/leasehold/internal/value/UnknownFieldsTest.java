@@ -27,6 +27,7 @@ import dev.leasehold.RefusedException;
 import dev.leasehold.Retired;
 import dev.leasehold.Transfer;
 import dev.leasehold.internal.codec.OutdatedTypes;
+import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.codec.json.Guest;
 import java.util.Collections;
 import java.util.HashSet;
@@ -206,10 +207,8 @@ class UnknownFieldsTest {
   void theRefusalEndsOnceEachFieldIsRetiredInItsTableOrFoundToHaveBeenUnset() {
     Codec<Page> codec = Codecs.json(Page.class);
     Supplier<Effect> write = () -> Writes.update(codec, Value.ABSENT, none -> new Page(1));
-    json("{'gold':1,'x':0,'xx':9}").decode(codec);
-    OutdatedTypes.readFrom("pages", "ada");
-    json("{'gold':1,'xxx':9}").decode(codec);
-    OutdatedTypes.readFrom("pages", "bo");
+    json("{'gold':1,'x':0,'xx':9}").decode(codec, Source.ofKey("pages", "ada"));
+    json("{'gold':1,'xxx':9}").decode(codec, Source.ofKey("pages", "bo"));
 
     OutdatedTypes.unset(
         "pages", Set.of(new Guest("0").in(Page.class, "x"), new Guest("0").in(Page.class, "xx")));

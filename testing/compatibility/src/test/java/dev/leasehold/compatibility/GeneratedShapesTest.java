@@ -9,6 +9,10 @@ import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.codec.Source;
+import dev.leasehold.internal.schema.Legend;
+import dev.leasehold.internal.schema.OpenSchemas;
+import dev.leasehold.internal.schema.PayloadType;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import java.io.IOException;
@@ -112,6 +116,31 @@ class GeneratedShapesTest {
     }
     assertThat(wrong).isEmpty();
     assertThat(refused).hasSizeBetween(1, SHAPES.size());
+  }
+
+  /** Release 0.9.1 decodes the bytes with their legend. */
+  @Test
+  void whatCanBeAValueCanBeAnEventWithALegend() throws Exception {
+    for (Shape shape : SHAPES) {
+      Object sample = sample(shape);
+      for (Codec<Object> codec : codecs(sample)) {
+        byte[] bytes;
+        try {
+          bytes = Value.encode(codec, sample).bytes();
+        } catch (CodecException noValue) {
+          continue;
+        }
+        Value event = PayloadType.withLegend(codec, Value.of(bytes));
+        List<?> written = show(codec.decode(bytes));
+        assertThat(Legend.strip(event).bytes()).as(shape.source).isEqualTo(bytes);
+        assertThat(show(Value.of(event.bytes()).decodeWhole(codec)))
+            .as(shape.source)
+            .isEqualTo(written);
+        assertThat(show(new OpenSchemas().read(codec, event, Source.ONLY_COPY)))
+            .as(shape.source)
+            .isEqualTo(written);
+      }
+    }
   }
 
   private static Object sample(Shape shape) throws ReflectiveOperationException {

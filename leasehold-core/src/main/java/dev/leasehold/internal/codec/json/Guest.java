@@ -34,7 +34,7 @@ public record Guest(String json, @Nullable String ownName, boolean isDropped) {
 
   /** Returns it as a read notes it. Two classes may have one name with different defaults. */
   public Setting in(Class<?> holder, String name) {
-    return new Setting(name, json + " in " + holder.getName());
+    return new Setting(name, json, holder.getName());
   }
 
   /** Whether some JSON is that, however its mapper has spaced and escaped it. */

@@ -39,6 +39,7 @@ public final class JsonCodec<V> implements Schema<V> {
   private final @Nullable TableView view;
   final Binding binding;
   private volatile @Nullable JsonCodec<V> forResults;
+  private volatile @Nullable Object description;
 
   /** Gives a class's fields that must read back: all but those that annotations leave out. */
   public final Function<Class<?>, Field[]> keptFields;
@@ -123,6 +124,19 @@ public final class JsonCodec<V> implements Schema<V> {
       forResults = known;
     }
     return known;
+  }
+
+  /**
+   * Returns what one function has made of this codec. A map elsewhere would keep its classes from
+   * being unloaded.
+   */
+  public <T> T described(Class<T> as, Function<JsonCodec<V>, T> describing) {
+    Object known = description;
+    if (known == null) {
+      known = describing.apply(this);
+      description = known;
+    }
+    return as.cast(known);
   }
 
   /** Whether this build would write a stored value with the very same bytes. */

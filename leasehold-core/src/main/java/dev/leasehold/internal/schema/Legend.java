@@ -1,0 +1,152 @@
+package dev.leasehold.internal.schema;
+
+import dev.leasehold.internal.codec.Digest;
+import dev.leasehold.internal.value.Value;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a payload's writer meant by the parts that its JSON does not spell out. It follows the JSON
+ * as spaces and tabs, one for each bit, so it goes wherever the bytes go, and earlier releases pass
+ * over it.
+ *
+ * <p>The bits are read from the last byte backwards: the mark, the type, and for each fact a 1, its
+ * distance from the one before, its subject and its meaning. A 0 ends them.
+ *
+ * @param type a digest of the name of the writer's type
+ * @param facts in the order of their offsets
+ */
+public record Legend(int type, List<Fact> facts) {
+  /**
+   * One thing that is so of the part of the JSON which starts at an offset.
+   *
+   * @param subject a digest of what it is about, such as the default of a field that is left out
+   * @param meaning a digest of what that is
+   */
+  record Fact(int offset, int subject, int meaning) {}
+
+  /** A payload's JSON, and its legend unless an earlier release or another codec has written it. */
+  record Split(byte[] json, @Nullable Legend legend) {}
+
+  /** Its last byte is the format's version. Its first bit is a tab, which marks no kept result. */
+  private static final int MARK = 0xB4D201;
+
+  private static final int MARK_BITS = 24;
+  private static final int TYPE_BITS = 16;
+  private static final int SUBJECT_BITS = 20;
+  private static final int MEANING_BITS = 30;
+  private static final int DISTANCE_BITS = 4;
+
+  /** These meanings are their own digests, and take two bits. */
+  private static final List<String> COMMON = List.of("null", "0", "false", "true");
+
+  static int typeOf(String name) {
+    return digest(name, TYPE_BITS);
+  }
+
+  static int subjectOf(String text) {
+    return digest(text, SUBJECT_BITS);
+  }
+
+  static int meaningOf(String text) {
+    return COMMON.contains(text) ? COMMON.indexOf(text) : digest(text, MEANING_BITS);
+  }
+
+  private static int digest(String text, int bits) {
+    return (int) ((Digest.ofText(text) * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - bits));
+  }
+
+  /** Returns a payload as its codec encoded it, whichever that was. */
+  public static Value strip(Value payload) {
+    byte[] bytes = payload.bytes();
+    Split split = bytes == null ? null : split(bytes);
+    return split == null || split.legend == null || !isJson(split.json)
+        ? payload
+        : Value.of(split.json);
+  }
+
+  /** Another codec's bytes may end with a player's text. */
+  private static boolean isJson(byte[] bytes) {
+    try {
+      int end = Span.of(bytes).end();
+      return new String(bytes, end, bytes.length - end, StandardCharsets.UTF_8).isBlank();
+    } catch (IOException | IndexOutOfBoundsException notJson) {
+      return false;
+    }
+  }
+
+  byte[] toBytes() {
+    StringBuilder out = new StringBuilder();
+    put(out, MARK, MARK_BITS);
+    put(out, type, TYPE_BITS);
+    int offset = 0;
+    for (Fact fact : facts) {
+      put(out, 1, 1);
+      for (int left = fact.offset - offset; left != 0; left >>>= DISTANCE_BITS) {
+        put(out, 1, 1);
+        put(out, left, DISTANCE_BITS);
+      }
+      put(out, 0, 1);
+      offset = fact.offset;
+      put(out, fact.subject, SUBJECT_BITS);
+      boolean isCommon = fact.meaning < COMMON.size();
+      put(out, isCommon ? 0 : 1, 1);
+      put(out, fact.meaning, isCommon ? 2 : MEANING_BITS);
+    }
+    put(out, 0, 1);
+    return out.reverse().toString().getBytes(StandardCharsets.US_ASCII);
+  }
+
+  private static void put(StringBuilder out, int number, int bits) {
+    for (int i = bits - 1; i >= 0; i--) {
+      out.append(((number >>> i) & 1) == 0 ? ' ' : '\t');
+    }
+  }
+
+  static Split split(byte[] payload) {
+    Bits in = new Bits(payload);
+    if (in.take(MARK_BITS) != MARK) {
+      return new Split(payload, null);
+    }
+    int type = in.take(TYPE_BITS);
+    List<Fact> facts = new ArrayList<>();
+    for (int offset = 0; in.take(1) == 1; ) {
+      for (int shift = 0; in.take(1) == 1; shift += DISTANCE_BITS) {
+        offset += in.take(DISTANCE_BITS) << shift;
+      }
+      int subject = in.take(SUBJECT_BITS);
+      facts.add(new Fact(offset, subject, in.take(in.take(1) == 0 ? 2 : MEANING_BITS)));
+    }
+    return in.hasRunOut
+        ? new Split(payload, null)
+        : new Split(Arrays.copyOf(payload, in.end), new Legend(type, facts));
+  }
+
+  /** Reads backwards, and gives zeros from the first byte that is no bit. */
+  private static final class Bits {
+    private final byte[] bytes;
+    int end;
+    boolean hasRunOut;
+
+    Bits(byte[] bytes) {
+      this.bytes = bytes;
+      end = bytes.length;
+    }
+
+    int take(int bits) {
+      int number = 0;
+      for (int i = 0; i < bits; i++) {
+        hasRunOut |= end == 0 || (bytes[end - 1] != ' ' && bytes[end - 1] != '\t');
+        if (hasRunOut) {
+          return 0;
+        }
+        number = (number << 1) | (bytes[--end] == ' ' ? 0 : 1);
+      }
+      return number;
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.leasehold.internal.schema;
+
+import dev.leasehold.internal.codec.json.Guest;
+import dev.leasehold.internal.codec.json.Outline;
+import dev.leasehold.internal.schema.Meanings.Meaning;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Holds one reader's {@link Meanings} of a payload to its writer's {@link Legend}. */
+final class LegendCheck {
+  private record About(int offset, int subject) {}
+
+  /** Says whether an operator has accepted that two forms mean the same. */
+  interface Accepted {
+    boolean alike(String ownFact, int writersMeaning);
+  }
+
+  private final PayloadType type;
+  private final Meanings own;
+  private final boolean isSameType;
+  private final Map<About, Set<Integer>> written = new HashMap<>();
+
+  LegendCheck(PayloadType type, byte[] json, Legend legend) {
+    this.type = type;
+    own = new Meanings(type, json);
+    isSameType = legend.type() == type.name;
+    for (Legend.Fact fact : legend.facts()) {
+      written
+          .computeIfAbsent(new About(fact.offset(), fact.subject()), unused -> new HashSet<>())
+          .add(fact.meaning());
+    }
+  }
+
+  /** It has several only if the digests of two subjects are equal. */
+  private Set<Integer> writtenAt(int offset, String subject) {
+    return written.getOrDefault(new About(offset, Legend.subjectOf(subject)), Set.of());
+  }
+
+  /** Throws {@link CodecException} if this build would take any part in another sense. */
+  void requireSameSense(Accepted accepted) {
+    for (Meaning meaning : own.all) {
+      Set<Integer> meant = meantBy(meaning);
+      if (!meant.isEmpty()
+          && meant.stream().noneMatch(meaning::is)
+          && !own.isMeantToChange(meaning)
+          && !(meaning.isForm()
+              && meant.stream().anyMatch(other -> accepted.alike(meaning.text(), other)))) {
+        throw EntryMerge.refusal(
+            "This build would read %s in another sense than the one that wrote it. Its %s is %s here."
+                + " Undo that change, or give the field a new name. If what is stored may be read so,"
+                + " list the field in its class's @Retired",
+            meaning.path(),
+            meaning.isForm() ? "form" : meaning.subject(),
+            meaning.isForm() ? "another" : meaning.text());
+      }
+    }
+  }
+
+  /** Another service's class may take as a plain text or number what the writer has converted. */
+  private Set<Integer> meantBy(Meaning meaning) {
+    if (meaning.subject().equals(Meanings.UNSET) || (meaning.isPlainForm() && !isSameType)) {
+      return Set.of();
+    }
+    Set<Integer> meant = writtenAt(meaning.offset(), meaning.subject());
+    return meant.isEmpty() && meaning.isWholeForm() && isSameType
+        ? Set.of(Legend.meaningOf(Forms.PLAIN))
+        : meant;
+  }
+
+  /** Returns the fields that this build lacks and that the writer had unset, for each outline. */
+  Function<Outline, Map<String, Guest>> guests() {
+    Set<String> perhapsRenamed = new HashSet<>();
+    Set<String> judged = new HashSet<>();
+    for (StoredFields.Lack lack : own.stored.lacks) {
+      if (judged.add(lack.line().pathBelow(lack.above()))
+          && type.defaultOf(lack.line()) != null
+          && writtenAt(lack.holder().start(), Meanings.defaultOf(lack.line().name())).isEmpty()) {
+        perhapsRenamed.add(lack.above());
+      }
+    }
+    IdentityHashMap<Outline, Map<String, Guest>> guests = new IdentityHashMap<>();
+    for (StoredFields.Field field : own.stored.fields) {
+      if (field.line() == null
+          && !type.build.retired(field.place()).contains(field.span().name())
+          && isUnset(field.span())
+          && !perhapsRenamed.contains(field.above())) {
+        guests
+            .computeIfAbsent(type.build.outline(field.place()), unused -> new HashMap<>())
+            .put(field.span().name(), new Guest(own.stored.json(field)));
+      }
+    }
+    return outline -> guests.getOrDefault(outline, Map.of());
+  }
+
+  private boolean isUnset(Span field) {
+    Set<Integer> said = writtenAt(field.start(), Meanings.UNSET);
+    return said.isEmpty() ? Meanings.isZero(field) : said.equals(Set.of(Legend.meaningOf("true")));
+  }
+}

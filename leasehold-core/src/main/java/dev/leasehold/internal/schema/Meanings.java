@@ -1,0 +1,207 @@
+package dev.leasehold.internal.schema;
+
+import com.fasterxml.jackson.core.JsonToken;
+import dev.leasehold.internal.codec.json.Outline;
+import dev.leasehold.internal.schema.Line.Note;
+import dev.leasehold.internal.schema.Line.Step;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one build takes the parts of one payload for that its JSON does not spell out: fields that
+ * are left out, ordinals and codes, places of arrays, and forms. The writer's become its {@link
+ * Legend}, to which each reader holds its own. All the texts here are part of that format.
+ */
+final class Meanings {
+  /** The subject that says whether a stored field is unset, unless its being null or 0 does. */
+  static final String UNSET = "unset";
+
+  private static final String FORM = "form of ";
+
+  /**
+   * One such part, where it first occurs under its path.
+   *
+   * @param text this build's word for it
+   * @param formerTexts those that it has declared to mean the same
+   */
+  record Meaning(int offset, String path, String subject, String text, Set<String> formerTexts) {
+    boolean isForm() {
+      return subject.startsWith(FORM);
+    }
+
+    /** Whether it is about the form of a whole field, of which no legend says that it is plain. */
+    boolean isWholeForm() {
+      return isForm() && Forms.partOf(text).isEmpty();
+    }
+
+    boolean isPlainForm() {
+      return isWholeForm() && text.equals(Forms.PLAIN);
+    }
+
+    boolean is(int meaning) {
+      return Legend.meaningOf(text) == meaning
+          || formerTexts.stream().anyMatch(former -> Legend.meaningOf(former) == meaning);
+    }
+  }
+
+  final List<Meaning> all = new ArrayList<>();
+  final StoredFields stored;
+
+  private final PayloadType type;
+  private final Set<List<String>> seen = new HashSet<>();
+
+  /** The paths of the fields that their classes list in {@code Retired}. */
+  private final Set<String> converted = new HashSet<>();
+
+  Meanings(PayloadType type, byte[] json) {
+    this.type = type;
+    stored = new StoredFields(type.entry, json, this::see);
+    for (StoredFields.Field field : stored.fields) {
+      if (field.line() != null) {
+        boolean isUnset = !stored.isSet(field);
+        if (isUnset != isZero(field.span())) {
+          all.add(new Meaning(field.span().start(), field.path(), UNSET, "" + isUnset, Set.of()));
+        }
+      }
+    }
+    for (StoredFields.Lack lack : stored.lacks) {
+      addDefault(lack.line(), lack.line().pathBelow(lack.above()), lack.holder(), "");
+    }
+    for (StoredFields.Unclear each : stored.unclear) {
+      addAllBelow(each.place(), each, "", new HashSet<>());
+    }
+  }
+
+  /** Whether the class says that what is stored there is meant to be read in a new sense. */
+  boolean isMeantToChange(Meaning meaning) {
+    String path = meaning.path;
+    return converted.stream()
+        .anyMatch(
+            field ->
+                path.startsWith(field)
+                    && path.substring(field.length()).matches("([\\[{<][^.]*)?"));
+  }
+
+  private void see(Line line, String path, Span part) {
+    addForms(line, path, part, "");
+    Stream<String> texts =
+        part.token().isScalarValue()
+            ? Stream.of(part.text())
+            : part.parts().stream().map(Span::name);
+    addConstants(line.holds(), texts, path, part, "");
+  }
+
+  /** Only a class could tell which of these lines the part has, so all of them count. */
+  private void addAllBelow(int place, StoredFields.Unclear in, String above, Set<Integer> met) {
+    if (!met.add(place)) {
+      return;
+    }
+    Stream<String> texts = in.part().all().flatMap(each -> Stream.of(each.name(), each.text()));
+    addConstants(place, texts, in.path() + above, in.part(), above);
+    for (Line line : type.entry.at(place)) {
+      if (line.step() == Step.PART || (line.isStored() && line.step() != Step.CONSTANT)) {
+        String below = line.pathBelow(above);
+        addForms(line, in.path() + below, in.part(), below);
+        if (line.notes().contains(Note.LEFT_OUT)) {
+          addDefault(line, in.path() + below, in.part(), above);
+        }
+        addAllBelow(line.holds(), in, below, met);
+      }
+    }
+  }
+
+  private void addForms(Line line, String path, Span part, String inside) {
+    if (!seen.add(List.of(path))) {
+      return;
+    }
+    noteIfConverted(line, path);
+    for (String fact : type.formOf(line)) {
+      add(part, path, FORM + line.step() + inside + Forms.partOf(fact), fact, Set.of());
+    }
+    if (line.step() == Step.COLUMN) {
+      Outline.Member field = type.column(line);
+      add(part, path, "field" + inside, field.name(), field.aliases());
+    }
+  }
+
+  private void addConstants(
+      int place, Stream<String> texts, String path, Span part, String inside) {
+    texts
+        .flatMap(text -> Stream.ofNullable(type.entry.find(place, Step.CONSTANT, text)))
+        .filter(Line::isCode)
+        .forEach(
+            constant ->
+                add(
+                    part,
+                    path,
+                    "constant " + constant.name() + inside,
+                    String.join("", constant.kinds()),
+                    constant.aliases()));
+  }
+
+  private void addDefault(Line field, String path, Span holder, String inside) {
+    String json = type.defaultOf(field);
+    if (json != null && seen.add(List.of(path, "default"))) {
+      noteIfConverted(field, path);
+      String text = textOfDefault(json);
+      Stream.concat(Stream.of(field.name()), field.aliases().stream().sorted())
+          .forEach(name -> add(holder, path, defaultOf(name + inside), text, Set.of()));
+    }
+  }
+
+  static String defaultOf(String field) {
+    return "default of " + field;
+  }
+
+  private void noteIfConverted(Line line, String path) {
+    if (type.isListedAsRetired(line)) {
+      converted.add(path);
+    }
+  }
+
+  private void add(Span part, String path, String subject, String text, Set<String> former) {
+    if (seen.add(List.of(path, subject))) {
+      all.add(new Meaning(part.start(), path, subject, text, former));
+    }
+  }
+
+  static boolean isZero(Span part) {
+    return part.token().isScalarValue()
+        && part.token() != JsonToken.VALUE_STRING
+        && isZero(part.text());
+  }
+
+  static boolean isZero(@Nullable String json) {
+    return "null".equals(json) || "0".equals(json) || "false".equals(json) || "0.0".equals(json);
+  }
+
+  private static String textOfDefault(String json) {
+    try {
+      return inAnyOrder(Span.of(json.getBytes(StandardCharsets.UTF_8)));
+    } catch (IOException isNoConstantOrADigest) {
+      return json.isEmpty() ? "not constant" : json;
+    }
+  }
+
+  /** Returns the same text in every JVM, and after a class has gained a field that is null or 0. */
+  private static String inAnyOrder(Span part) {
+    if (part.token() == JsonToken.VALUE_NUMBER_FLOAT) {
+      double number = Double.parseDouble(part.text());
+      return number == (long) number ? "" + (long) number : Double.toHexString(number);
+    } else if (part.token().isScalarValue()) {
+      return part.token() == JsonToken.VALUE_STRING ? '"' + part.text() + '"' : part.text();
+    }
+    return part.parts().stream()
+        .filter(each -> part.token() == JsonToken.START_ARRAY || !isZero(each))
+        .map(each -> each.name() + ":" + inAnyOrder(each))
+        .sorted()
+        .toList()
+        .toString();
+  }
+}

@@ -1,0 +1,152 @@
+package dev.leasehold.internal.schema;
+
+import dev.leasehold.Codec;
+import dev.leasehold.internal.codec.OutdatedTypes;
+import dev.leasehold.internal.codec.Setting;
+import dev.leasehold.internal.codec.Source;
+import dev.leasehold.internal.codec.json.Guest;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.codec.json.Outline;
+import dev.leasehold.internal.value.Payloads;
+import dev.leasehold.internal.value.ScratchCells;
+import dev.leasehold.internal.value.Value;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries of all JSON tables that one member has opened. What they say of a class also holds
+ * for its objects in arguments, results and events. Any thread may ask.
+ */
+public final class OpenSchemas implements Payloads {
+  private final List<TableSchema> all = new CopyOnWriteArrayList<>();
+
+  public void add(TableSchema schema) {
+    schema.onRetirement = () -> OutdatedTypes.givenUp(Source.NO_TABLE, givenUpIn(Source.NO_TABLE));
+    all.add(schema);
+  }
+
+  @Override
+  public Value seal(Codec<?> codec, Value encoded, ScratchCells cells) {
+    byte[] bytes = encoded.bytes();
+    if (bytes != null && codec instanceof JsonCodec<?> json) {
+      for (TableSchema schema : all) {
+        schema
+            .byClass
+            .held()
+            .forEach(
+                (field, path) -> {
+                  if (schema.held.holds(path) && PayloadType.of(json).sets(bytes, field)) {
+                    throw schema.held.refusal(cells, 0, path);
+                  }
+                });
+      }
+    }
+    return PayloadType.withLegend(codec, encoded);
+  }
+
+  @Override
+  public <A> @Nullable A open(Codec<A> codec, Value argument, @Nullable Source timer) {
+    if (timer != null) {
+      return read(codec, argument, timer);
+    }
+    return codec instanceof JsonCodec<A> json && needsDecoding(argument)
+        ? new Reading(json, argument).json.decodeWhole(json)
+        : argument.decodeWhole(codec);
+  }
+
+  /**
+   * Decodes a payload that any build may have written, passing over the unset fields that this one
+   * lacks.
+   *
+   * @throws dev.leasehold.CodecException if this build would take a part of it in another sense
+   *     than its writer
+   */
+  public <T> @Nullable T read(Codec<T> codec, Value payload, Source source) {
+    if (codec instanceof JsonCodec<T> json && needsDecoding(payload)) {
+      Reading reading = new Reading(json, payload);
+      return reading.json.decode(json.withGuests(reading::guestsOf), source);
+    }
+    return payload.decode(codec, source);
+  }
+
+  private static boolean needsDecoding(Value payload) {
+    return payload.bytes() != null && !payload.isShared();
+  }
+
+  /** One payload, which this build takes in the sense of its legend. */
+  private final class Reading {
+    final Value json;
+    private final JsonCodec<?> codec;
+    private final Legend.Split split;
+    private @Nullable Function<Outline, Map<String, Guest>> unsetByLegend;
+
+    Reading(JsonCodec<?> codec, Value payload) {
+      this.codec = codec;
+      split = Legend.split(Objects.requireNonNull(payload.bytes()));
+      json = Value.restore(split.json(), null, payload.traits());
+      Legend legend = split.legend();
+      if (legend != null && !(legend.facts().isEmpty() && PayloadType.of(codec).spellsAllOut)) {
+        check(legend)
+            .requireSameSense(
+                (fact, other) -> all.stream().anyMatch(schema -> schema.admitsBoth(fact, other)));
+      }
+    }
+
+    private LegendCheck check(Legend legend) {
+      return new LegendCheck(PayloadType.of(codec), split.json(), legend);
+    }
+
+    /** A decoding asks only once it has met a field that it does not know. */
+    Map<String, Guest> guestsOf(Outline outline) {
+      Map<String, Guest> guests = new HashMap<>();
+      Legend legend = split.legend();
+      if (legend != null) {
+        unsetByLegend = unsetByLegend != null ? unsetByLegend : check(legend).guests();
+        guests.putAll(unsetByLegend.apply(outline));
+      }
+      all.forEach(schema -> guests.putAll(schema.guestsOf(outline.type())));
+      return guests;
+    }
+  }
+
+  /**
+   * Tells the missed fields that an operator has given up, as far as this member has heard. For
+   * {@link Source#NO_TABLE}, one table must have retired the field, and none may have it in use.
+   */
+  public Predicate<Setting> givenUpIn(String table) {
+    List<ClassFields> known = concerning(table).map(schema -> schema.byClass).toList();
+    return missed ->
+        known.stream().anyMatch(each -> each.givenUp().contains(missed.withoutContent()))
+            && known.stream().noneMatch(each -> each.inUse().contains(missed.withoutContent()));
+  }
+
+  public boolean hasGivenUpAny() {
+    return all.stream().anyMatch(schema -> !schema.byClass.givenUp().isEmpty());
+  }
+
+  /**
+   * Whether {@link #givenUpIn} holds for bytes that were fetched by some time. An older entry
+   * proves nothing, since the field may have been allowed and set again.
+   */
+  public boolean cover(String table, long fetchedNanos) {
+    return concerning(table).allMatch(schema -> schema.freshness.covers(fetchedNanos));
+  }
+
+  /** Has those entries read anew. */
+  public List<Freshness.Wait> refresh(String table, long nowNanos) {
+    return concerning(table).map(schema -> schema.freshness.refresh(nowNanos)).toList();
+  }
+
+  private Stream<TableSchema> concerning(String table) {
+    return all.stream()
+        .filter(schema -> schema.refusal() == null)
+        .filter(schema -> table.equals(Source.NO_TABLE) || table.equals(schema.key.name()));
+  }
+}

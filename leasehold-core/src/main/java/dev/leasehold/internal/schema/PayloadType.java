@@ -1,0 +1,143 @@
+package dev.leasehold.internal.schema;
+
+import dev.leasehold.Codec;
+import dev.leasehold.internal.codec.Setting;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.codec.json.Outline;
+import dev.leasehold.internal.schema.Line.Note;
+import dev.leasehold.internal.schema.Line.Step;
+import dev.leasehold.internal.value.Value;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This build's fields in one JSON type of <i>payload</i>: an argument, a result or an event. No
+ * entry covers those, so each carries a {@link Legend}.
+ */
+public final class PayloadType {
+  /** As the entry of a table to which each field had been added. */
+  final SchemaEntry entry;
+
+  final BuildFields build;
+
+  /** The digest of its name. */
+  final int name;
+
+  /** Whether no legend of this type has a fact, as with most records. */
+  final boolean spellsAllOut;
+
+  private final IdentityHashMap<Line, Integer> places = new IdentityHashMap<>();
+  private final byte[] emptyLegend;
+
+  private PayloadType(JsonCodec<?> codec) {
+    build = new BuildFields(codec);
+    List<List<Line>> lines = new ArrayList<>();
+    for (List<Line> own : build.entry.places()) {
+      int place = lines.size();
+      lines.add(own.stream().map(line -> asAdded(place, line)).toList());
+      lines.get(place).forEach(line -> places.put(line, place));
+    }
+    entry = new SchemaEntry(lines, Rollout.NONE);
+    name = Legend.typeOf(codec.toString());
+    spellsAllOut = places.keySet().stream().allMatch(PayloadType::needsNoFact);
+    emptyLegend = new Legend(name, List.of()).toBytes();
+  }
+
+  /** Its first use may run the constructors of the codec's classes. */
+  static PayloadType of(JsonCodec<?> codec) {
+    return codec.described(PayloadType.class, PayloadType::new);
+  }
+
+  /** Returns an encoded payload with its legend, if it is JSON. */
+  public static Value withLegend(Codec<?> codec, Value encoded) {
+    byte[] json = encoded.bytes();
+    if (json == null || !(codec instanceof JsonCodec<?> own)) {
+      return encoded;
+    }
+    return encoded.followedBy(of(own).legendOf(json));
+  }
+
+  private byte[] legendOf(byte[] json) {
+    if (spellsAllOut) {
+      return emptyLegend;
+    }
+    List<Legend.Fact> facts =
+        new Meanings(this, json)
+            .all.stream()
+                .filter(each -> !each.isPlainForm())
+                .map(
+                    each ->
+                        new Legend.Fact(
+                            each.offset(),
+                            Legend.subjectOf(each.subject()),
+                            Legend.meaningOf(each.text())))
+                .sorted(Comparator.comparingInt(Legend.Fact::offset))
+                .toList();
+    return new Legend(name, facts).toBytes();
+  }
+
+  private Line asAdded(int place, Line line) {
+    BuildFields.Field field = build.field(place, line);
+    return field == null ? line : line.withDefault(field.missing().constantIfAdded(), line.notes());
+  }
+
+  private static boolean needsNoFact(Line line) {
+    return switch (line.step()) {
+      case FIELD -> Meanings.isZero(line.unset()) && !line.notes().contains(Note.LEFT_OUT);
+      case COLUMN -> false;
+      case FORM -> line.kinds().equals(Set.of(Forms.PLAIN));
+      default -> !line.isCode();
+    };
+  }
+
+  private int placeOf(Line line) {
+    return Objects.requireNonNull(places.get(line));
+  }
+
+  /** Returns the facts of a line's form, with their details. */
+  List<String> formOf(Line line) {
+    return Stream.of(line.name(), Forms.nameOfDetails(line.name()))
+        .flatMap(each -> Stream.ofNullable(entry.find(placeOf(line), Step.FORM, each)))
+        .flatMap(form -> form.kinds().stream())
+        .sorted()
+        .toList();
+  }
+
+  /** Returns what a missing field reads as, or null if it is never read. */
+  @Nullable String defaultOf(Line line) {
+    BuildFields.Field field = build.field(placeOf(line), line);
+    return field == null
+        ? null
+        : Objects.requireNonNullElseGet(line.unset(), field.missing()::initialJson);
+  }
+
+  Outline.Member column(Line line) {
+    Outline row = Objects.requireNonNull(build.outline(placeOf(line)));
+    return row.members().get(Integer.parseInt(line.name()));
+  }
+
+  boolean isListedAsRetired(Line line) {
+    return line.isField()
+        && build
+            .retired(placeOf(line))
+            .contains(line.step() == Step.COLUMN ? column(line).name() : line.name());
+  }
+
+  /** Whether a payload has set a field of a class, wherever it holds that class. */
+  boolean sets(byte[] payload, Setting field) {
+    List<String> paths =
+        entry.list().stream()
+            .filter(each -> each.line().isField())
+            .filter(
+                each -> field.equals(build.fieldOfClass(placeOf(each.line()), each.line().name())))
+            .map(SchemaEntry.Listed::path)
+            .toList();
+    return !paths.isEmpty() && paths.stream().anyMatch(new StoredFields(entry, payload)::maySet);
+  }
+}

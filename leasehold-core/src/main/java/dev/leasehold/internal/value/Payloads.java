@@ -1,0 +1,37 @@
+package dev.leasehold.internal.value;
+
+import dev.leasehold.Codec;
+import dev.leasehold.internal.codec.Source;
+import org.jspecify.annotations.Nullable;
+
+/** How a member writes and reads what a procedure is given and sends out. */
+public interface Payloads {
+  /** Those of code that runs outside any member's writes, and so stores nothing. */
+  Payloads UNSTORED =
+      new Payloads() {
+        @Override
+        public Value seal(Codec<?> codec, Value encoded, ScratchCells cells) {
+          return encoded;
+        }
+
+        @Override
+        public <A> @Nullable A open(Codec<A> codec, Value argument, @Nullable Source timer) {
+          return argument.decodeWhole(codec);
+        }
+      };
+
+  /**
+   * Returns an event, a timer's argument or a result as it is stored.
+   *
+   * @throws dev.leasehold.CodecException if it sets a held field
+   */
+  Value seal(Codec<?> codec, Value encoded, ScratchCells cells);
+
+  /**
+   * Decodes an argument.
+   *
+   * @param timer null if a caller waits, who can run the procedure if this build cannot
+   * @throws dev.leasehold.CodecException if this build would lose or misread a part of it
+   */
+  <A> @Nullable A open(Codec<A> codec, Value argument, @Nullable Source timer);
+}

@@ -1,0 +1,190 @@
+package dev.leasehold.internal.schema;
+
+import static dev.leasehold.internal.schema.Builds.json;
+import static dev.leasehold.internal.schema.Builds.text;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
+import dev.leasehold.Retired;
+import dev.leasehold.internal.codec.Source;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.value.KeptResults;
+import dev.leasehold.internal.value.Value;
+import java.time.LocalDate;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** One build writes an argument, a result or an event, and another reads it. */
+class LegendTest {
+  private final OpenSchemas schemas = new OpenSchemas();
+
+  @SuppressWarnings("unchecked")
+  private static Value written(Object payload) {
+    Codec<Object> codec = Codecs.json((Class<Object>) payload.getClass());
+    return PayloadType.withLegend(codec, Value.of(Value.encode(codec, payload).bytes()));
+  }
+
+  private <T> T read(Object payload, Class<T> reader) {
+    return schemas.read(Codecs.json(reader), written(payload), Source.ONLY_COPY);
+  }
+
+  private void assertRefused(Object payload, Class<?> reader, String... words) {
+    assertThatThrownBy(() -> read(payload, reader))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContainingAll(words);
+  }
+
+  @JsonFormat(shape = Shape.NUMBER)
+  enum Kind {
+    SWORD,
+    SHIELD
+  }
+
+  @JsonFormat(shape = Shape.NUMBER)
+  enum Inserted {
+    @JsonAlias("SWORD")
+    BLADE,
+    DAGGER,
+    SHIELD
+  }
+
+  record Kinds(List<Kind> all) {}
+
+  record InsertedKinds(List<Inserted> all) {}
+
+  @Retired("all")
+  record MeantKinds(List<Inserted> all) {}
+
+  record Numbers(List<Integer> all) {}
+
+  @Test
+  void onlyAPayloadThatHoldsAMovedOrdinalIsRefused() {
+    Kinds both = new Kinds(List.of(Kind.SWORD, Kind.SWORD, Kind.SHIELD));
+    assertThat(read(new Kinds(List.of(Kind.SWORD)), InsertedKinds.class).all)
+        .containsExactly(Inserted.BLADE);
+    assertRefused(both, InsertedKinds.class, "$.all[]", "constant 1 is DAGGER");
+    assertThat(read(both, MeantKinds.class).all).endsWith(Inserted.DAGGER);
+    assertThat(read(both, Numbers.class).all).containsExactly(0, 0, 1);
+  }
+
+  @JsonInclude(Include.NON_DEFAULT)
+  static class Parcel {
+    public int count = 1;
+  }
+
+  static class RenamedParcel {
+    @JsonAlias("count")
+    public int amount = 10;
+  }
+
+  @Test
+  void aDefaultCountsWhereItsFieldIsLeftOutUnderAnyName() {
+    Parcel two = new Parcel();
+    two.count = 2;
+    assertThat(read(two, RenamedParcel.class).amount).isEqualTo(2);
+    assertRefused(new Parcel[] {two, new Parcel()}, RenamedParcel[].class, "$[].amount");
+  }
+
+  record DayFirst(@JsonFormat(pattern = "dd/MM/yyyy") LocalDate day) {}
+
+  record MonthFirst(@JsonFormat(pattern = "MM/dd/yyyy") LocalDate day) {}
+
+  @Retired("day")
+  record MeantMonthFirst(@JsonFormat(pattern = "MM/dd/yyyy") LocalDate day) {}
+
+  record AnyText(String day) {}
+
+  @Test
+  void anotherFormIsRefusedUnlessATableHasAdmittedBoth() {
+    DayFirst second = new DayFirst(LocalDate.of(2027, 1, 2));
+    assertRefused(second, MonthFirst.class, "$.day", "form");
+    assertThat(read(second, AnyText.class).day).isEqualTo("02/01/2027");
+
+    TableSchema table = new TableSchema("t", (JsonCodec<?>) Codecs.json(MonthFirst.class));
+    table.learn(Builds.of(DayFirst.class, MeantMonthFirst.class).entry);
+    schemas.add(table);
+    assertThat(read(second, MonthFirst.class).day).isEqualTo("2027-02-01");
+  }
+
+  @JsonFormat(shape = Shape.ARRAY)
+  record Price(int gold, int gems) {}
+
+  @JsonFormat(shape = Shape.ARRAY)
+  record SwappedPrice(int gems, int gold) {}
+
+  @Test
+  void swappedPlacesOfAnArrayAreRefused() {
+    assertRefused(new Price(1, 2), SwappedPrice.class, "$[0]", "gems");
+  }
+
+  record Order(String item) {}
+
+  static class GrownOrder {
+    public String item = "sword";
+    public int count = 1;
+    public int discount;
+  }
+
+  @Test
+  void aFieldOfNoTablesClassIsPassedOverOnlyWhileItIsUnset() {
+    GrownOrder none = new GrownOrder();
+    none.count = 0;
+    GrownOrder cheap = new GrownOrder();
+    cheap.discount = 1;
+    assertThat(read(new GrownOrder(), Order.class)).isEqualTo(new Order("sword"));
+    assertRefused(none, Order.class, "[count]");
+    assertRefused(new GrownOrder[] {new GrownOrder(), cheap}, Order[].class, "[discount]");
+  }
+
+  record Zero(int number) {}
+
+  @Test
+  void aRenamedFieldIsNotTakenForAnUnsetOne() {
+    assertRefused(new Zero(0), Parcel.class, "number", "count");
+  }
+
+  @JsonInclude(Include.NON_NULL)
+  record Sample(
+      Kind kind, Parcel parcel, DayFirst date, Price price, String note, GrownOrder order) {}
+
+  @Test
+  void theStoredFormatIsUnchanged() {
+    String json =
+        "{'kind':1,'parcel':{},'date':{'day':'02/01/2027'},'price':[1,2],"
+            + "'order':{'item':'sword','count':1,'discount':0}}";
+    String legend =
+        """
+        0110101111011100100101010100010000111101011110111001001010101000111001111001011110111101
+        0010011101100110100011010110101111001001100111010001000001101101000110011010001101011010
+        1111010001111011110101100010110011000001001010100101110100000001110010001100011101011011
+        1101110011100000100111001011111001101111100110111100100011111101001111010000011100100101
+        000000101010000011100001011001110101100011010111110000111110100000000100101100101101
+        """;
+    String stored = json + legend.replace("\n", "").replace('0', ' ').replace('1', '\t');
+    DayFirst date = new DayFirst(LocalDate.of(2027, 1, 2));
+    Value sample =
+        written(
+            new Sample(Kind.SHIELD, new Parcel(), date, new Price(1, 2), null, new GrownOrder()));
+
+    assertThat(text(sample.bytes())).isEqualTo(stored);
+    assertThat(
+            schemas.read(Codecs.json(Sample.class), Value.of(json(stored)), Source.ONLY_COPY).date)
+        .isEqualTo(date);
+    assertThat(text(Legend.strip(sample).bytes())).isEqualTo(json);
+    assertThat(KeptResults.keeperOf(sample)).isNegative();
+  }
+
+  @Test
+  void aTextThatOnlyEndsLikeOneKeepsItsEnd() {
+    String text = text(written(new Zero(0)).bytes()).replace("{'number':0}", "5 swords");
+    assertThat(text(Legend.strip(Value.of(json(text))).bytes())).isEqualTo(text);
+  }
+}

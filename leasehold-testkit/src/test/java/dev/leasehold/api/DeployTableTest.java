@@ -1,0 +1,448 @@
+package dev.leasehold.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.leasehold.Cell;
+import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
+import dev.leasehold.Command;
+import dev.leasehold.Feed;
+import dev.leasehold.History;
+import dev.leasehold.Leasehold;
+import dev.leasehold.RequestId;
+import dev.leasehold.Table;
+import dev.leasehold.Timers;
+import dev.leasehold.Topic;
+import dev.leasehold.internal.codec.OutdatedTypes;
+import dev.leasehold.internal.schema.Rollout;
+import dev.leasehold.internal.schema.SchemaEntry;
+import dev.leasehold.testkit.EmbeddedCluster;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.EnumSource.Mode;
+
+/** Each place that keeps a sword's bytes, against each kind of deploy. */
+class DeployTableTest {
+  enum Carrier {
+    VALUE,
+    HISTORY,
+    CHANGE,
+    EVENT,
+    TIMER,
+    SEND,
+    RESULT,
+    RECORDED_ARGUMENT
+  }
+
+  interface Holder<S> {
+    S sword();
+  }
+
+  record OldSword(String name) {}
+
+  record OldPlayer(OldSword sword) implements Holder<OldSword> {}
+
+  record NewSword(String name, int rune) {}
+
+  record NewPlayer(NewSword sword) implements Holder<NewSword> {}
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  static class One {
+    public int count = 1;
+  }
+
+  record HasOne(One sword) implements Holder<One> {}
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  static class Ten {
+    public int count = 10;
+  }
+
+  record HasTen(Ten sword) implements Holder<Ten> {}
+
+  @JsonFormat(shape = JsonFormat.Shape.NUMBER)
+  enum Kind {
+    SWORD
+  }
+
+  record HasKind(Kind sword) implements Holder<Kind> {}
+
+  @JsonFormat(shape = JsonFormat.Shape.NUMBER)
+  enum MovedKind {
+    DAGGER,
+    SWORD
+  }
+
+  record HasMovedKind(MovedKind sword) implements Holder<MovedKind> {}
+
+  /** Writes the bare JSON, as release 0.9.1 did. */
+  record Released<S>(Codec<S> json) implements Codec<S> {
+    @Override
+    public byte[] encode(S value) {
+      return json.encode(value);
+    }
+
+    @Override
+    public S decode(byte[] bytes) {
+      return json.decode(bytes);
+    }
+  }
+
+  private enum Role {
+    WRITER,
+    RELEASED_WRITER,
+    /** Only it runs timers. */
+    READER
+  }
+
+  private static final String RUNE = "$.sword.rune";
+  private static final String TABLE = "knights";
+
+  @AutoClose private final EmbeddedCluster cluster = EmbeddedCluster.start();
+  private final Instant start = Instant.now();
+
+  private final class Build<S, P extends Holder<S>> {
+    final Leasehold member;
+    final Table<String> bags;
+    final Command<String, S, Void> deliver;
+    private final Codec<S> codec;
+    private final Class<P> player;
+    private final IntFunction<S> forge;
+    private final Function<S, P> arm;
+
+    Build(Role role, Class<S> sword, Class<P> player, IntFunction<S> forge, Function<S, P> arm) {
+      this.player = player;
+      this.forge = forge;
+      this.arm = arm;
+      codec =
+          role == Role.RELEASED_WRITER ? new Released<>(Codecs.json(sword)) : Codecs.json(sword);
+      deliver = command("deliver", codec, (bag, given) -> bag.set(shown(given)));
+      member =
+          cluster.member(
+              builder ->
+                  (role == Role.READER ? builder.register(deliver) : builder)
+                      .timeout(Duration.ofSeconds(30)));
+      bags = member.table("bags", Codecs.string());
+    }
+
+    Table<P> players() {
+      return member.table(TABLE, Codecs.json(player));
+    }
+
+    Build<S, P> open() {
+      players();
+      return this;
+    }
+
+    void write(Carrier carrier, String key, int rune) {
+      S sword = forge.apply(rune);
+      switch (carrier) {
+        case VALUE -> players().put(key, arm.apply(sword));
+        case HISTORY, CHANGE -> {
+          players().history().keepFor(Duration.ofDays(1));
+          players().changes().keepFor(Duration.ofDays(1));
+          players().put(key, arm.apply(sword));
+          players().delete(key);
+        }
+        case EVENT -> run(key, (bag, none) -> bag.emit(new Topic<>("swords", codec), sword));
+        case TIMER ->
+            run(key, (bag, none) -> bag.schedule("t", bag.now().plusSeconds(60), deliver, sword));
+        case SEND -> run("sender", (bag, none) -> bag.send("inbox", key, deliver, sword));
+        case RESULT -> result(key, sword);
+        case RECORDED_ARGUMENT -> {
+          bags.history().keepFor(Duration.ofDays(1));
+          bags.apply(key, command("show", codec, (bag, given) -> bag.set("shown")), sword);
+        }
+      }
+    }
+
+    String read(Carrier carrier, String key) {
+      return switch (carrier) {
+        case VALUE -> shown(players().get(key).sword());
+        case HISTORY -> shown(firstWrite(players(), key).after().value().sword());
+        case CHANGE -> shown(firstItem(players().changes(), key).value().sword());
+        case EVENT -> shown(firstItem(member.events(new Topic<>("swords", codec)), key).value());
+        case TIMER -> delivered(bags, key);
+        case SEND -> delivered(member.table("inbox", Codecs.string()), key);
+        case RESULT -> shown(result(key, null));
+        case RECORDED_ARGUMENT -> shown(codec.decode(firstWrite(bags, key).argument()));
+      };
+    }
+
+    private void run(String key, BiConsumer<Cell<String>, Void> body) {
+      bags.apply(key, command("run", Codecs.none(), body), null);
+    }
+
+    /** A second call gets the first one's result from its receipt. */
+    private S result(String key, S sword) {
+      Command<String, Void, S> forging =
+          new Command<>("forge", 1, Codecs.none(), codec, (bag, none) -> sword);
+      return bags.apply(key, forging, null, RequestId.of(key, start));
+    }
+
+    /** A timer that failed before this member could run it is tried again within five minutes. */
+    private String delivered(Table<String> table, String key) {
+      for (int tries = 0; tries < 1000 && table.update(key, same -> same) == null; tries++) {
+        cluster.advanceTime(Duration.ofMinutes(6));
+        cluster.awaitTimers();
+        for (Timers.Entry timer : member.timers().of(table.name(), key, null, 1).items()) {
+          if (timer.problem().contains("build")) {
+            throw new CodecException(timer.problem(), null);
+          }
+        }
+      }
+      return table.get(key);
+    }
+
+    void storeASword() {
+      players().put("another", arm.apply(forge.apply(0)));
+      players().update("another", same -> same);
+    }
+  }
+
+  private static String shown(Object sword) {
+    if (sword instanceof One one) {
+      return "" + one.count;
+    }
+    return sword instanceof Ten ten ? "" + ten.count : sword.toString();
+  }
+
+  private static <A> Command<String, A, Void> command(
+      String name, Codec<A> argument, BiConsumer<Cell<String>, A> body) {
+    return new Command<>(
+        name,
+        1,
+        argument,
+        Codecs.none(),
+        (cell, given) -> {
+          body.accept(cell, given);
+          return null;
+        });
+  }
+
+  private static <V> History.Entry<V> firstWrite(Table<V> table, String key) {
+    List<History.Entry<V>> writes = table.history().list(key, null, 10).entries();
+    return writes.get(writes.size() - 1);
+  }
+
+  private static <T extends Feed.Item<?>> T firstItem(Feed<T> feed, String key) {
+    List<T> items = new ArrayList<>();
+    feed.forEach(items::add);
+    return items.stream().filter(item -> item.key().equals(key)).findFirst().orElseThrow();
+  }
+
+  private Build<OldSword, OldPlayer> oldBuild() {
+    return new Build<>(
+            Role.READER, OldSword.class, OldPlayer.class, rune -> new OldSword("a"), OldPlayer::new)
+        .open();
+  }
+
+  private Build<NewSword, NewPlayer> newBuild(Role role) {
+    return new Build<>(
+            role, NewSword.class, NewPlayer.class, rune -> new NewSword("a", rune), NewPlayer::new)
+        .open();
+  }
+
+  /** Ends the deploy, and returns a member of it that has stored a rune. */
+  private Build<NewSword, NewPlayer> deployAndSet(Carrier carrier, Role role) {
+    oldBuild().member.close();
+    var deployed = newBuild(role);
+    deployed.write(Carrier.VALUE, "first", 9);
+    deployed.write(carrier, "ada", 9);
+    return deployed;
+  }
+
+  /** Does what {@code schema --retire} does. */
+  private static void retire(Build<NewSword, NewPlayer> deployed) {
+    deployed.write(Carrier.VALUE, "first", 0);
+    deployed.write(Carrier.VALUE, "ada", 0);
+    changeEntry(deployed, entry -> SchemaEntry.of(entry).retiring(RUNE).toBytes());
+  }
+
+  private static void changeEntry(Build<?, ?> build, UnaryOperator<byte[]> change) {
+    build.member.table(SchemaEntry.TABLE, Codecs.bytes()).update(TABLE, change);
+  }
+
+  private static void assertLosesNoRune(Build<?, ?> old, Carrier carrier) {
+    assertThatThrownBy(
+            () -> {
+              old.read(carrier, "ada");
+              assertThat(carrier).isNotIn(Carrier.TIMER, Carrier.SEND, Carrier.RESULT);
+              old.storeASword();
+            })
+        .hasStackTraceContaining("[rune], which this build does not know");
+  }
+
+  /** A caller's own argument is not refused. An owner that lacks the field sends the call back. */
+  private static void assertIsHeld(Build<?, ?> build, Carrier carrier) {
+    if (carrier != Carrier.RECORDED_ARGUMENT) {
+      assertThatThrownBy(() -> build.write(carrier, "bo", 9))
+          .hasMessageContainingAll(RUNE, "cannot be set yet");
+    }
+  }
+
+  /** A read in part outdates its class in the whole JVM. */
+  @AfterEach
+  void giveUpAllFields() {
+    OutdatedTypes.retired(TABLE, field -> true);
+    OutdatedTypes.retired("", field -> true);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCanaryHarmsNoOldBuild(Carrier carrier) {
+    var old = oldBuild();
+    var canary = newBuild(Role.WRITER);
+    canary.write(carrier, "ada", 0);
+    assertIsHeld(canary, carrier);
+    canary.member.close();
+
+    assertThat(old.read(carrier, "ada")).isEqualTo("OldSword[name=a]");
+    old.storeASword();
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      mode = Mode.EXCLUDE,
+      names = {"VALUE", "HISTORY", "CHANGE"})
+  void norDoesWhatACanaryOfTheLastReleaseHasStored(Carrier carrier) {
+    oldBuild().member.close();
+    newBuild(Role.RELEASED_WRITER).write(carrier, "ada", 0);
+
+    var old = oldBuild();
+    assertThat(old.read(carrier, "ada")).isEqualTo("OldSword[name=a]");
+    old.storeASword();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFinishedDeployReadsWhatEitherBuildWrote(Carrier carrier) {
+    var old = oldBuild();
+    old.write(carrier, "bo", 0);
+    old.member.close();
+    newBuild(Role.WRITER).write(carrier, "ada", 9);
+
+    var deployed = newBuild(Role.READER);
+    assertThat(deployed.read(carrier, "bo")).isEqualTo("NewSword[name=a, rune=0]");
+    assertThat(deployed.read(carrier, "ada")).isEqualTo("NewSword[name=a, rune=9]");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRollbackWithNoRetirementLosesNothing(Carrier carrier) {
+    deployAndSet(carrier, Role.WRITER).member.close();
+    assertLosesNoRune(oldBuild(), carrier);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void afterTheManualsRollbackNoCallFails(Carrier carrier) {
+    rollBack(carrier, Role.WRITER);
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      mode = Mode.EXCLUDE,
+      names = {"VALUE", "HISTORY", "CHANGE"})
+  void norDoesAnyIfTheLastReleaseHasStoredTheField(Carrier carrier) {
+    rollBack(carrier, Role.RELEASED_WRITER);
+  }
+
+  private void rollBack(Carrier carrier, Role role) {
+    var deployed = deployAndSet(carrier, role);
+    retire(deployed);
+    var old = oldBuild();
+    deployed.member.close();
+
+    assertThat(old.read(carrier, "ada")).isEqualTo("OldSword[name=a]");
+    old.storeASword();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRetiredFieldThatIsAllowedAgainIsGuardedAgain(Carrier carrier) {
+    var deployed = deployAndSet(Carrier.VALUE, Role.WRITER);
+    retire(deployed);
+    var old = oldBuild();
+    changeEntry(deployed, entry -> Rollout.allowing(entry, RUNE));
+    newBuild(Role.WRITER).write(carrier, "ada", 9);
+
+    assertLosesNoRune(old, carrier);
+  }
+
+  private Build<One, HasOne> buildOfOne() {
+    return new Build<>(Role.WRITER, One.class, HasOne.class, rune -> new One(), HasOne::new);
+  }
+
+  private Build<Ten, HasTen> buildOfTen() {
+    return new Build<>(Role.READER, Ten.class, HasTen.class, rune -> new Ten(), HasTen::new);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aChangedDefaultIsRefused(Carrier carrier) {
+    buildOfOne().write(carrier, "ada", 0);
+    assertThatThrownBy(() -> buildOfTen().read(carrier, "ada"))
+        .hasStackTraceContaining("CodecException")
+        .hasStackTraceContaining(".count");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aMovedOrdinalIsRefused(Carrier carrier) {
+    new Build<>(Role.WRITER, Kind.class, HasKind.class, rune -> Kind.SWORD, HasKind::new)
+        .write(carrier, "ada", 0);
+    var moved =
+        new Build<>(
+            Role.READER,
+            MovedKind.class,
+            HasMovedKind.class,
+            rune -> MovedKind.SWORD,
+            HasMovedKind::new);
+    assertThatThrownBy(() -> moved.read(carrier, "ada"))
+        .hasStackTraceContaining("CodecException")
+        .hasStackTraceContaining("DAGGER");
+  }
+
+  @Test
+  void anOwnerThatWouldMisreadAnArgumentLeavesTheCallToItsCaller() {
+    var caller = buildOfOne();
+    buildOfTen().bags.prefer("ada");
+    caller.bags.apply("ada", caller.deliver, new One());
+    assertThat(caller.bags.get("ada")).isEqualTo("1");
+  }
+
+  @Test
+  void noLaterReadExcusesAnEventThatWasReadInPart() {
+    var deployed = deployAndSet(Carrier.EVENT, Role.WRITER);
+    deployed.write(Carrier.EVENT, "bo", 0);
+    var old = oldBuild();
+    old.read(Carrier.EVENT, "ada");
+    old.read(Carrier.EVENT, "bo");
+    old.players().get("nobody");
+    assertThatThrownBy(old::storeASword).hasMessageContainingAll("the event bags/ada", "rune");
+
+    retire(deployed);
+    long deadline = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (!OutdatedTypes.unseenIn(Codecs.json(OldSword.class)).isEmpty()
+        && System.nanoTime() < deadline) {
+      old.players().get("nobody");
+    }
+    old.storeASword();
+  }
+}
