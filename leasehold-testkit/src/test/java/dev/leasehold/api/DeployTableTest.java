@@ -14,6 +14,7 @@ import dev.leasehold.Feed;
 import dev.leasehold.History;
 import dev.leasehold.Leasehold;
 import dev.leasehold.RequestId;
+import dev.leasehold.Retired;
 import dev.leasehold.Table;
 import dev.leasehold.Timers;
 import dev.leasehold.Topic;
@@ -60,6 +61,11 @@ class DeployTableTest {
   record NewSword(String name, int rune) {}
 
   record NewPlayer(NewSword sword) implements Holder<NewSword> {}
+
+  @Retired("rune")
+  record BareSword(String name) {}
+
+  record BarePlayer(BareSword sword) implements Holder<BareSword> {}
 
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   static class One {
@@ -258,6 +264,16 @@ class DeployTableTest {
         .open();
   }
 
+  private Build<BareSword, BarePlayer> droppingBuild() {
+    return new Build<>(
+            Role.READER,
+            BareSword.class,
+            BarePlayer.class,
+            rune -> new BareSword("a"),
+            BarePlayer::new)
+        .open();
+  }
+
   /** Ends the deploy, and returns a member of it that has stored a rune. */
   private Build<NewSword, NewPlayer> deployAndSet(Carrier carrier, Role role) {
     oldBuild().member.close();
@@ -383,6 +399,22 @@ class DeployTableTest {
     newBuild(Role.WRITER).write(carrier, "ada", 9);
 
     assertLosesNoRune(old, carrier);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFieldThatComesBackIsDroppedByNoBuild(Carrier carrier) {
+    var first = newBuild(Role.WRITER);
+    first.write(Carrier.VALUE, "bo", 1);
+    first.member.close();
+    var second = droppingBuild();
+    var third = newBuild(Role.WRITER);
+    assertIsHeld(third, carrier);
+
+    second.member.close();
+    third.write(Carrier.VALUE, "first", 9);
+    third.write(carrier, "ada", 9);
+    assertLosesNoRune(droppingBuild(), carrier);
   }
 
   private Build<One, HasOne> buildOfOne() {

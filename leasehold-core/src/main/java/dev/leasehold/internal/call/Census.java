@@ -10,6 +10,7 @@ import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.CensusMessage.DoYouLack;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.schema.ReturnedFields;
 import dev.leasehold.internal.schema.Rollout;
 import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.Logic;
@@ -56,6 +57,7 @@ final class Census extends Timer implements FleetList.Asker {
   private final Context context;
   private final TableSchema schema;
   private final DoYouLack question;
+  private final String path;
   private final Queue<Address> unasked = new ArrayDeque<>();
   private final Set<Address> unanswered = new LinkedHashSet<>();
   private List<Consumer<Verdict>> waiting = new ArrayList<>();
@@ -68,6 +70,7 @@ final class Census extends Timer implements FleetList.Asker {
     this.router = router;
     this.schema = schema;
     this.question = question;
+    path = ReturnedFields.pathOf(question.path());
     context = router.context;
   }
 
@@ -165,7 +168,7 @@ final class Census extends Timer implements FleetList.Asker {
     Logic logic =
         cells -> {
           Cell<byte[]> entry = cells.at(0);
-          entry.set(Rollout.allowing(entry.get(), question.path()));
+          entry.set(Rollout.allowing(entry.get(), path));
           return Value.ABSENT;
         };
     String name = "allow-" + router.host.member() + "-" + context.nextNumber();
@@ -177,7 +180,7 @@ final class Census extends Timer implements FleetList.Asker {
             NO_THREAD,
             Completion.of(
                 unused -> {
-                  schema.held.allowed(question.path());
+                  schema.held.allowed(path);
                   end(Verdict.ALLOWED);
                 },
                 () -> hold(schema.key + " could not be written")));
@@ -193,7 +196,7 @@ final class Census extends Timer implements FleetList.Asker {
   }
 
   private void hold(String obstacle) {
-    end(schema.held.blame(question.path(), obstacle) ? Verdict.HELD_ANEW : Verdict.HELD);
+    end(schema.held.blame(path, obstacle) ? Verdict.HELD_ANEW : Verdict.HELD);
   }
 
   private void end(Verdict verdict) {

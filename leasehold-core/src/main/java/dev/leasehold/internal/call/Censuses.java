@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.peer.CensusMessage;
 import dev.leasehold.internal.peer.CensusMessage.DoYouLack;
 import dev.leasehold.internal.peer.CensusMessage.LackIs;
+import dev.leasehold.internal.schema.ReturnedFields;
 import dev.leasehold.internal.schema.TableSchema;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,13 +20,14 @@ public final class Censuses {
 
   Census of(TableSchema schema, String path) {
     return byField.computeIfAbsent(
-        new DoYouLack(schema.key.name(), path), question -> new Census(router, schema, question));
+        new DoYouLack(schema.key.name(), schema.inCensus(path)),
+        question -> new Census(router, schema, question));
   }
 
   public void receive(Address from, CensusMessage message) {
     if (message instanceof DoYouLack question) {
       TableSchema schema = router.host.keys.table(question.table()).schema;
-      boolean lacks = schema != null && schema.lacks(question.path());
+      boolean lacks = schema != null && schema.lacks(ReturnedFields.pathOf(question.path()));
       router.context.env.send(from, new LackIs(question, lacks));
     } else if (message instanceof LackIs answer && byField.containsKey(answer.question())) {
       byField.get(answer.question()).heard(from, answer.lacks());

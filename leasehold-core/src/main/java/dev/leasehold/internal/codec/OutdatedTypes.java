@@ -37,7 +37,7 @@ public final class OutdatedTypes {
   private record Cause(@Nullable String table, Setting unseen) {
     /** What is in no table is judged by the entry of any that holds its class. */
     boolean isUnset() {
-      return table == null || table.equals(Source.NO_TABLE)
+      return (table == null || table.equals(Source.NO_TABLE))
           ? UNSET.values().stream().anyMatch(unset -> unset.contains(unseen))
           : UNSET.getOrDefault(table, Set.of()).contains(unseen);
     }

@@ -24,32 +24,34 @@ final class Guests {
   private final Set<Pair> visited = new HashSet<>();
   private final IdentityHashMap<Outline, Map<String, Guest>> found = new IdentityHashMap<>();
   private final Set<Line> lacked = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<Line> absent = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private Guests(SchemaEntry entry, BuildFields build) {
     this.entry = entry;
     this.build = build;
+    visit(new Pair(SchemaEntry.TOP, SchemaEntry.TOP));
   }
 
   /** Returns the guests of each class, by their names. */
   static IdentityHashMap<Outline, Map<String, Guest>> of(SchemaEntry entry, BuildFields build) {
     Guests guests = new Guests(entry, build);
-    guests.visit(new Pair(SchemaEntry.TOP, SchemaEntry.TOP));
     guests.found.values().removeIf(Map::isEmpty);
     return guests.found;
   }
 
   /** Returns the very lines of the entry that are fields which the build lacks. */
   static Set<Line> lacked(SchemaEntry entry, BuildFields build) {
-    Guests guests = new Guests(entry, build);
-    guests.visit(new Pair(SchemaEntry.TOP, SchemaEntry.TOP));
-    return guests.lacked;
+    return new Guests(entry, build).lacked;
+  }
+
+  /** The same, with those that it drops. */
+  static Set<Line> lackedOrDropped(SchemaEntry entry, BuildFields build) {
+    return new Guests(entry, build).absent;
   }
 
   /** Returns each place of the entry with the build's place at the same path. */
   static Set<Pair> pairs(SchemaEntry entry, BuildFields build) {
-    Guests guests = new Guests(entry, build);
-    guests.visit(new Pair(SchemaEntry.TOP, SchemaEntry.TOP));
-    return guests.visited;
+    return new Guests(entry, build).visited;
   }
 
   /** Has a build keep to the entry's defaults. Returns what it must assume of missing fields. */
@@ -85,12 +87,20 @@ final class Guests {
     Map<String, Guest> guests = new LinkedHashMap<>();
     Names names = new Names(entry, build.entry, pair);
     for (Line known : entry.at(pair.known())) {
-      if (!known.isField() || build.retired(pair.own()).contains(known.name())) {
+      if (!known.isField()) {
         continue;
       }
-      if (build.dropsColumn(pair.own(), known)) {
+      boolean isAbsent = !EntryMerge.hasUnderAnyName(entry, build, pair, known);
+      boolean isBack = isAbsent && ReturnedFields.isInUse(entry, pair.known(), known);
+      if (isAbsent) {
+        absent.add(known);
+      }
+      if (!isBack && build.retired(pair.own()).contains(known.name())) {
+        continue;
+      }
+      if (!isBack && build.dropsColumn(pair.own(), known)) {
         guests.put(known.name(), Guest.DROPPED);
-      } else if (!EntryMerge.hasUnderAnyName(entry, build, pair, known)) {
+      } else if (isAbsent) {
         lacked.add(known);
         guests.put(known.name(), known.asGuest());
       }

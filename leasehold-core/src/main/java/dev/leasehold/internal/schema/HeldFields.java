@@ -3,7 +3,10 @@ package dev.leasehold.internal.schema;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.value.ScratchCells;
 import dev.leasehold.internal.value.Value;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -39,7 +42,7 @@ public final class HeldFields {
   public void requireUnset(ScratchCells cells, int index) {
     SchemaEntry known = entry;
     for (String path : known.rollout().held()) {
-      if (isSet(known, path, cells.value(index)) && !isSet(known, path, cells.original(index))) {
+      if (sets(known, path, cells.original(index), cells.value(index))) {
         throw refusal(cells, index, path);
       }
     }
@@ -57,8 +60,23 @@ public final class HeldFields {
     return cells.refusalOfHeld(new CodecException(reason, null), table, path, index);
   }
 
-  private static boolean isSet(SchemaEntry entry, String path, Value value) {
-    byte[] bytes = value.bare().bytes();
-    return bytes != null && new StoredFields(entry, bytes).maySet(path);
+  /**
+   * A key may still have what a returned field held before, and a change to that would be dropped.
+   */
+  private static boolean sets(SchemaEntry entry, String path, Value before, Value after) {
+    StoredFields now = fieldsOf(entry, after);
+    if (!now.maySet(path)) {
+      return false;
+    }
+    StoredFields earlier = fieldsOf(entry, before);
+    if (!earlier.maySet(path)) {
+      return true;
+    }
+    List<String> left = new ArrayList<>(earlier.setAt(path));
+    return ReturnedFields.has(entry, path) && !now.setAt(path).stream().allMatch(left::remove);
+  }
+
+  private static StoredFields fieldsOf(SchemaEntry entry, Value value) {
+    return new StoredFields(entry, Objects.requireNonNullElse(value.bare().bytes(), new byte[0]));
   }
 }

@@ -70,7 +70,9 @@ public record Line(
     /** Its name is the code of some changes of forms that an operator has accepted. */
     ACCEPTED,
     /** Says that the {@link #PART} of this name is the value of a {@code Map.Entry}. */
-    ENTRY_VALUE;
+    ENTRY_VALUE,
+    /** Says that a build has brought the field of this name back after another had dropped it. */
+    RETURNED;
 
     boolean isNewerThan08() {
       return compareTo(ANY) > 0;
@@ -142,7 +144,8 @@ public record Line(
   String pathBelow(String above) {
     return switch (step) {
       case VALUE, ACCEPTED -> "$";
-      case FIELD, TYPE_ID, IGNORED, DROPPED, DEFAULT, RENAMED, OUTER_ID, FORM -> above + "." + name;
+      case FIELD, TYPE_ID, IGNORED, DROPPED, DEFAULT, RENAMED, OUTER_ID, FORM, RETURNED ->
+          above + "." + name;
       case CONSTANT -> above + "=" + name;
       case COLUMN, ELEMENT -> above + "[" + name + "]";
       case MAP_VALUE -> above + "{}";

@@ -46,6 +46,7 @@ public final class TableSchema {
   private @Nullable Integer retirements;
   private volatile SchemaEntry known;
   private Set<Line> lacked = Set.of();
+  private Set<Line> lackedOrDropped = Set.of();
   private int entriesLearnt;
   private volatile Set<String> lackedNames = Set.of();
   private volatile IdentityHashMap<Outline, Map<String, Guest>> guests = new IdentityHashMap<>();
@@ -83,6 +84,10 @@ public final class TableSchema {
    * @throws CodecException if this build does not fit it
    */
   public SchemaEntry addedTo(SchemaEntry entry) {
+    return ReturnedFields.marked(entry, mergedInto(entry));
+  }
+
+  private SchemaEntry mergedInto(SchemaEntry entry) {
     SchemaEntry grown = EntryMerge.of(entry, build);
     List<String> added =
         grown.list().stream()
@@ -99,6 +104,7 @@ public final class TableSchema {
     guests = Guests.of(entry, build);
     known = withOwnFields(entry);
     lacked = Guests.lacked(known, build);
+    lackedOrDropped = Guests.lackedOrDropped(known, build);
     codec.assume(Guests.keepDefaults(known, build));
     held.learn(known);
     byClass = ClassFields.of(known, build, lacked);
@@ -136,7 +142,8 @@ public final class TableSchema {
   /** This build may write as soon as it has added them, and before its watch has shown them. */
   private SchemaEntry withOwnFields(SchemaEntry entry) {
     try {
-      return addedTo(entry);
+      // A build that was running when another dropped a field has not brought that back.
+      return verdict.isDone() ? mergedInto(entry) : addedTo(entry);
     } catch (CodecException misfit) {
       return entry;
     }
@@ -165,10 +172,15 @@ public final class TableSchema {
     return inUse.stream().anyMatch(line -> line.name().equals(name));
   }
 
-  /** Whether this build would read a value in part if the field at a path were set. */
+  /** Whether this build would miss or drop the field at a path if it were set. */
   public boolean lacks(String path) {
     Line line = known.field(path);
-    return refusal() == null && (line == null || lacked.contains(line));
+    return refusal() == null && (line == null || lackedOrDropped.contains(line));
+  }
+
+  /** Returns what a census asks other members about the field at a path. */
+  public String inCensus(String path) {
+    return ReturnedFields.inCensus(known, path);
   }
 
   public int entriesLearnt() {

@@ -105,7 +105,7 @@ class ReadPathTest {
     }
 
     Object read() {
-      return entry.read(this, CODEC);
+      return entry.read("t", "k", this, CODEC);
     }
 
     @Override

@@ -119,6 +119,8 @@ final class Assembly {
       read(slot, in.json.currentToken());
     } else if (shape.ids != null && name.equals(shape.ids.name())) {
       identify(shape.ids.readId(in));
+    } else if (in.hasReturned(shape, name)) {
+      takeUnknown(Node.read(in.json).named(name));
     } else if (!takeUnwrapped(name, inner -> inner.withUnwrapped().anyMatch(o -> o.declares(name)))
         && !takeFurther(name)) {
       if (shape.declares(name) || name.equals(shape.typeIdName)) {

@@ -135,6 +135,13 @@ final class Decoding implements Snapshots.Knowledge {
     return at != null && at.retired;
   }
 
+  /** Whether another build has brought back a field that an object's class would drop. */
+  boolean hasReturned(Outline object, String name) {
+    return view != null
+        && view.guests.apply(object).containsKey(name)
+        && object.retired().contains(name);
+  }
+
   /** Fails the reading, unless the field's class has said that a change is meant. */
   void changed(String how) throws Changed {
     if (!isRetired()) {

@@ -225,7 +225,9 @@ final class LeafCheck {
       String name = bound.currentName(field.name);
       Node counterpart = counterpart(seen, name, stored);
       others.remove(counterpart);
-      if (bound.shown.contains(name) || bound.retired.contains(field.name)) {
+      if (bound.shown.contains(name)
+          || (bound.retired.contains(field.name)
+              && outlinesOf(seen).noneMatch(outline -> in.hasReturned(outline, field.name)))) {
         continue;
       }
       String inner = entries || seen.source == null ? place : seen.type().getName() + "." + name;
