@@ -1,0 +1,17 @@
+# A confirmed 500 fame became 0 in a rolling deploy
+
+**Found by** reading (J39), and shown by a model-run test of the suspects: `ReturnedFieldIsDropped`.
+
+**Cause.** A build that brings back a field looks like a rollback, so it was admitted with no hold. The build before it still listed the name in `@Retired`, and dropped it at each write.
+
+**Fix.** Refusing that build would refuse every rollback of a removal, since the two can be the same classes. So the field is treated as added (`ReturnedFields`). The entry marks it and holds it, and a member that drops it counts as lacking it.
+A value may still have the field from before its removal, so the hold also refuses a change of that. Once the hold has ended, a build that lists the name takes it for unknown.
+
+**Wrong guesses.**
+
+- A member of 0.9 answers a census with "I do not lack it" for a field that it drops. It is now asked about a path that it cannot find, so it counts as lacking.
+- Holding every field that a build lists in `@Retired` would have stopped, during the upgrade, one that came back on 0.9.1 and has been in use since. Only a start that follows a dropping build's start marks it.
+
+**Cost.** If an instance of the earlier build restarts while a removal is rolled out, its writes that set the field are refused. They were confirmed and then dropped before. A field that has come back must be retired before it is removed again.
+
+**Test.** `DeployTableTest.aFieldThatComesBackIsDroppedByNoBuild`.
