@@ -37,7 +37,7 @@ final class Alterations {
           "leasehold.receipts",
           "receipts_name",
           "(substring(request FROM position('\\x00'::bytea IN request)) || key), (issued_millis + 0)",
-          "name. Until that is done, a retry must carry its first time, which may be rounded");
+          "name. Until that is done, a write under a new id of its caller's may have to wait");
   private static final Index ROWS_BY_NAME =
       new Index(
           "leasehold.rows",

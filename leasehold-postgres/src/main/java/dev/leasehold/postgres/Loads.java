@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends claims, reads and look-ups through the procedure {@code load_3}. */
 final class Loads implements Lane.Work<Loads.Ask> {
+  private static final String UNINDEXED = " unindexed";
+
   private final RowAges ages;
   private final Supplier<Duration> retention;
 
@@ -67,7 +69,11 @@ final class Loads implements Lane.Work<Loads.Ask> {
             receipt != null
                 && receipt.id().issuedAtMillis() <= Math.min(horizonMillis, expiredMillis)
                 && !IssueTimes.match(id, receipt.id());
-        answer(caller, new Store.Lookup(expiredNamesake ? null : receipt, horizonMillis));
+        if ((receipt == null || expiredNamesake) && !id.generated() && !couldFindNames) {
+          refused();
+        } else {
+          answer(caller, new Store.Lookup(expiredNamesake ? null : receipt, horizonMillis));
+        }
       }
     };
   }
@@ -97,8 +103,10 @@ final class Loads implements Lane.Work<Loads.Ask> {
                 Columns.bytes(batch, ask -> ask.request),
                 Columns.flags(batch, ask -> ask.isClaim)));
     long horizonMillis = in.readLong();
-    ages.saw(Columns.getText(in), sent);
+    String seen = Columns.getText(in);
+    ages.saw(seen.replace(UNINDEXED, ""), sent);
     for (int i = 0; in.isReadable(); i++) {
+      batch.get(i).couldFindNames = !seen.endsWith(UNINDEXED);
       batch.get(i).read(in, horizonMillis, old.nanos());
     }
   }
@@ -109,6 +117,9 @@ final class Loads implements Lane.Work<Loads.Ask> {
     private final long number;
     private final byte @Nullable [] request;
     private final boolean isClaim;
+
+    /** Whether the call that answers it had the index of names, or needed none. */
+    boolean couldFindNames;
 
     /** The number is a claim's epoch, or a request's issue time, negated to search by name. */
     Ask(Key key, long number, byte @Nullable [] request, boolean isClaim) {

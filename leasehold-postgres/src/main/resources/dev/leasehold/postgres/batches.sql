@@ -277,6 +277,7 @@ END $$;
 -- their keys, no key claimed twice. The answer is the horizon, a snapshot and then one part for each,
 -- until it holds max_bytes; the caller asks for the rest again. A read says whether its row is as it
 -- was in old_snapshot. A look-up whose time is negated also finds the newest receipt of that name.
+-- If names could not be searched, the snapshot ends with a further word, and finding none proves nothing.
 CREATE OR REPLACE PROCEDURE leasehold.load_3(
   ticket bigint[], known_lineage uuid, declared text, max_bytes bigint,
   caller_now_millis bigint, retention_millis bigint, old_snapshot text,
@@ -350,7 +351,8 @@ BEGIN
   END IF;
   -- Read last, so that it covers every receipt that was found missing.
   SELECT int8send(leasehold.horizon(horizon_millis, caller_now_millis, retention_millis))
-      || leasehold.sized(seen::bytea) || parts INTO answer
+      || leasehold.sized((seen || CASE WHEN 0 > ANY (numbers) AND NOT finds_names THEN ' unindexed' ELSE '' END)::bytea)
+      || parts INTO answer
     FROM leasehold.store WHERE only_row;
   COMMIT;
 END $$;

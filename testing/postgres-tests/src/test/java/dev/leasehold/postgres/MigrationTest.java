@@ -127,15 +127,23 @@ class MigrationTest {
                     .findReceipt(TestMember.key("ada"), RequestId.of("pay", rounded))
                     .receipt())
             .isEqualTo(receipt);
-        assertThat(
-                member
-                    .client()
-                    .findReceipt(TestMember.key("ada"), RequestId.of("ask", rounded))
-                    .receipt())
-            .isNull();
       }
       assertThat(member.client().store().canErase()).isFalse();
+
+      // Any other look-up by name has no answer until the index can give the true one.
+      var reused = member.findReceipt("ada", named("pay", ordered.plusSeconds(5)));
+      var fresh = member.findReceipt("ada", named("ask", ordered));
+      assertThat(member.claim("bo", 9).get().row()).isNotNull();
+      assertThat(member.findReceipt("ada", receipt).get().receipt()).isEqualTo(receipt);
+      report.createStatement().execute("commit");
+
+      assertThat(reused.get().receipt()).isEqualTo(receipt);
+      assertThat(fresh.get().receipt()).isNull();
     }
+  }
+
+  private static Receipt named(String name, Instant issued) {
+    return new Receipt(RequestId.of(name, issued), 0, Receipt.Outcome.APPLIED, null);
   }
 
   @Test
