@@ -18,6 +18,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.TableKey;
 import dev.leasehold.Topic;
 import dev.leasehold.Transaction;
+import dev.leasehold.Transfer;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -336,5 +337,36 @@ class FeedTest extends ClusterTest {
     byte[] bytes = new byte[Limits.MAX_VALUE_BYTES];
     new Random(seed).nextBytes(bytes);
     return bytes;
+  }
+
+  @Test
+  void keysThatReadTheSameOnceJoinedShareNoEventsId() {
+    TableKey<Long> guild = a.leasehold().table("guild", Codecs.int64()).key("bank/north");
+    TableKey<Long> bank = a.leasehold().table("guild/bank", Codecs.int64()).key("north");
+    Transfer<Long, Long, Void, Void> pay =
+        new Transfer<>(
+            "both",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (from, to, none) -> {
+              from.emit(PURCHASES, "debit");
+              to.emit(PURCHASES, "credit");
+              return null;
+            });
+
+    for (int i = 0; i < 20; i++) {
+      a.leasehold().transact(pay, guild, bank, null);
+    }
+
+    assertThat(all(purchases)).hasSize(40).map(Event::id).doesNotHaveDuplicates();
+    // A consumer of 0.9.1 gives each the same id.
+    assertThat(all(purchases))
+        .allMatch(
+            event ->
+                event
+                    .id()
+                    .equals(
+                        "guild/bank/north@" + event.order() + "-" + event.time().toEpochMilli()));
   }
 }

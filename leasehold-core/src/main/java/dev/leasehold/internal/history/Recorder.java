@@ -140,7 +140,7 @@ public final class Recorder {
 
   /** Adds an event of a write that has been applied. */
   public void emit(OpenRecords open, RequestId request, String topic, byte[] event) {
-    open.events = open.events != null ? open.events : new OpenEvents();
+    open.events = open.events != null ? open.events : new OpenEvents(open.key);
     open.events.add(topic, context.env.clock().historyMillis(), request, event);
   }
 
