@@ -1,5 +1,9 @@
 package dev.leasehold.internal.log;
 
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -10,7 +14,8 @@ import org.slf4j.helpers.MessageFormatter;
 
 /**
  * The library's loggers. The service's own logger may block, and a thread that waited for it would
- * stop calls or lose the lease, so every line goes through one {@link LogQueue}.
+ * stop calls or lose the lease, so every line goes through one {@link LogQueue}. Keys and messages
+ * come from players, so each line is made {@link VisibleText}.
  */
 public final class Logs {
   private static final LogQueue QUEUE =
@@ -54,7 +59,39 @@ public final class Logs {
         Object @Nullable [] arguments,
         @Nullable Throwable cause) {
       String text = String.valueOf(MessageFormatter.basicArrayFormat(pattern, arguments));
-      QUEUE.add(text.length(), () -> write(level, text, cause));
+      QUEUE.add(text.length(), () -> writeVisibly(level, VisibleText.of(text), cause));
+    }
+
+    /** A cause whose trace would be unsafe to print becomes indented lines of the text. */
+    private void writeVisibly(Level level, String text, @Nullable Throwable cause) {
+      List<String> trace = traceOf(cause);
+      if (trace.stream().allMatch(line -> visible(line).equals(line))
+          && trace.stream()
+              .skip(1)
+              .allMatch(line -> line.startsWith("\t") || line.startsWith("Caused by: "))) {
+        write(level, text, cause);
+      } else {
+        write(
+            level,
+            trace.stream()
+                .map(Queued::visible)
+                .collect(Collectors.joining("\n\t", text + "\n\t", "")),
+            null);
+      }
+    }
+
+    private static List<String> traceOf(@Nullable Throwable cause) {
+      if (cause == null) {
+        return List.of();
+      }
+      StringWriter trace = new StringWriter();
+      cause.printStackTrace(new PrintWriter(trace));
+      return List.of(trace.toString().split(System.lineSeparator(), 0));
+    }
+
+    private static String visible(String line) {
+      String rest = line.replaceFirst("^\t+", "");
+      return "\t".repeat(line.length() - rest.length()) + VisibleText.of(rest);
     }
 
     private void write(Level level, String text, @Nullable Throwable cause) {

@@ -3,6 +3,7 @@ package dev.leasehold.internal.member;
 import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.member.Counters.Counter;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.value.FailureText;
 import dev.leasehold.store.Key;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,7 +52,12 @@ public final class Troubles {
    */
   public void threw(String procedure, Key key, String trace) {
     if (mayLog(procedure, context.now())) {
-      LOG.warn("'{}' failed on {}, and changed nothing: {}", procedure, key, trace);
+      LOG.warn(
+          "'{}' failed on {}, and changed nothing: {}",
+          procedure,
+          key,
+          FailureText.headline(trace),
+          FailureText.asCause(trace));
     }
   }
 

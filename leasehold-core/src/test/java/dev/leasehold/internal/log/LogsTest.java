@@ -74,4 +74,27 @@ class LogsTest {
       }
     }
   }
+
+  @Test
+  void aPlayersTextForgesNoLineAndMovesNoCursor() {
+    String key = "ada" + (char) 0x1b + "[2J\nERROR forged";
+    ByteArrayOutputStream written = new ByteArrayOutputStream();
+    PrintStream before = System.err;
+    System.setErr(new PrintStream(written, true, UTF_8));
+    try {
+      Logger log = Logs.of(LogsTest.class);
+      log.warn("late on {}", key);
+      log.warn("threw", new IllegalStateException("outer", new IllegalStateException(key)));
+      log.warn("the end");
+      while (!written.toString(UTF_8).contains("the end")) {
+        Logs.flush();
+      }
+    } finally {
+      System.setErr(before);
+    }
+
+    assertThat(written.toString(UTF_8))
+        .contains("late on ada\\u001b[2J\\u000aERROR forged", "IllegalStateException: ada\\u001b")
+        .doesNotContain(Character.toString(0x1b), "\nERROR forged");
+  }
 }

@@ -1,8 +1,8 @@
 package dev.leasehold.server.inspect;
 
+import dev.leasehold.internal.log.VisibleText;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
-import java.nio.charset.CharsetEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -67,17 +67,7 @@ public final class Terminal {
 
   /** Returns the text with everything escaped that is not plainly visible. */
   public static String safe(String text) {
-    CharsetEncoder encoder = Charset.defaultCharset().newEncoder();
-    StringBuilder shown = new StringBuilder();
-    for (int point : text.codePoints().toArray()) {
-      String chars = Character.toString(point);
-      if (isVisible(point) && encoder.canEncode(chars)) {
-        shown.append(chars);
-      } else {
-        chars.chars().forEach(unit -> shown.append("\\u%04x".formatted(unit)));
-      }
-    }
-    return shown.toString();
+    return VisibleText.of(text, Charset.defaultCharset().newEncoder()::canEncode);
   }
 
   /** Returns text that {@link #unescape} turns back into this, even after {@link #safe}. */
@@ -91,20 +81,5 @@ public final class Terminal {
         .replaceAll(
             found ->
                 Matcher.quoteReplacement(Character.toString(Integer.parseInt(found.group(1), 16))));
-  }
-
-  private static boolean isVisible(int point) {
-    return switch (Character.getType(point)) {
-      case Character.CONTROL,
-          Character.FORMAT,
-          Character.SURROGATE,
-          Character.PRIVATE_USE,
-          Character.UNASSIGNED,
-          Character.LINE_SEPARATOR,
-          Character.PARAGRAPH_SEPARATOR ->
-          false;
-      case Character.SPACE_SEPARATOR -> point == ' ';
-      default -> point != Names.UNDECODABLE;
-    };
   }
 }

@@ -1,6 +1,7 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.server.reshape.Handovers;
@@ -14,7 +15,6 @@ import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A leader's side of the attempts that have locked its keys: it parks what meets a lock, and asks
@@ -28,7 +28,7 @@ final class LockWaits {
   /** A home that is running has answered well before this. */
   private static final long OUTAGE_NANOS = Attempts.PATIENCE_NANOS + Timing.SECOND_NANOS;
 
-  private static final Logger LOG = LoggerFactory.getLogger(LockWaits.class);
+  private static final Logger LOG = Logs.of(LockWaits.class);
   private static final int MOST_PARKED = 8192;
   private static final long MOST_PARKED_BYTES = 128 << 20;
 
