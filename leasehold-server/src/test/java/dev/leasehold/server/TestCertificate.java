@@ -20,16 +20,24 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 record TestCertificate(X500Name name, KeyPair keys, String pem) {
   /** Makes one that ends in so many days, and that signs itself if it has no signer. */
   static TestCertificate of(String name, TestCertificate signer, int days) throws Exception {
+    return of(name, signer, Instant.now().plus(Duration.ofDays(days)));
+  }
+
+  static TestCertificate of(String name, TestCertificate signer, Instant end) throws Exception {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(256);
-    KeyPair keys = generator.generateKeyPair();
+    return of(name, generator.generateKeyPair(), signer, end);
+  }
+
+  static TestCertificate of(String name, KeyPair keys, TestCertificate signer, Instant end)
+      throws Exception {
     X500Name subject = new X500Name("CN=" + name);
     byte[] encoded =
         new JcaX509v3CertificateBuilder(
                 signer == null ? subject : signer.name,
                 BigInteger.ONE,
                 Date.from(Instant.now().minus(Duration.ofDays(30))),
-                Date.from(Instant.now().plus(Duration.ofDays(days))),
+                Date.from(end),
                 subject,
                 keys.getPublic())
             .addExtension(

@@ -71,7 +71,7 @@ class TlsTest {
   }
 
   /** Sends one message, and returns "delivered" or the reason that the caller was given. */
-  private static String call(Security caller, Security listener) {
+  static String call(Security caller, Security listener) {
     CompletableFuture<String> outcome = new CompletableFuture<>();
     try (Node server = node(listener, outcome);
         Node client = node(caller, outcome)) {
@@ -80,7 +80,7 @@ class TlsTest {
     }
   }
 
-  private static Node node(Security security, CompletableFuture<String> outcome) {
+  static Node node(Security security, CompletableFuture<String> outcome) {
     Node node =
         Node.bind(
             new NodeSettings("tls", Envelopes.reader(ShardMessages.READER))

@@ -12,9 +12,9 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.channels.SocketChannel;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -150,7 +150,8 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
 
   private void readHello(Buffer in) {
     Hello other = Hello.read(in);
-    if (other == null) {
+    // A handshake that resumes a session has looked at no certificate.
+    if (other == null || !checkCertificates(linkTable.authorities())) {
       return;
     }
     String refusal =
@@ -364,25 +365,36 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
 
   /** Closes it if its handshake would fail now, since an authority or a certificate has gone. */
   void requireTrust(Authorities trusted) {
-    Instant now = Instant.now();
-    if (hello == null || closed || (trusted.equals(vouching) && now.isBefore(vouchedUntil))) {
-      return;
+    boolean vouched = trusted.equals(vouching) && Instant.now().isBefore(vouchedUntil);
+    if (hello != null && !closed && !vouched) {
+      var unused = checkCertificates(trusted);
     }
+  }
+
+  /**
+   * Returns false, having closed the link, if the other end's certificates are not good now.
+   *
+   * @param trusted null without TLS, or with a context of the application's own
+   */
+  private boolean checkCertificates(@Nullable Authorities trusted) {
+    Instant now = Instant.now();
     try {
       List<X509Certificate> chain = connection.peerCertificates();
-      String objection = trusted.objection(chain, dialled != null);
-      if (objection != null) {
-        throw new SSLException("the other end is no longer trusted: " + objection);
+      if (!chain.isEmpty()) {
+        chain.get(0).checkValidity();
       }
-      vouching = trusted;
-      vouchedUntil =
-          chain.stream()
-              .map(certificate -> certificate.getNotAfter().toInstant())
-              .filter(now::isBefore)
-              .min(Comparator.naturalOrder())
-              .orElse(Instant.MAX);
-    } catch (SSLException e) {
-      failed(e);
+      if (trusted != null) {
+        String objection = trusted.objection(chain, dialled != null);
+        if (objection != null) {
+          throw new CertificateException(objection);
+        }
+        vouching = trusted;
+        vouchedUntil = trusted.nextEnd(chain, now);
+      }
+      return true;
+    } catch (CertificateException | SSLException e) {
+      failed(new SSLException("the other end is no longer trusted: " + Sockets.describe(e), e));
+      return false;
     }
   }
 

@@ -286,6 +286,10 @@ final class LinkTable {
     link.connection.start(sockets.context(), dialled != null);
   }
 
+  @Nullable Authorities authorities() {
+    return sockets.authorities(Clock.SYSTEM.nanos());
+  }
+
   /** Returns the greeting on the connection that messages to a peer take, if there is one. */
   @Nullable Hello helloOf(Address address) {
     Peer peer = peers.get(address);

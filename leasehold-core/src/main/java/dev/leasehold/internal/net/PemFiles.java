@@ -26,9 +26,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509TrustManager;
-import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +33,14 @@ import org.jspecify.annotations.Nullable;
  * to see, fails here with the file's name.
  */
 final class PemFiles {
+  /**
+   * A block starts its line or follows another block, so one that is commented out is none. Blanks
+   * and UTF-8's byte order mark may come first.
+   */
   private static final Pattern BLOCK =
-      Pattern.compile("-----BEGIN ([A-Z0-9 ]+)-----(.*?)-----END \\1-----", Pattern.DOTALL);
+      Pattern.compile(
+          "(?:^|\\G)(?:\\xEF\\xBB\\xBF)?\\h*-----BEGIN ([A-Z0-9 ]+)-----(.*?)-----END \\1-----",
+          Pattern.DOTALL | Pattern.MULTILINE);
 
   /** An extended key usage that allows everything, or both of those that a process needs. */
   private static final String ANY_USAGE = "2.5.29.37.0";
@@ -58,10 +61,16 @@ final class PemFiles {
 
   static Loaded load(Path certificate, Path key, Path authority) {
     List<X509Certificate> chain = certificates(certificate);
-    List<X509Certificate> trusted = certificates(authority);
+    Authorities trusted = new Authorities(certificates(authority));
     X509Certificate own = chain.get(0);
-    List<X509Certificate> needed = upToAuthority(chain, trusted);
+    Instant now = Instant.now();
+    List<X509Certificate> needed = upToAuthority(chain, trusted, now);
     checkUsable(needed, certificate);
+    Instant expiry = expiry(needed, trusted);
+    if (expiry.isBefore(now)) {
+      throw new IllegalArgumentException(
+          "The authority of %s, in %s, expired at %s".formatted(certificate, authority, expiry));
+    }
     PrivateKey privateKey = privateKey(key, own, certificate);
     try {
       KeyStore identity = emptyStore();
@@ -69,45 +78,29 @@ final class PemFiles {
       KeyManagerFactory keys =
           KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       keys.init(identity, NO_PASSWORD);
-      KeyStore authorities = emptyStore();
-      for (X509Certificate each : trusted) {
-        authorities.setCertificateEntry("authority" + authorities.size(), each);
-      }
-      TrustManagerFactory trust =
-          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(authorities);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
-      Authorities known = new Authorities(context, (X509TrustManager) trust.getTrustManagers()[0]);
       return new Loaded(
-          context,
+          trusted.newContext(keys.getKeyManagers()),
           own.getNotBefore().toInstant(),
-          expiry(needed, trusted),
-          known.objection(chain, false));
+          expiry,
+          trusted.objection(chain, false));
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalArgumentException("Cannot use " + certificate + ": " + e.getMessage(), e);
     }
   }
 
-  /** A file may go on past what an authority has signed, and nobody looks at the rest. */
+  /** A file may go on past what a valid authority has signed, and nobody looks at the rest. */
   private static List<X509Certificate> upToAuthority(
-      List<X509Certificate> chain, List<X509Certificate> trusted) {
+      List<X509Certificate> chain, Authorities trusted, Instant now) {
     for (int i = 0; i < chain.size(); i++) {
-      X500Principal issuer = chain.get(i).getIssuerX500Principal();
-      if (trusted.stream().anyMatch(each -> each.getSubjectX500Principal().equals(issuer))) {
+      if (trusted.endOfSigner(chain.get(i)).filter(now::isBefore).isPresent()) {
         return chain.subList(0, i + 1);
       }
     }
     return chain;
   }
 
-  private static Instant expiry(List<X509Certificate> chain, List<X509Certificate> trusted) {
-    X500Principal issuer = chain.get(chain.size() - 1).getIssuerX500Principal();
-    Optional<Instant> authority =
-        trusted.stream()
-            .filter(each -> each.getSubjectX500Principal().equals(issuer))
-            .map(each -> each.getNotAfter().toInstant())
-            .max(Comparator.naturalOrder());
+  private static Instant expiry(List<X509Certificate> chain, Authorities trusted) {
+    Optional<Instant> authority = trusted.endOfSigner(chain.get(chain.size() - 1));
     return Stream.concat(
             chain.stream().map(each -> each.getNotAfter().toInstant()), authority.stream())
         .min(Comparator.naturalOrder())
@@ -115,7 +108,7 @@ final class PemFiles {
   }
 
   /** It stays in memory. PKCS12 would stretch its empty password, for most of a second of CPU. */
-  private static KeyStore emptyStore() throws GeneralSecurityException, IOException {
+  static KeyStore emptyStore() throws GeneralSecurityException, IOException {
     KeyStore store = KeyStore.getInstance("JKS");
     store.load(null, null);
     return store;
@@ -210,7 +203,7 @@ final class PemFiles {
 
   private static byte[] contents(Path file, MatchResult block) {
     try {
-      return Base64.getMimeDecoder().decode(block.group(2));
+      return Base64.getDecoder().decode(block.group(2).replaceAll("\\s", ""));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + " holds a damaged " + block.group(1), e);
     }
