@@ -195,6 +195,10 @@ final class Delivery {
           break;
         }
         if (page.step().missed()) {
+          // A recipient catches up when it hears of a gap. Entries from before it would undo that.
+          if (reader.taken > 0) {
+            break;
+          }
           missedMillis = Math.min(missedMillis, reader.handled.upToMillis());
         }
         entries.addAll(next);

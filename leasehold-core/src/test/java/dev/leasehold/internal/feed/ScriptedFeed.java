@@ -104,6 +104,9 @@ final class ScriptedFeed implements Clock {
     int read;
     int gaps;
 
+    /** How many entries had been handled when it last heard of a gap. */
+    int handledAtGap;
+
     Member(long id) {
       this.id = id;
       worker = new Worker(FEED, "billing", members.size() + 1, this, this, new Random(id));
@@ -112,6 +115,7 @@ final class ScriptedFeed implements Clock {
     @Override
     public void take(OptionalLong missed, List<FeedQuery.Entry> batch, Consumer<Boolean> done) {
       gaps += missed.isPresent() ? 1 : 0;
+      handledAtGap = missed.isPresent() ? handled.size() : handledAtGap;
       finish =
           () -> {
             boolean succeeds = batch.stream().noneMatch(isPoison);

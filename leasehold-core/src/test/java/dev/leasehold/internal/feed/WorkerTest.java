@@ -147,6 +147,25 @@ class WorkerTest {
   }
 
   @Test
+  void whatWasReadAheadOfAGapComesBeforeTheNewsOfIt() {
+    first.hangs = true;
+    for (int page = 0; page < 3; page++) {
+      feed.publish(1);
+      feed.runSeconds(1);
+    }
+    feed.publish(1);
+    feed.publish(1);
+    feed.dropped = 4;
+    feed.runSeconds(1);
+
+    first.hangs = false;
+    first.finish.run();
+    feed.runSeconds(1);
+    assertThat(feed.handled).map(FeedQuery.Entry::version).containsExactly(0L, 1L, 2L, 4L);
+    assertThat(first.handledAtGap).isEqualTo(3);
+  }
+
+  @Test
   void aNewConsumerIsToldIfItemsThatWereOldAtItsStartLeave() {
     first.isPoison = entry -> true;
     feed.publish(1);
