@@ -61,6 +61,8 @@ public final class EarlierReceipt {
     search =
         ReceiptSearch.start(
             write.router.context.store(),
+            write.router.context.env.clock(),
+            write.router.context.retentionMillis(),
             stamp.id(),
             write.keys,
             found -> write.answered(judge(stamp, found, reused)));

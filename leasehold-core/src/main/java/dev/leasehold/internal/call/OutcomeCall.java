@@ -32,6 +32,8 @@ public final class OutcomeCall extends Inquiry<RequestOutcome> {
       asked =
           ReceiptSearch.start(
               router.context.store(),
+              router.context.env.clock(),
+              router.context.retentionMillis(),
               id,
               keys,
               result -> {

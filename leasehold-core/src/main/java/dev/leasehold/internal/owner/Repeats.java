@@ -14,7 +14,9 @@ import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.placement.Mover;
 import dev.leasehold.internal.protocol.Fingerprints;
+import dev.leasehold.internal.protocol.IssueTimes;
 import dev.leasehold.internal.receipt.ArchiveCache;
+import dev.leasehold.internal.receipt.Finding;
 import dev.leasehold.internal.receipt.Receipts;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Receipt;
@@ -56,7 +58,9 @@ final class Repeats {
     for (int i = 0; i < drafts.size(); i++) {
       Receipt receipt =
           drafts.get(i).ledger.find(stamp.id(), wallMillis, context.retentionMillis());
-      if (receipt != null) {
+      if (receipt != null
+          && !(IssueTimes.succeeds(receipt.id(), stamp.id())
+              && needsLookUp(drafts.get(i), stamp, wallMillis))) {
         Result result = Receipts.replay(stamp, receipt, drafts.get(i).value);
         if (isCurrent(drafts.get(i), state)) {
           replay(job, receipt, result, Objects.requireNonNull(state));
@@ -77,12 +81,17 @@ final class Repeats {
         && state.entry.isLeased(context.env.clock());
   }
 
+  private boolean needsLookUp(Draft draft, Stamp stamp, long wallMillis) {
+    return draft.ledger.needsLookup(stamp, wallMillis, context.retentionMillis())
+        || (stamp.supplied() && draft.ledger.archive().mayHavePassedOn(stamp.id()));
+  }
+
   /** Returns whether the job has gone away to look for its receipt in the archive. */
   boolean startsLookUp(
       Job job, Stamp stamp, List<Draft> drafts, @Nullable KeyState state, long wallMillis) {
     LookUps lookUps = null;
     for (int i = 0; i < drafts.size(); i++) {
-      if (drafts.get(i).ledger.needsLookup(stamp, wallMillis, context.retentionMillis())) {
+      if (needsLookUp(drafts.get(i), stamp, wallMillis)) {
         lookUps = lookUps == null ? new LookUps(job, stamp) : lookUps;
         lookUps.start(drafts.get(i));
       }
@@ -177,7 +186,8 @@ final class Repeats {
       }
       owingShards.remove(Integer.valueOf(shard));
       long wallMillis = context.env.clock().wallMillis();
-      job.archived = found.receipt();
+      Finding finding = Finding.of(stamp.id(), found, wallMillis, context.retentionMillis());
+      job.archived = finding.receipt();
       if (job.archived != null) {
         cancel();
         goOn();

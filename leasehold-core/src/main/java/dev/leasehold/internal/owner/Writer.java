@@ -25,6 +25,7 @@ import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.placement.Meetings;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.receipt.Receipts;
 import dev.leasehold.internal.timer.TimerChanges;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Intent;
@@ -377,7 +378,8 @@ final class Writer {
 
   private void record(
       Job job, List<Draft> drafts, Effect effect, @Nullable KeyState state, Result result) {
-    Stamp stamp = ((Ask.Write) job.ask()).stamp();
+    Ask.Write write = (Ask.Write) job.ask();
+    Stamp stamp = write.stamp();
     if (stamp.timer() != null || !effect.intents().isEmpty()) {
       Result refusal = timers.permit.refusalOf(effect.intents());
       if (refusal != null) {
@@ -397,8 +399,12 @@ final class Writer {
         }
       }
     }
-    Receipt receipt = stamp.receipt(effect.outcome(), effect.result().bytes());
+    Receipt receipt = stamp.receipt(effect.outcome(), Receipts.keptResult(write, effect.result()));
     long historyBytes = addToHistory(job, drafts, effect, receipt);
+    if (effect.outcome() == Receipt.Outcome.REFUSED && !effect.intents().isEmpty()) {
+      // It changes a timer alone. The value and its history stay, but the request takes effect.
+      receipt = stamp.receipt(Receipt.Outcome.APPLIED, null);
+    }
     for (int i = 0; i < drafts.size(); i++) {
       Draft draft = drafts.get(i);
       draft.value = effect.values().get(i);

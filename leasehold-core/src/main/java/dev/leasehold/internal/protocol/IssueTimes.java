@@ -22,7 +22,21 @@ public final class IssueTimes {
 
   /** Returns the earliest time that another try of this request may have carried. */
   public static long earliest(RequestId id) {
-    return id.issuedAtMillis() - (id.generated() ? 0 : COARSEST_UNIT_MILLIS - 1);
+    long slackMillis = id.generated() ? 0 : COARSEST_UNIT_MILLIS - 1;
+    return Math.max(id.issuedAtMillis(), Long.MIN_VALUE + slackMillis) - slackMillis;
+  }
+
+  /** Returns the earliest issue time of a receipt that would keep this request from running. */
+  public static long bindsFrom(RequestId id, long wallMillis, long retentionMillis) {
+    if (id.generated()) {
+      return id.issuedAtMillis();
+    }
+    return Math.min(earliest(id), nowFor(id, wallMillis) - retentionMillis + 1);
+  }
+
+  /** Whether an id was issued after another of its name, and is no try of the same request. */
+  public static boolean succeeds(RequestId later, RequestId earlier) {
+    return later.issuedAtMillis() > earlier.issuedAtMillis() && !match(later, earlier);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.receipt;
 
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.protocol.IssueTimes;
 import dev.leasehold.store.Receipt;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -55,8 +56,17 @@ public final class ArchiveCache {
     }
     RequestId namesake = names.get(id.name());
     return namesake != null && namesake.issuedAtMillis() >= fromMillis
-        ? receipts.get(namesake)
+        ? receipts.getOrDefault(id, receipts.get(namesake))
         : null;
+  }
+
+  /**
+   * Whether a later request has the id's name, and only the store can say whether the id is so old
+   * that its name was free.
+   */
+  public boolean mayHavePassedOn(RequestId id) {
+    RequestId namesake = id.generated() ? null : names.get(id.name());
+    return namesake != null && IssueTimes.succeeds(namesake, id) && !knownAbsent(id);
   }
 
   /** Keeps only the ids and outcomes, as the store will. */

@@ -2,6 +2,7 @@ package dev.leasehold.internal.receipt;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestOutcome;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Call;
@@ -25,13 +26,23 @@ public final class ReceiptSearch implements Call {
       RequestOutcome outcome, @Nullable Receipt receipt, Value present, long waitNanos) {}
 
   private final Store store;
+  private final Clock clock;
+  private final long retentionMillis;
   private final RequestId id;
   private final Consumer<Found> listener;
   private final List<Call> calls = new ArrayList<>();
   private int keysLeft;
   private boolean pastHorizon;
 
-  private ReceiptSearch(Store store, RequestId id, int keys, Consumer<Found> listener) {
+  private ReceiptSearch(
+      Store store,
+      Clock clock,
+      long retentionMillis,
+      RequestId id,
+      int keys,
+      Consumer<Found> listener) {
+    this.clock = clock;
+    this.retentionMillis = retentionMillis;
     this.store = store;
     this.id = id;
     this.listener = listener;
@@ -39,8 +50,15 @@ public final class ReceiptSearch implements Call {
   }
 
   /** Looks on all keys, since a transaction under one of the library's ids marks only one. */
-  public static Call start(Store store, RequestId id, List<Key> keys, Consumer<Found> listener) {
-    ReceiptSearch search = new ReceiptSearch(store, id, keys.size(), listener);
+  public static Call start(
+      Store store,
+      Clock clock,
+      long retentionMillis,
+      RequestId id,
+      List<Key> keys,
+      Consumer<Found> listener) {
+    ReceiptSearch search =
+        new ReceiptSearch(store, clock, retentionMillis, id, keys.size(), listener);
     keys.forEach(search::lookInRow);
     return search;
   }
@@ -61,13 +79,14 @@ public final class ReceiptSearch implements Call {
   }
 
   private void lookedInArchive(Key key, Store.Lookup lookup) {
-    Receipt receipt = lookup.receipt();
+    Finding finding = Finding.of(id, lookup, clock.wallMillis(), retentionMillis);
+    Receipt receipt = finding.receipt();
     if (receipt != null) {
       // Its commit may be newer than the row that was read, and only a read tells how new.
       calls.add(store.read(key, reading -> found(receipt, reading)));
       return;
     }
-    pastHorizon |= Receipts.mayBeForgotten(id, lookup);
+    pastHorizon |= finding.mayBeForgotten();
     if (--keysLeft == 0) {
       RequestOutcome none = pastHorizon ? RequestOutcome.UNKNOWN : RequestOutcome.NOT_SO_FAR;
       listener.accept(new Found(none, null, Value.ABSENT, 0));

@@ -1,7 +1,10 @@
 package dev.leasehold.internal.receipt;
 
+import dev.leasehold.History;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestOutcome;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Fingerprints;
@@ -54,18 +57,25 @@ public final class Receipts {
         : new Result.ResultGone(kept);
   }
 
+  /**
+   * Returns a write's result as its receipt keeps it. The stores and all releases take {@link
+   * Receipt#mismatch} for a write that changed nothing. If a user's code has returned those very
+   * bytes, they get the header of a time to live, which every reader of a result strips.
+   */
+  public static byte @Nullable [] keptResult(Ask.Write write, Value result) {
+    if (!Arrays.equals(result.bytes(), Puts.NO.bytes())) {
+      return result.bytes();
+    }
+    History.Kind kind = write.cause().kind();
+    boolean isUsers = kind == History.Kind.UPDATE || kind == History.Kind.PROCEDURE;
+    return (isUsers ? result.expiringAt(ExpiryHeader.NEVER - 1) : result).bytes();
+  }
+
   /** Whether a request for which the look-up found nothing is too old to be run. */
   public static boolean isTooLate(
       Stamp stamp, Store.Lookup lookup, long wallMillis, long retentionMillis) {
-    return mayBeForgotten(stamp.id(), lookup)
+    return Finding.of(stamp.id(), lookup, wallMillis, retentionMillis).mayBeForgotten()
         || isPastRetention(stamp, wallMillis, retentionMillis);
-  }
-
-  /**
-   * Whether the store may have dropped the request's receipt, so that finding none proves nothing.
-   */
-  public static boolean mayBeForgotten(RequestId id, Store.Lookup lookup) {
-    return IssueTimes.earliest(id) <= lookup.horizonMillis();
   }
 
   /** The store's horizon lags after an outage, so the owner's clock can also rule a retry out. */

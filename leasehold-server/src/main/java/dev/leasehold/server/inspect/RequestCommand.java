@@ -7,6 +7,7 @@ import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.protocol.RecordedIds;
+import dev.leasehold.internal.receipt.Finding;
 import dev.leasehold.internal.receipt.Receipts;
 import dev.leasehold.internal.value.RefusalText;
 import dev.leasehold.internal.value.Value;
@@ -121,8 +122,10 @@ public final class RequestCommand extends InspectCommand {
       return Verdict.of(key, inRow);
     }
     Store.Lookup lookup = inquiry.findReceipt(key, id);
-    if (lookup.receipt() != null) {
-      return Verdict.of(key, lookup.receipt());
+    long retentionMillis = inquiry.cluster.receiptRetention().toMillis();
+    Finding finding = Finding.of(id, lookup, System.currentTimeMillis(), retentionMillis);
+    if (finding.receipt() != null) {
+      return Verdict.of(key, finding.receipt());
     }
     if (RecordedIds.isApplied(id)) {
       return new Verdict(
@@ -132,13 +135,13 @@ public final class RequestCommand extends InspectCommand {
           "It happened, once: this id comes from a record of its write. Its result is not kept.",
           null);
     }
-    if (Receipts.mayBeForgotten(id, lookup)) {
+    if (finding.mayBeForgotten()) {
       return new Verdict(
           key,
           id,
           UNKNOWN,
           "It may have happened: receipts of requests issued up to "
-              + Instant.ofEpochMilli(lookup.horizonMillis())
+              + Instant.ofEpochMilli(Math.max(lookup.horizonMillis(), id.issuedAtMillis()))
               + " are no longer kept.",
           null);
     }
