@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
@@ -280,5 +281,35 @@ class RequestIdTest extends ClusterTest {
     }
     assertThatThrownBy(() -> RequestId.parse("order-17"))
         .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void aCodecThatCannotEncodeForAMomentUsesUpNoId() {
+    AtomicBoolean broken = new AtomicBoolean();
+    Codec<String[]> sealed =
+        new Codec<>() {
+          @Override
+          public byte[] encode(String[] value) {
+            if (broken.get()) {
+              throw new IllegalStateException("the cipher's key is not loaded");
+            }
+            return Codecs.string().encode(value[0]);
+          }
+
+          @Override
+          public String[] decode(byte[] bytes) {
+            return new String[] {Codecs.string().decode(bytes)};
+          }
+        };
+    Table<String[]> bags = a.leasehold().table("sealed", sealed);
+    bags.put("old", new String[] {"axe"});
+
+    for (String key : List.of("new", "old")) {
+      broken.set(true);
+      assertThatThrownBy(() -> bags.update(key, bag -> new String[] {"sword"}, order))
+          .hasMessageContaining("is not loaded");
+      broken.set(false);
+      assertThat(bags.update(key, bag -> new String[] {"sword"}, order)).containsExactly("sword");
+    }
   }
 }

@@ -126,7 +126,9 @@ final class ExcusedState<V> {
     if (!inOrder && codec instanceof JsonCodec<V> json) {
       return JsonForms.withSortedContents(json, Objects.requireNonNull(value));
     }
-    return codec instanceof Schema<V> schema ? schema.write(value) : codec.encode(value);
+    return codec instanceof Schema<V> schema
+        ? schema.write(value)
+        : Value.encodeBytes(codec, value);
   }
 
   private V decode(byte[] bytes) {

@@ -88,7 +88,7 @@ public final class Sameness {
       if (!inOrder || Comparison.difference(value, read, excused::keptIn) != null) {
         return change;
       }
-      V again = Value.of(codec.encode(read)).decodeWhole(codec);
+      V again = Value.of(Value.encodeBytes(codec, read)).decodeWhole(codec);
       if (Comparison.differenceOrOrder(read, again, keptBy(codec)) == null) {
         return change;
       }

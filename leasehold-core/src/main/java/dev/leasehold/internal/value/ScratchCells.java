@@ -361,7 +361,7 @@ public final class ScratchCells implements Cells {
      */
     private Value snapshot(V value) {
       try {
-        return Value.of(codec.encode(value));
+        return Value.of(Value.encodeBytes(codec, value));
       } catch (CodecException readOnlyInThisBuild) {
         return Value.ABSENT;
       }

@@ -76,7 +76,7 @@ public final class Value {
     // Readers share the copy, so the bytes are made from it: another thread may be changing the
     // value.
     V copy = codec instanceof JsonCodec<V> json ? json.readBack(value) : null;
-    Value encoded = sized(codec.encode(copy == null ? value : copy));
+    Value encoded = sized(encodeBytes(codec, copy == null ? value : copy));
     if (copy == null) {
       encoded.requireReadsBack(codec, value);
       return encoded;
@@ -85,6 +85,17 @@ public final class Value {
     encoded.checked = true;
     encoded.share(codec, copy);
     return encoded;
+  }
+
+  /** Whatever a codec throws is its failure, and not that of the function whose value it is. */
+  static <V> byte[] encodeBytes(Codec<V> codec, V value) {
+    try {
+      return codec.encode(value);
+    } catch (CodecException e) {
+      throw e;
+    } catch (Exception e) {
+      throw new CodecException("A value cannot be encoded: " + e, e);
+    }
   }
 
   private <V> void requireReadsBack(Codec<V> codec, V value) {
@@ -332,8 +343,8 @@ public final class Value {
     if (value == null) {
       return null;
     }
-    byte[] again = codec.encode(value);
-    if (Arrays.equals(again, bytes) || Arrays.equals(again, codec.encode(value))) {
+    byte[] again = encodeBytes(codec, value);
+    if (Arrays.equals(again, bytes) || Arrays.equals(again, encodeBytes(codec, value))) {
       return null;
     }
     // Earlier releases sum this too, so it has no more fields than theirs.
