@@ -24,10 +24,7 @@ class SupportController {
 
   SupportController(Leasehold leasehold) {
     history = leasehold.table("player", Codecs.json(Player.class)).history();
-    // An operator may have chosen a longer time since, and a shorter one would drop records.
-    if (history.keptFor().isEmpty()) {
-      history.keepFor(Duration.ofDays(30));
-    }
+    history.keepFor(Duration.ofDays(30));
   }
 
   /** The newest comes first. To follow the item, ask again for the player that it names. */

@@ -16,11 +16,18 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Feed<T> {
   /**
-   * Has the whole cluster keep this feed's items for so long. That turns a table's changes on:
-   * every write that starts after this returns is in them. Events are always on, for 7 days unless
-   * this says otherwise. It has the conditions and failures of {@link History#keepFor}.
+   * Has the whole cluster keep this feed's items for at least so long. That turns a table's changes
+   * on: every write that starts after this returns is in them. Events are always on, for 7 days
+   * until the topic's first call of this, which may also name a shorter time. It has the conditions
+   * and failures of {@link History#keepFor}.
    */
   void keepFor(Duration time);
+
+  /**
+   * Lowers the time for which items are kept, and drops the older ones for good, as {@link
+   * History#shortenTo} does.
+   */
+  void shortenTo(Duration time);
 
   /**
    * Turns a table's changes off, and drops them for good.

@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 public interface History<V> {
   /**
-   * Has the whole cluster keep this table's history for so long. Every write that starts after this
-   * returns is recorded, whichever process makes it. It changes nothing if that is the setting
-   * already. A shorter time than before drops the older records for good. From then on the cluster
-   * admits no member of a release before 0.9.0.
+   * Has the whole cluster keep this table's history for at least so long. Every write that starts
+   * after this returns is recorded, whichever process makes it. A longer time that is set already
+   * stays, with a warning in the log, so any build may call this at its start. From then on the
+   * cluster admits no member of a release before 0.9.0.
    *
    * @throws IllegalArgumentException unless the time is from 1 second to 100 years
    * @throws IllegalStateException if a member runs a release that cannot record its writes
@@ -27,6 +27,12 @@ public interface History<V> {
    * @throws NotAppliedException if not all of the store has confirmed it in time; call again
    */
   void keepFor(Duration time);
+
+  /**
+   * Lowers the time for which this table's history is kept, and drops the older records for good.
+   * It changes nothing if none is kept for longer. It has the failures of {@link #keepFor}.
+   */
+  void shortenTo(Duration time);
 
   /**
    * Stops keeping this table's history, and drops all of it for good.

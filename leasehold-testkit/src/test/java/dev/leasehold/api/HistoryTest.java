@@ -11,6 +11,7 @@ import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.Cell;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
+import dev.leasehold.Feed;
 import dev.leasehold.History;
 import dev.leasehold.History.ArgumentStatus;
 import dev.leasehold.History.Entry;
@@ -21,6 +22,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.RequestOutcome;
 import dev.leasehold.Table;
 import dev.leasehold.TableKey;
+import dev.leasehold.Topic;
 import dev.leasehold.Transaction;
 import dev.leasehold.Transfer;
 import dev.leasehold.api.Game.Inventory;
@@ -31,6 +33,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -450,6 +453,31 @@ class HistoryTest extends ClusterTest {
     cluster.advanceTime(Duration.ofHours(3));
     history.keepFor(MONTH);
     assertThat(history.list("ada", null, 1).since()).isAfter(start.plus(Duration.ofHours(1)));
+  }
+
+  @Test
+  void anOldBuildsShorterTimeChangesNoSetting() {
+    Duration hour = Duration.ofHours(1);
+    Feed<?> changes = a.banks().changes();
+    Feed<?> events = a.leasehold().events(new Topic<>("sales", Codecs.string()));
+    history.shortenTo(hour);
+    events.keepFor(hour);
+    assertThat(history.keptFor()).isEmpty();
+    assertThat(events.keptFor()).contains(hour);
+
+    for (Duration time : List.of(hour, MONTH, hour)) {
+      history.keepFor(time);
+      changes.keepFor(time);
+      events.keepFor(time);
+    }
+    assertThat(List.of(history.keptFor(), changes.keptFor(), events.keptFor()))
+        .containsOnly(Optional.of(MONTH));
+
+    history.shortenTo(hour);
+    changes.shortenTo(hour);
+    events.shortenTo(hour);
+    assertThat(List.of(history.keptFor(), changes.keptFor(), events.keptFor()))
+        .containsOnly(Optional.of(hour));
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.call.HistoryCall;
 import dev.leasehold.internal.call.HistoryPermitCall;
 import dev.leasehold.internal.history.Settings;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistorySetting;
@@ -16,9 +17,13 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
 
 /** Reads and changes for how long the cluster keeps a table's history, or a feed. */
 final class Retention {
+  private static final Logger LOG = Logs.of(Retention.class);
+
   private final Gate gate;
   private final String name;
   private final String subject;
@@ -37,10 +42,28 @@ final class Retention {
 
   void keepFor(Duration time) {
     long keepMillis = Settings.keepMillis(time);
+    long keptMillis = keep(present -> Math.max(keepMillis, Settings.chosenMillis(present)));
+    if (keptMillis > keepMillis) {
+      LOG.warn(
+          "The cluster goes on keeping {} for {}, not {}. Only shortenTo sets a shorter time",
+          subject,
+          Duration.ofMillis(keptMillis),
+          time);
+    }
+  }
+
+  void shortenTo(Duration time) {
+    long keepMillis = Settings.keepMillis(time);
+    if (setting().keepMillis() > keepMillis) {
+      keep(present -> Math.min(keepMillis, present.keepMillis()));
+    }
+  }
+
+  private long keep(ToLongFunction<HistorySetting> keepMillis) {
     // This comes first, so that a store which cannot keep history shuts no member out.
     requireWholeStoreRecords();
     requireEveryMemberRecords();
-    change(keepMillis);
+    return change(keepMillis);
   }
 
   /** This setting changes nothing, but only a store that could keep another one answers it. */
@@ -73,15 +96,17 @@ final class Retention {
   }
 
   void discard() {
-    change(0);
+    change(present -> 0);
   }
 
-  private void change(long keepMillis) {
+  /** Sets the time that is wanted in place of the present setting, and returns it. */
+  private long change(ToLongFunction<HistorySetting> keepMillis) {
     HistorySetting present = setting();
     while (true) {
-      HistorySetting next = Settings.next(present, keepMillis, gate.clock.historyMillis());
+      HistorySetting next =
+          Settings.next(present, keepMillis.applyAsLong(present), gate.clock.historyMillis());
       if (next.equals(present)) {
-        return;
+        return present.keepMillis();
       }
       HistorySetting newest = set(next);
       // Another caller's setting may have reached only a part of the store.

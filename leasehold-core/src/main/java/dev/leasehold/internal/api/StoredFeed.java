@@ -51,10 +51,15 @@ public final class StoredFeed<T> implements Feed<T> {
   }
 
   @Override
+  public void shortenTo(Duration time) {
+    retention.shortenTo(time);
+  }
+
+  @Override
   public void discard() {
     if (Feeds.tableOf(name) == null) {
       throw new UnsupportedOperationException(
-          "Events cannot be turned off. To drop old ones, keep them for a shorter time");
+          "Events cannot be turned off. To drop old ones, call shortenTo");
     }
     retention.discard();
   }

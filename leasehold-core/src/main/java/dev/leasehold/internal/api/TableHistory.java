@@ -37,6 +37,11 @@ public final class TableHistory<V> implements History<V> {
   }
 
   @Override
+  public void shortenTo(Duration time) {
+    retention.shortenTo(time);
+  }
+
+  @Override
   public void discard() {
     retention.discard();
   }

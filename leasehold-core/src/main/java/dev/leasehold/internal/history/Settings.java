@@ -17,6 +17,11 @@ public final class Settings {
     return time.toMillis();
   }
 
+  /** Returns the time that somebody has set, or 0. A topic's default is nobody's choice. */
+  public static long chosenMillis(HistorySetting setting) {
+    return setting.revision() == 0 ? 0 : setting.keepMillis();
+  }
+
   /**
    * Returns the setting to give the store next, or the present one if nothing is left to do.
    *
@@ -25,9 +30,11 @@ public final class Settings {
    */
   public static HistorySetting next(HistorySetting present, long keepMillis, long nowMillis) {
     String table = present.table();
+    // It rises by the time that is added, so that of callers who race, the longest time wins.
+    long revision = present.revision() + 1 + Math.max(0, keepMillis - chosenMillis(present));
     if (present.isOn() != (keepMillis > 0)) {
       return new HistorySetting(
-          table, present.revision() + 1, present.era() + 1, keepMillis, HistorySetting.NOT_YET);
+          table, revision, present.era() + 1, keepMillis, HistorySetting.NOT_YET);
     }
     boolean begins = present.isOn() && present.sinceMillis() == HistorySetting.NOT_YET;
     if (!begins && present.keepMillis() == keepMillis) {
@@ -36,7 +43,6 @@ public final class Settings {
     // A longer time brings back nothing that the shorter one has let go.
     long sinceMillis =
         begins ? nowMillis : Math.max(present.sinceMillis(), nowMillis - present.keepMillis());
-    return new HistorySetting(
-        table, present.revision() + 1, present.era(), keepMillis, sinceMillis);
+    return new HistorySetting(table, revision, present.era(), keepMillis, sinceMillis);
   }
 }

@@ -25,6 +25,11 @@ public final class KeepChangesCommand extends KeepCommand {
   }
 
   @Override
+  void shortenTo(Table<byte[]> table, Duration wanted) {
+    table.changes().shortenTo(wanted);
+  }
+
+  @Override
   void discard(Table<byte[]> table) {
     table.changes().discard();
   }

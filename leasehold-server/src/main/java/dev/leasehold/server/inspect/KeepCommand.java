@@ -34,6 +34,8 @@ abstract class KeepCommand extends MemberCommand {
 
   abstract void keepFor(Table<byte[]> table, Duration wanted);
 
+  abstract void shortenTo(Table<byte[]> table, Duration wanted);
+
   abstract void discard(Table<byte[]> table);
 
   record Kept(String table, String keeps, @Nullable Long keptMillis) implements Report {
@@ -81,6 +83,8 @@ abstract class KeepCommand extends MemberCommand {
     try {
       if (wanted == null) {
         discard(table);
+      } else if (kept != null && wanted.compareTo(kept) < 0) {
+        shortenTo(table, wanted);
       } else {
         keepFor(table, wanted);
       }

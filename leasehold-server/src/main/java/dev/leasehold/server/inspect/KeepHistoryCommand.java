@@ -25,6 +25,11 @@ public final class KeepHistoryCommand extends KeepCommand {
   }
 
   @Override
+  void shortenTo(Table<byte[]> table, Duration wanted) {
+    table.history().shortenTo(wanted);
+  }
+
+  @Override
   void discard(Table<byte[]> table) {
     table.history().discard();
   }
