@@ -23,7 +23,7 @@ A replica that was left out refuses votes and drops answers of the new history. 
 
 ## Still open
 
-- The orders leave together, and each raises a term on disk. If the command dies between them, a second run sees two histories and refuses, though the later is empty. Nothing is overwritten.
+- The orders leave together, and each raises a term on disk. If the command died between them, a second run saw two histories and refused. [It now looks at their entries](bugs/trust-disk-second-run.md).
 - When the list of replicas changes, old servers that were cut off and are still running could form a majority of the old list. The command refuses if it can reach one.
 - The lease group cannot be asked about members while it has no leader, so its own order was given without that check. [It now hears them](bugs/trust-disk-on-leases.md).
 - With an old cluster file, silent replicas that the file lacks may be a majority of the real group. The rescue through `replace` looks just the same from the survivor, so a refusal would end that too. [The operator must now name them](bugs/trust-disk-old-file.md).

@@ -99,21 +99,19 @@ final class LossOrder {
       say("%s has a leader, and needs no override.".formatted(group.name()));
       return false;
     }
-    Optional<Registration> registered = led ? Optional.empty() : registry.find(group);
-    List<Address> dropped = led ? List.of() : dropped(answers, registered);
-    if (!led) {
-      requireAbleToGoOn(answers);
-      requireGone(dropped);
-      requireUpgraded(answers);
-      requireRecord(registered);
-    }
+    Optional<Registration> registered = registry.find(group);
+    List<Address> dropped = dropped(answers, registered);
+    requireAbleToGoOn(answers);
+    requireGone(dropped);
+    requireUpgraded(answers);
+    requireRecord(registered);
     say(
         "%s: %s. Stop every member first. A lost transaction that spanned shards keeps its part on the others."
             .formatted(group.name(), led ? missedMove() : loss(answers)));
     if (!dropped.isEmpty()) {
       say("%s will be dropped from it, and must never run again.".formatted(dropped));
     }
-    if (!led && registered.isEmpty()) {
+    if (registered.isEmpty()) {
       say(
           "The coordinator is new, so only the shards' disks have the settings of history and feeds. If none of them is whole, run keep-history, keep-changes and each topic's keepFor again before any member writes.");
     }
@@ -126,20 +124,16 @@ final class LossOrder {
     long term = client.nextHistory(registered.map(Registration::term).orElse(0L), now);
     if (isLed(now) != led
         || !absent(now).equals(absent(answers))
-        || (!led && !registry.trust(group, registered, term))) {
+        || !registry.trust(group, registered, term)) {
       say("%s has changed meanwhile.".formatted(group.name()));
       return give(true);
     }
-    if (led) {
-      client.acceptMissedMove(addresses(now));
-    } else {
-      client.beginHistory(term, group.replicas(), addresses(now));
-    }
+    client.beginHistory(term, group.replicas(), addresses(now));
     say("Waiting for %s to serve. If this lasts, see its servers' logs.".formatted(group.name()));
     if (!await(LIMIT, () -> serves(addresses(now)))) {
       throw new IOException(group.name() + " still does not serve. See its servers' logs");
     }
-    if (!led && !absent(now).isEmpty()) {
+    if (!absent(now).isEmpty()) {
       say(
           "The group goes on without %s, and refuses their folders. Keep each elsewhere, since it may hold lost writes, and start its server empty."
               .formatted(absent(now)));
@@ -161,7 +155,9 @@ final class LossOrder {
     if (!addresses(answers).contains(named)) {
       throw new IOException(named + " does not answer");
     }
-    if (LostData.hasTwoHistories(answers)) {
+    // An order that reached only some has begun a history with no entry, which can be passed over.
+    if (LostData.hasTwoHistories(answers)
+        && LostData.hasTwoHistories(client.lastEntries(addresses(answers)))) {
       throw new IOException(
           "The replicas of %s hold different histories, which no override can join. Move away the folders of the one that you give up, and start those servers empty"
               .formatted(group.name()));

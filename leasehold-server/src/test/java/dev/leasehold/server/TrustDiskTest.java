@@ -2,6 +2,7 @@ package dev.leasehold.server;
 
 import static dev.leasehold.server.inspect.TestCluster.until;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
@@ -87,14 +88,33 @@ class TrustDiskTest {
     start(a);
     assertThat(run("status")).isEqualTo(3);
     assertThat(output).contains("different histories");
+    assertThat(servers.get(a).ready()).isNotDone();
+    stop(b);
+    assertThat(trust(a)).isOne();
+    assertThat(output).contains("no override can join");
 
     // The operator goes back to the folder that was left out.
-    stop(b, c);
+    stop(c);
     Folders.delete(data(b));
     Folders.delete(data(c));
     start(b, c);
     assertThat(trust(a)).as(() -> output).isZero();
     assertThat(get()).isEqualTo("new");
+  }
+
+  @Test
+  void anOrderThatReachedOnlyOneReplicaIsGivenAgain() throws IOException {
+    stop(a, b);
+    try (ReplicaClient client = cluster.client()) {
+      long term = client.nextHistory(0, ListedServers.require(client, cluster.groupsOf(c).get(0)));
+      assertThatThrownBy(() -> client.beginHistory(term, shard, List.of(b, c)))
+          .hasMessageContaining("Run this command again");
+      until(() -> client.status(c).filter(status -> status.term() >= term).isPresent());
+    }
+    start(b);
+
+    assertThat(trust(b)).as(() -> output).isZero();
+    assertThat(get()).isEqualTo("old");
   }
 
   @Test

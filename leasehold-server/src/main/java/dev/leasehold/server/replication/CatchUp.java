@@ -25,7 +25,8 @@ final class CatchUp {
   static final String OTHER_HISTORY =
       "its data and its peers' are of different histories, since the group has begun again"
           + " without some of these folders. Each may hold writes that the other lacks, and"
-          + " neither will be overwritten. Move away the folders of the history that you give"
+          + " neither will be overwritten. If trust-disk was interrupted, run it again."
+          + " Otherwise move away the folders of the history that you give"
           + " up, and start those servers empty";
 
   private final Env env;

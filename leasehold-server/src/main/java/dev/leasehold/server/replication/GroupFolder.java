@@ -1,5 +1,6 @@
 package dev.leasehold.server.replication;
 
+import com.alipay.sofa.jraft.entity.LogEntry;
 import dev.leasehold.server.disk.DiskFiles;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.log.FileLog;
@@ -55,6 +56,12 @@ final class GroupFolder implements ReplicaDisk {
   @Override
   public long lastIndex() {
     return log.getLastLogIndex();
+  }
+
+  @Override
+  public long lastEntryTerm() {
+    LogEntry last = log.getEntry(lastIndex());
+    return last == null ? 0 : last.getId().getTerm();
   }
 
   @Override

@@ -195,7 +195,7 @@ final class Reception implements Actor {
 
   private void obey(ReplicaOrder order, Runnable answer) {
     switch (order.kind()) {
-      case STATUS -> answer.run();
+      case STATUS, LAST_ENTRY -> answer.run();
       case TRUST_DISK -> {
         if (host.hasCaughtUp()) {
           memory.acceptLoss();
@@ -213,6 +213,9 @@ final class Reception implements Actor {
   }
 
   private ReplicaStatus answerTo(ReplicaOrder order) {
+    if (order.kind() == ReplicaOrder.Kind.LAST_ENTRY) {
+      return host.statusAtLastEntry();
+    }
     return order.kind() == ReplicaOrder.Kind.STATUS && !order.replicas().isEmpty()
         ? host.statusForOutgoing(order.replicas())
         : host.status();

@@ -58,6 +58,11 @@ public final class ReplicaClient implements AutoCloseable {
     return ask(replicas, new ReplicaOrder(ReplicaOrder.Kind.STATUS, outgoing), ANSWER);
   }
 
+  /** Returns the status of each of these replicas, with the term of its last entry. */
+  public List<ReplicaStatus> lastEntries(List<Address> replicas) throws IOException {
+    return order(replicas, new ReplicaOrder(ReplicaOrder.Kind.LAST_ENTRY, List.of()));
+  }
+
   /** Returns the replica that leads in the highest term, if any says that it leads. */
   public Optional<Address> leader(List<Address> group) {
     return statuses(group).stream()
@@ -115,18 +120,15 @@ public final class ReplicaClient implements AutoCloseable {
     return node.await(level, ORDER) && level.join().has(least);
   }
 
-  /** Lets the replicas of a shard that has missed a move give up the keys that are elsewhere. */
-  public void acceptMissedMove(List<Address> replicas) throws IOException {
-    order(replicas, new ReplicaOrder(ReplicaOrder.Kind.TRUST_DISK, List.of()));
-  }
-
   /** Sends them all the order before it waits for any. */
-  private void order(List<Address> replicas, Message order) throws IOException {
+  private List<ReplicaStatus> order(List<Address> replicas, Message order) throws IOException {
     List<Address> silent = new ArrayList<>(replicas);
-    ask(replicas, order, ORDER).forEach(answer -> silent.remove(answer.replica()));
+    List<ReplicaStatus> answers = ask(replicas, order, ORDER);
+    answers.forEach(answer -> silent.remove(answer.replica()));
     if (!silent.isEmpty()) {
       throw new IOException(silent.get(0) + " did not answer the order. Run this command again");
     }
+    return answers;
   }
 
   /** See {@link CommandNode#poll}. */

@@ -4,4 +4,7 @@ package dev.leasehold.server.replication;
 interface ReplicaDisk extends RestartRule.Disk {
   /** While votes are withheld none is stored, so the replica casts none, even for itself. */
   void withholdVotes(boolean withheld);
+
+  /** Returns the term of the last entry, or 0 if there is none outside a snapshot. */
+  long lastEntryTerm();
 }

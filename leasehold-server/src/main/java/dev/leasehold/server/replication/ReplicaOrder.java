@@ -1,6 +1,7 @@
 package dev.leasehold.server.replication;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -23,9 +24,21 @@ public record ReplicaOrder(Kind kind, List<Address> replicas) implements Message
   /** What is ordered. */
   public enum Kind {
     STATUS,
-    /** Lets a shard that has missed a move give up keys. See also {@link BeginHistory}. */
+    /**
+     * Lets a shard that has missed a move give up keys. Commands from 0.10.0 send {@link
+     * BeginHistory}.
+     */
     TRUST_DISK,
     /** Only the leader answers, and only once the change is committed. */
-    SET_REPLICAS
+    SET_REPLICAS,
+    /**
+     * Asks for the status with the term of the last entry, since an order may have raised its own.
+     */
+    LAST_ENTRY
+  }
+
+  @Override
+  public Message at(Level level) {
+    return kind == Kind.LAST_ENTRY && !level.has(Level.V0_10) ? STATUS : this;
   }
 }

@@ -278,19 +278,25 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
             .skip(1)
             .filter(older -> !Collections.disjoint(older, outgoing))
             .findAny()
-            .orElse(replicas));
+            .orElse(replicas),
+        disk.term());
   }
 
   ReplicaStatus status() {
-    return statusWith(replicas);
+    return statusWith(replicas, disk.term());
   }
 
-  private ReplicaStatus statusWith(List<Address> list) {
+  ReplicaStatus statusAtLastEntry() {
+    long logged = disk.lastEntryTerm();
+    return statusWith(replicas, logged == 0 && disk.lastIndex() > 0 ? disk.term() : logged);
+  }
+
+  private ReplicaStatus statusWith(List<Address> list, long storedTerm) {
     ReplicaStatus.State state =
         !serves() || (leading == null && role().isPreparing())
             ? ReplicaStatus.State.CATCHING_UP
             : leading == null ? ReplicaStatus.State.FOLLOWER : ReplicaStatus.State.LEADER;
-    long term = disk.isRefilling() ? 0 : disk.term();
+    long term = disk.isRefilling() ? 0 : storedTerm;
     return new ReplicaStatus(settings.group(), settings.self(), state, term, appliedIndex, list);
   }
 

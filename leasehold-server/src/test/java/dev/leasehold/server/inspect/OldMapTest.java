@@ -121,6 +121,8 @@ class OldMapTest {
     assertThat(cluster.run("get", "gold/" + moved.get(0)).err()).contains("did not answer");
     assertThat(cluster.run("trust-disk", "--server=" + first, "--accept-loss").status()).isZero();
     assertOnlyTheFirstShardsKeysWereLost(1L);
+    assertThat(cluster.run("get", "gold/" + kept.get(1), "--json").out())
+        .containsPattern("\"version\" ?: ?\\d{16}");
   }
 
   @Test

@@ -149,6 +149,11 @@ public final class SimulatedReplica<T> {
     }
 
     @Override
+    public long lastEntryTerm() {
+      return stored.lastId().getTerm();
+    }
+
+    @Override
     public boolean isRefilling() {
       return stored.isRefilling();
     }

@@ -54,7 +54,7 @@ public final class RaftDisk {
     return index == 0 || index > lastIndex() ? 0 : get(index).term;
   }
 
-  LogId lastId() {
+  public LogId lastId() {
     return new LogId(lastIndex(), termAt(lastIndex()));
   }
 }
