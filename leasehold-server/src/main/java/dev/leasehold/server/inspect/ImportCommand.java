@@ -8,6 +8,7 @@ import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.api.LocalTables;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.server.inspect.ImportLane.Line;
 import dev.leasehold.server.inspect.ImportLane.Mark;
 import java.io.IOException;
@@ -15,11 +16,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -64,6 +65,7 @@ public final class ImportCommand extends MemberCommand {
   String name = "";
 
   private FieldCheck fields;
+  private Table<byte[]> target;
 
   /**
    * What this run and the earlier ones have done together, or would have after a dry run.
@@ -126,7 +128,7 @@ public final class ImportCommand extends MemberCommand {
     }
   }
 
-  private record Counts(long good, long bad, long fed) {}
+  private record Counts(long good, long bad, long fed, long lastLine) {}
 
   @Override
   Report ask(Inquiry inquiry) throws IOException, InterruptedException {
@@ -180,28 +182,30 @@ public final class ImportCommand extends MemberCommand {
             .parallel()
             .mapToObj(i -> new ImportLane(members.get(i % members.size()), table, id, i))
             .toList();
+    target = members.get(0).table(table, Codecs.bytes());
     long earlier = done(lanes);
     if (earlier > 0) {
       say("An earlier run has done " + earlier + " lines.");
     } else {
-      warnIfNew(members.get(0).table(table, Codecs.bytes()));
+      warnIfNew(target);
     }
 
-    // A changed file would count as a new import. So while one is unfinished, a key that is named
-    // after its path holds its name and its digest.
     Table<byte[]> marks = members.get(0).table(ImportLane.TABLE, Codecs.bytes());
-    String unfinished =
-        table + "/" + ImportFile.digestOf(file.toAbsolutePath().normalize().toString());
-    requireSameFile(patiently(() -> marks.get(unfinished)), source);
+    ImportGuard guard = new ImportGuard(marks, table, file, name, identity(source));
+    guard.requireSameFile();
     if (dryRun) {
       return tryOut(source, lanes, earlier);
     }
-    byte[] begun = identity(source).getBytes(StandardCharsets.UTF_8);
     Counts counts;
-    try (ImportPump pump = new ImportPump(lanes, (lane, lines) -> lane.write(lines, ifAbsent))) {
-      counts = feed(source, lanes, pump, () -> marks.put(unfinished, begun));
+    try (ImportPump pump =
+        new ImportPump(lanes, (lane, lines) -> lane.write(lines, keepsValues()))) {
+      counts = feed(source, lanes, pump, guard::begin);
     }
-    marks.delete(unfinished);
+    if (counts.bad > 0) {
+      // A deploy or a later release may make a bad line good.
+      lanes.parallelStream().forEach(lane -> patiently(() -> lane.passTo(counts.lastLine)));
+    }
+    guard.end();
     return new Imported(
         sum(lanes, Mark::written),
         sum(lanes, Mark::kept),
@@ -216,15 +220,19 @@ public final class ImportCommand extends MemberCommand {
     return name + "\n" + source.digest;
   }
 
-  private void requireSameFile(byte @Nullable [] unfinished, ImportFile source) throws IOException {
-    String begun = unfinished == null ? "" : new String(unfinished, StandardCharsets.UTF_8);
-    if (begun.startsWith(name + "\n") && !begun.equals(identity(source))) {
-      throw new IOException(
-          "An import from "
-              + file
-              + " into this table is unfinished, and the file has changed since. Put it back as it"
-              + " was to go on, or give a new --name to write all of its lines");
-    }
+  private boolean isOfEntries() {
+    return target.name().equals(SchemaEntry.TABLE);
+  }
+
+  /** An entry says what its table's stored values mean, so it is never replaced. */
+  private boolean keepsValues() {
+    return ifAbsent || isOfEntries();
+  }
+
+  /** The values that go with a different entry may mean something else to the builds here. */
+  private boolean isRivalEntry(JsonLines.Line line) {
+    byte[] present = isOfEntries() && !ifAbsent ? patiently(() -> target.get(line.key())) : null;
+    return present != null && !Arrays.equals(present, line.value());
   }
 
   private Report tryOut(ImportFile source, List<ImportLane> lanes, long earlier)
@@ -235,7 +243,7 @@ public final class ImportCommand extends MemberCommand {
         new ImportPump(lanes, (lane, lines) -> present.add(lane.countPresent(lines)))) {
       counts = feed(source, lanes, pump, () -> {});
     }
-    long kept = sum(lanes, Mark::kept) + (ifAbsent ? present.sum() : 0);
+    long kept = sum(lanes, Mark::kept) + (keepsValues() ? present.sum() : 0);
     long passedOver = counts.good - counts.fed - earlier;
     return new Imported(
         counts.good - kept - passedOver,
@@ -286,10 +294,18 @@ public final class ImportCommand extends MemberCommand {
         bad++;
         continue;
       }
+      boolean isDue = lines.number() > lanes.get(ImportLane.of(read.key())).mark().line();
+      if (isDue && isRivalEntry(read)) {
+        say(
+            "Line %s is left out: the table '%s' has another entry here, which stays. Before you copy its values, start the build that wrote them in this cluster, which checks that it fits"
+                .formatted(lines.number(), read.key()));
+        bad++;
+        continue;
+      }
       if (good++ == 0) {
         first.run();
       }
-      if (lines.number() > lanes.get(ImportLane.of(read.key())).mark().line()) {
+      if (isDue) {
         fed++;
         pump.add(new Line(lines.number(), read.key(), read.value(), read.expires()));
       }
@@ -299,7 +315,7 @@ public final class ImportCommand extends MemberCommand {
       }
     }
     pump.finish();
-    return new Counts(good, bad, fed);
+    return new Counts(good, bad, fed, lines.number());
   }
 
   private static long done(List<ImportLane> lanes) {

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,6 +120,18 @@ final class ImportLane {
         keys.add(view.key(line.key));
       }
     }
+    transact(keys, (cells, at) -> apply(cells, cellOf, lines, at, ifAbsent));
+  }
+
+  /** Takes the lines up to this one for done, so that no later run writes one that was left out. */
+  Mark passTo(long line) {
+    transact(
+        List.of(markKey), (cells, at) -> new Mark(Math.max(line, at.line), at.written, at.kept));
+    return mark;
+  }
+
+  /** Runs a step from the stored mark, which is the first key, and stores the mark it returns. */
+  private void transact(List<TableKey<byte[]>> keys, BiFunction<Cells, Mark, Mark> step) {
     // No member registers it, so it runs in this process, which has the lines.
     Transaction<byte[], byte[]> write =
         new Transaction<>(
@@ -126,17 +139,24 @@ final class ImportLane {
             1,
             Codecs.bytes(),
             Codecs.bytes(),
-            (cells, before) -> apply(cells, cellOf, lines, Mark.of(before), ifAbsent).bytes());
+            (cells, before) -> advance(cells, Mark.of(before), step));
     mark = Mark.of(member.transact(write, keys, mark.bytes()));
   }
 
-  private static Mark apply(
-      Cells cells, Map<String, Integer> cellOf, List<Line> lines, Mark before, boolean ifAbsent) {
+  private static byte[] advance(Cells cells, Mark before, BiFunction<Cells, Mark, Mark> step) {
     Cell<byte[]> markCell = cells.at(0);
     Mark at = Mark.of(markCell.get());
     if (at.line < before.line) {
       throw new RefusedException("The store no longer holds lines that this import has written");
     }
+    byte[] after = step.apply(cells, at).bytes();
+    markCell.set(after);
+    return after;
+  }
+
+  private static Mark apply(
+      Cells cells, Map<String, Integer> cellOf, List<Line> lines, Mark stored, boolean ifAbsent) {
+    Mark at = stored;
     for (Line line : lines) {
       if (line.number > at.line) {
         int index = Objects.requireNonNull(cellOf.get(line.key));
@@ -151,7 +171,6 @@ final class ImportLane {
         }
       }
     }
-    markCell.set(at.bytes());
     return at;
   }
 

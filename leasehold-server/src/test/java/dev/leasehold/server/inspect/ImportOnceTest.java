@@ -11,6 +11,7 @@ import dev.leasehold.Table;
 import dev.leasehold.server.config.Protection;
 import dev.leasehold.server.inspect.TestCluster.Outcome;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -19,11 +20,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import writes each line exactly once, however it is interrupted and run again. */
 @Timeout(180)
@@ -166,6 +170,61 @@ class ImportOnceTest {
     assertThat(gold.get("ada")).isOne();
     assertThat(cluster.run("import", "again", write(line("ada", 2))).status()).isZero();
     assertThat(gold.get("ada")).isEqualTo(2);
+  }
+
+  @Test
+  void anImportUnderAnotherNameLeavesAnUnfinishedOneGuarded() throws Exception {
+    interrupted("guarded", purses(MANY));
+    String file = write(line("p0", 7));
+    assertThat(cluster.run("import", "guarded", file, "--name=other").status()).isZero();
+    Table<Long> gold = game.table("guarded", Codecs.int64());
+    gold.put("p0", 0L);
+
+    assertThat(cluster.run("import", "guarded", file).err()).contains("unfinished", "--name");
+    assertThat(gold.get("p0")).isZero();
+  }
+
+  record Player(long gold) {}
+
+  record FamousPlayer(long gold, long fame) {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{\"key\":\"bo\",\"value\":{\"gold\":7}}"})
+  void aFinishedImportWritesNoLineThatHasBecomeGoodSince(String good) throws IOException {
+    String table = "deployed" + good.length();
+    String file = write("{\"key\":\"ada\",\"value\":{\"gold\":5,\"fame\":0}}", good);
+    try (Leasehold old = cluster.member(builder -> builder)) {
+      Table<Player> players = old.table(table, Codecs.json(Player.class));
+      assertThat(cluster.run("import", table, file).status()).isEqualTo(Report.INCOMPLETE);
+      players.put("ada", new Player(1005));
+    }
+    Table<FamousPlayer> players = game.table(table, Codecs.json(FamousPlayer.class));
+
+    Outcome again = cluster.run("import", table, file);
+    assertThat(players.get("ada").gold()).isEqualTo(1005);
+    assertThat(again.status()).isEqualTo(Report.INCOMPLETE);
+    assertThat(cluster.run("import", table, file, "--name=anew").status()).isZero();
+    assertThat(players.get("ada").gold()).isEqualTo(5);
+  }
+
+  @Test
+  void aTablesEntryIsAddedButNeverReplaced() throws IOException {
+    game.table("live", Codecs.json(Player.class)).put("ada", new Player(1));
+    game.table("staged", Codecs.json(FamousPlayer.class)).put("ada", new FamousPlayer(1, 1));
+    Table<byte[]> entries = game.table("leasehold.schemas", Codecs.bytes());
+    byte[] live = entries.get("live");
+    String staged = new String(entries.get("staged"), StandardCharsets.UTF_8);
+    String file =
+        write(
+            Stream.of("live", "staged", "copied")
+                .map(table -> "{\"key\":\"%s\",\"value\":%s}".formatted(table, staged))
+                .toArray(String[]::new));
+
+    Outcome run = cluster.run("import", "leasehold.schemas", file);
+    assertThat(entries.get("live")).isEqualTo(live);
+    assertThat(entries.get("copied")).isEqualTo(entries.get("staged"));
+    assertThat(run.status()).isEqualTo(Report.INCOMPLETE);
+    assertThat(run.err()).contains("Line 1", "another entry").doesNotContain("Line 2");
   }
 
   @Test
