@@ -28,6 +28,7 @@ import dev.leasehold.server.coordinator.LeaseTable.Holder;
 import dev.leasehold.server.coordinator.RosterMessages.MemberAge;
 import dev.leasehold.server.coordinator.RosterMessages.Members;
 import dev.leasehold.server.fence.Generation;
+import dev.leasehold.server.replication.GroupClock;
 import dev.leasehold.server.replication.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.Arrays;

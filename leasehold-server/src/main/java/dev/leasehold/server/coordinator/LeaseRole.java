@@ -36,6 +36,7 @@ import dev.leasehold.server.coordinator.RosterMessages.Roster;
 import dev.leasehold.server.fence.FenceMessages;
 import dev.leasehold.server.fence.Generation;
 import dev.leasehold.server.replication.Figure;
+import dev.leasehold.server.replication.GroupClock;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.server.reshape.MoveMessages;

@@ -8,6 +8,7 @@ import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.ServerMessages.AskServers;
 import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
+import dev.leasehold.server.replication.GroupClock;
 import dev.leasehold.server.replication.ReplicatedLog;
 import java.util.LinkedHashSet;
 import java.util.List;

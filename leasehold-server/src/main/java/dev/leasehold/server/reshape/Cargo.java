@@ -43,6 +43,11 @@ public interface Cargo {
   /** Whether any of these keys has a change that was begun and has not ended. */
   boolean isUnsettled(Predicate<Key> keys);
 
+  /** Whether any of these keys is unsettled by work that is too long to wait for under a seal. */
+  default boolean isTidying(Predicate<Key> keys) {
+    return false;
+  }
+
   /** Whether another group still needs this one to learn the outcome of a commit. */
   boolean owesOutcomes();
 

@@ -158,6 +158,9 @@ final class Export {
       unsent = new ArrayList<>();
       unsentBytes = 0;
     } else if (scanned && changes.bytes() <= restBytes) {
+      if (cargo.isTidying(move::takes)) {
+        return;
+      }
       log(
           new Seal(session, move),
           () -> {

@@ -36,6 +36,7 @@ final class BackupSource {
   private boolean released;
   private Storage.@Nullable View view;
   private long viewHorizonMillis;
+  private ErasedTimers viewErased = new ErasedTimers();
   private long viewMapVersion;
   private long viewUsedNanos;
   private boolean scanning;
@@ -86,6 +87,7 @@ final class BackupSource {
       state.saveSummary();
       view = state.storage.view();
       viewHorizonMillis = state.summary.horizonMillis;
+      viewErased = state.summary.erasedTimers.copy();
       viewMapVersion = state.holdings.map().version();
       viewUsedNanos = env.clock().nanos();
     }
@@ -128,16 +130,20 @@ final class BackupSource {
     }
     long horizonMillis = viewHorizonMillis;
     boolean history = !page.isEmpty() && Records.hasReachedHistory(page.get(0).key());
+    ErasedTimers erased = viewErased;
     Tasks.then(
-        scanned.get(history ? ShardHistory.marksFor(page) : Archive.marksFor(page)),
+        scanned
+            .get(history ? ShardHistory.marksFor(page) : Archive.marksFor(page))
+            .thenCombine(
+                scanned.get(erased.namesFor(page)),
+                (marks, names) ->
+                    history
+                        ? erased.withoutHidden(ShardHistory.withoutErased(page, marks), names)
+                        : Archive.withoutErased(page, marks, horizonMillis)),
         env,
-        marks -> {
+        shown -> {
           scanning = false;
-          caller.reply(
-              new Page(
-                  history
-                      ? ShardHistory.withoutErased(page, marks)
-                      : Archive.withoutErased(page, marks, horizonMillis)));
+          caller.reply(new Page(shown));
         });
   }
 

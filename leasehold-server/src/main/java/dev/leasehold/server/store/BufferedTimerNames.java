@@ -1,7 +1,7 @@
 package dev.leasehold.server.store;
 
 import java.util.Arrays;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Finds a key's timers among the records of one write buffer, on the role's thread and with no
@@ -9,6 +9,9 @@ import java.util.function.Consumer;
  */
 final class BufferedTimerNames {
   private static final int CHAINS = 1 << 14;
+
+  /** A chain is this long only if some key in it has very many timers. */
+  private static final int MOST_LINKS = 4096;
 
   private final RecordTable table;
 
@@ -33,14 +36,20 @@ final class BufferedTimerNames {
     heads[chain] = used;
   }
 
-  /** Passes on the records' keys that start with a key's {@link TimerLayout#namesOf}. */
-  void forEach(byte[] names, Consumer<byte[]> action) {
+  /**
+   * Passes on the records' keys that start with a key's {@link TimerLayout#namesOf}, until the
+   * answer is false or the chain proves too long. Returns whether it came to the end.
+   */
+  boolean forEach(byte[] names, Predicate<byte[]> goOn) {
+    int followed = 0;
     for (int end = used == 0 ? 0 : heads[chainOf(names)]; end != 0; end = links[end - 1]) {
       byte[] nameKey = table.keyAt(links[end - 2]);
-      if (Arrays.mismatch(nameKey, names) == names.length) {
-        action.accept(nameKey);
+      if (++followed > MOST_LINKS
+          || (Arrays.mismatch(nameKey, names) == names.length && !goOn.test(nameKey))) {
+        return false;
       }
     }
+    return true;
   }
 
   private int chainOf(byte[] names) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
@@ -40,6 +41,7 @@ final class Database implements AutoCloseable {
   private static final long MEGABYTE = 1 << 20;
 
   private static final long PACE_MICROS = 5000;
+  private static final int MOST_SKIPPED = 1024;
   private static final int FILES_BEFORE_COMPACTION = 8;
 
   /** A read after a range's deletion takes time for all those in memory, squared if they nest. */
@@ -183,6 +185,33 @@ final class Database implements AutoCloseable {
       Storage.Cursor cursor = new RocksCursor(records);
       cursor.seek(range.from);
       return reader.apply(() -> take(cursor));
+    }
+  }
+
+  /**
+   * Passes on a range's keys, until the answer is false or too many deleted ones lie in the way.
+   * Returns whether it came to the end.
+   */
+  boolean forFewKeys(Range range, Predicate<byte[]> goOn) {
+    try (Slice end = new Slice(range.to);
+        ReadOptions options =
+            new ReadOptions()
+                .setFillCache(false)
+                .setIterateUpperBound(end)
+                .setMaxSkippableInternalKeys(MOST_SKIPPED);
+        RocksIterator records = rocks.newIterator(options)) {
+      for (records.seek(range.from); records.isValid(); records.next()) {
+        if (!goOn.test(records.key())) {
+          return false;
+        }
+      }
+      records.status();
+      return true;
+    } catch (RocksDBException e) {
+      if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
+        return false;
+      }
+      throw failure(e);
     }
   }
 

@@ -124,7 +124,7 @@ final class HistoryTables {
     long elapsedMillis = hasMerged ? 0 : step.elapsedMillis();
     hasMerged = false;
     // Or a quiet shard's cursors would lie before what a busy one has dropped, should they merge.
-    long nowMillis = Math.min(step.wallMillis(), shardMillis + Upkeep.LONGEST_TICK_MILLIS);
+    long nowMillis = Math.min(step.wallMillis(), shardMillis + ShardTime.LONGEST_TICK_MILLIS);
     lastSerial = Math.max(lastSerial, firstSerialAt(nowMillis) - 1);
     allKept().forEach(table -> table.age(elapsedMillis, step.wallMillis(), shardMillis));
   }

@@ -64,6 +64,7 @@ final class Leader implements Leadership {
 
   final Rpc rpc;
   final Handovers handovers;
+  final ShardTime time;
   private final Env env;
   private final ShardState state;
   private final ReplicatedLog<?> log;
@@ -134,11 +135,13 @@ final class Leader implements Leadership {
     this.historyUpkeep = new HistoryUpkeep(state, proposals, env, () -> leading);
     this.feeds = new FeedRequests(state, historyUpkeep, lockWaits, env);
     this.timers = new TimerRequests(state, lockWaits, env);
-    this.upkeep = new Upkeep(state, proposals, env, retention, () -> leading);
+    this.time = new ShardTime(state, log, proposals, env, retention);
+    this.upkeep = new Upkeep(state, proposals, env, () -> leading);
     this.backups = new BackupSource(state, proposals, attempts, env);
     long now = env.clock().nanos();
     this.choresNanos = now + CHORES_NANOS;
-    proposals.propose(upkeep.tick(now), outcome -> attempts.beginReign(appliedIndex));
+    time.run(now);
+    proposals.propose(Steps.Tick.BARRIER, outcome -> attempts.beginReign(appliedIndex));
   }
 
   List<Figure> figures() {
@@ -177,16 +180,12 @@ final class Leader implements Leadership {
           caller,
           () ->
               answerWithRow(
-                  caller, key, () -> new KeyRead(state.rows.read(key, upkeep.horizonMillis()))));
+                  caller, key, () -> new KeyRead(state.rows.read(key, time.horizonMillis()))));
     } else if (request instanceof FindReceipt find && mayMissNamesake(find)) {
       caller.busy();
     } else if (request instanceof FindReceipt find) {
-      query(
-          caller,
-          find.key(),
-          () ->
-              new ReceiptFound(
-                  state.rows.findReceipt(find.key(), find.id(), upkeep.horizonMillis())));
+      time.asked(find.id());
+      query(caller, find.key(), () -> new ReceiptFound(time.findReceipt(find.key(), find.id())));
     } else if (request instanceof ScanKeys scan) {
       queries.add(caller, () -> scans.add(caller, scan));
     } else if (request instanceof ReadHistory read) {
@@ -292,7 +291,7 @@ final class Leader implements Leadership {
     } else {
       queries.add(
           caller,
-          () -> history.read(caller, query, () -> state.rows.read(key, upkeep.horizonMillis())));
+          () -> history.read(caller, query, () -> state.rows.read(key, time.horizonMillis())));
     }
   }
 
@@ -300,7 +299,7 @@ final class Leader implements Leadership {
   private boolean mayMissNamesake(FindReceipt find) {
     return !state.summary.namesIndexed
         && !find.id().generated()
-        && state.rows.findReceipt(find.key(), find.id(), upkeep.horizonMillis()).receipt() == null;
+        && state.rows.findReceipt(find.key(), find.id(), time.horizonMillis()).receipt() == null;
   }
 
   private boolean hasKnownHome(Attempt attempt) {
@@ -338,8 +337,7 @@ final class Leader implements Leadership {
 
   private void load(Caller caller, Load load) {
     // The check carries the caller's time. A horizon past that would drop every receipt loaded.
-    boolean late =
-        load.stage() == Load.Stage.CHECK && upkeep.horizonMillis() >= load.horizonMillis();
+    boolean late = load.stage() == Load.Stage.CHECK && time.horizonMillis() >= load.horizonMillis();
     if (late
         || hasOwnSettings()
         || state.holdings.map().version() > 0
@@ -381,7 +379,7 @@ final class Leader implements Leadership {
                 claim.key(),
                 () ->
                     new Claimed(
-                        state.rows.claimed(claim.key(), claim.epoch(), upkeep.horizonMillis())));
+                        state.rows.claimed(claim.key(), claim.epoch(), time.horizonMillis())));
           }
         });
   }
@@ -474,7 +472,11 @@ final class Leader implements Leadership {
       attempts.abortOverdue(now);
       lockWaits.resolveOverdue(now);
       backups.closeIdleView(now);
-      upkeep.run(now);
+      time.run(now);
+      // No key of a young shard has been idle for long enough.
+      if (!time.isYoung()) {
+        upkeep.run();
+      }
       if (resumption.isAwaited()) {
         resumption.explain(now);
       } else {

@@ -108,8 +108,10 @@ public final class MemoryStorage implements Storage {
   }
 
   @Override
-  public List<byte[]> timerNames(byte[] names) {
-    return List.copyOf(records.subMap(names, TimerLayout.endOf(names)).keySet());
+  public @Nullable List<byte[]> timerNames(byte[] names, int most) {
+    List<byte[]> found =
+        records.subMap(names, TimerLayout.endOf(names)).keySet().stream().limit(most + 1L).toList();
+    return found.size() > most ? null : found;
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -316,10 +317,9 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
-  public List<byte[]> timerNames(byte[] names) {
-    return indexes.get(Index.TIMERS.ordinal()).timerNames(database, names).stream()
-        .filter(key -> get(key) != null)
-        .toList();
+  public @Nullable List<byte[]> timerNames(byte[] names, int most) {
+    Set<byte[]> found = indexes.get(Index.TIMERS.ordinal()).timerNames(database, names, most);
+    return found == null ? null : found.stream().filter(key -> get(key) != null).toList();
   }
 
   @Override

@@ -39,6 +39,7 @@ final class ShardCargo implements Cargo {
     if (item.isGone()) {
       storage.delete(item.key());
     } else {
+      state.timers.expect(item.key());
       storage.put(item.key(), item.value());
       state.names.adopt(new Entry(item.key(), item.value()));
     }
@@ -83,6 +84,7 @@ final class ShardCargo implements Cargo {
     summary.epochFloor = Math.max(summary.epochFloor, other.epochFloor);
     summary.versionFloor = Math.max(summary.versionFloor, other.versionFloor);
     summary.leastVersions = summary.leastVersions.with(other.leastVersions);
+    summary.formerHorizonMillis = Math.max(summary.formerHorizonMillis, other.formerHorizonMillis);
     summary.hasErased |= other.hasErased;
     summary.history.merge(other.history);
   }
@@ -113,7 +115,12 @@ final class ShardCargo implements Cargo {
 
   @Override
   public boolean isUnsettled(Predicate<Key> keys) {
-    return state.summary.loading || !state.attemptsOn(keys).isEmpty();
+    return state.summary.loading || !state.attemptsOn(keys).isEmpty() || isTidying(keys);
+  }
+
+  @Override
+  public boolean isTidying(Predicate<Key> keys) {
+    return state.summary.erasedTimers.keys().stream().anyMatch(keys);
   }
 
   @Override

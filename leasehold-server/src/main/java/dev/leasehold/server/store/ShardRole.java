@@ -2,6 +2,7 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.rpc.GroupId;
@@ -14,10 +15,12 @@ import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.server.fence.FenceMessages;
 import dev.leasehold.server.replication.Figure;
+import dev.leasehold.server.replication.GroupClock;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.server.reshape.Holdings;
@@ -45,7 +48,8 @@ public final class ShardRole implements Role<ShardRole.Batch> {
           .or(BackupMessages.READER)
           .or(FenceMessages.READER)
           .or(MoveMessages.READER)
-          .or(PlanMessages.READER);
+          .or(PlanMessages.READER)
+          .or(GroupClock.READER);
 
   /** The memory for one write buffer, and for one generation of heads. At most five are in use. */
   static final long TABLE_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 10, 256 << 20);
@@ -100,9 +104,21 @@ public final class ShardRole implements Role<ShardRole.Batch> {
     this.retention = retention;
     this.storage = storage;
     this.audit = audit;
-    this.state = new ShardState(storage, founding, env, audit, TABLE_BYTES);
+    this.state = takeUpStorage();
     state.heads.startEmpty();
     Tasks.then(storage.failure(), env, never -> {});
+  }
+
+  private ShardState takeUpStorage() {
+    ShardState stored = new ShardState(storage, founding, env, audit, TABLE_BYTES);
+    stored.timers.mayHide = () -> log.level().has(Level.V0_10);
+    return stored;
+  }
+
+  private void leaveStorage() {
+    state.heads.stopWarming();
+    state.names.stopBuilding();
+    state.timers.sweep.stop();
   }
 
   /** Has the shard check its map against what its server remembers. */
@@ -138,6 +154,12 @@ public final class ShardRole implements Role<ShardRole.Batch> {
       env.send(from, probe.answer(leader != null, log.leader()));
     } else if (message instanceof ServersAre news) {
       book.take(news);
+    } else if (message instanceof TimeIs time) {
+      if (leader != null) {
+        leader.time.heard(from, time);
+      } else if (from.equals(log.leader())) {
+        GroupClock.showOwnTime(env, List.of(from));
+      }
     } else if (leader != null && message instanceof MapIs heard) {
       leader.handovers.heard(from, heard);
     } else if (leader != null) {
@@ -155,7 +177,8 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   @Override
   public long endTurn() {
     audit.flush();
-    return leader == null ? Long.MAX_VALUE : leader.endTurn();
+    long sweepNanos = state.timers.sweep.endTurn(env);
+    return leader == null ? sweepNanos : Math.min(sweepNanos, leader.endTurn());
   }
 
   @Override
@@ -241,13 +264,12 @@ public final class ShardRole implements Role<ShardRole.Batch> {
 
   @Override
   public void restore(Path directory) throws IOException {
-    state.heads.stopWarming();
-    state.names.stopBuilding();
+    leaveStorage();
     storage.restore(directory);
     if (storage.get(Records.SUMMARY) == null) {
       throw new IOException(directory + " is not a whole snapshot of a store shard");
     }
-    state = new ShardState(storage, founding, env, audit, TABLE_BYTES);
+    state = takeUpStorage();
     state.names.build();
     // An unused store may yet load a backup, whose records do not pass through the heads.
     if (state.summary.used()) {
@@ -258,8 +280,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   @Override
   public void close() {
     stoppedLeading();
-    state.heads.stopWarming();
-    state.names.stopBuilding();
+    leaveStorage();
     storage.close();
     audit.close();
   }

@@ -8,11 +8,19 @@ import dev.leasehold.store.Timer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** How the steps of a shard's log change its timers. */
 final class ShardTimers {
+  /** An erasure's own step deletes no more timers than this. */
+  private static final int FEW_TIMERS = 64;
+
   final TimerGaps gaps = new TimerGaps();
+  final TimerSweep sweep;
+
+  /** Whether every replica that may get this one's snapshot knows {@link ErasedTimers}. */
+  BooleanSupplier mayHide = () -> false;
 
   private final Storage storage;
   private final Summary summary;
@@ -28,6 +36,7 @@ final class ShardTimers {
   ShardTimers(Storage storage, Summary summary) {
     this.storage = storage;
     this.summary = summary;
+    this.sweep = new TimerSweep(storage, summary.erasedTimers, this::remove);
   }
 
   List<Figure> figures() {
@@ -58,7 +67,7 @@ final class ShardTimers {
 
   private boolean has(Key key, Timer.Ref ref) {
     TimerLayout.Named stored = stored(TimerLayout.nameKey(key, ref.name()));
-    if (stored == null) {
+    if (stored == null || stored.erasure() < summary.erasedTimers.versionOf(key)) {
       return false;
     }
     checked.put(new Name(key, ref.name()), stored);
@@ -82,14 +91,22 @@ final class ShardTimers {
     }
     for (int i = 0; summary.hasTimers && i < commit.writes().size(); i++) {
       if (commit.writes().get(i).erases()) {
-        erase(commit.writes().get(i).key());
+        erase(commit.writes().get(i).key(), commit.writes().get(i).row().version());
       }
     }
   }
 
-  private void erase(Key key) {
+  private void erase(Key key, long version) {
     byte[] names = TimerLayout.namesOf(key);
-    storage.timerNames(names).forEach(nameKey -> remove(key, TimerLayout.nameIn(nameKey, names)));
+    List<byte[]> few = storage.timerNames(names, FEW_TIMERS);
+    if (few != null) {
+      few.forEach(nameKey -> remove(key, TimerLayout.nameIn(nameKey, names)));
+      return;
+    }
+    summary.erasedTimers.add(key, version);
+    if (!mayHide.getAsBoolean()) {
+      sweep.finish(key);
+    }
   }
 
   private void remove(Key key, String name) {
@@ -102,7 +119,8 @@ final class ShardTimers {
   private void put(Timer timer) {
     byte[] nameKey = TimerLayout.nameKey(timer.key(), timer.name());
     unqueue(timer.key(), timer.name(), nameKey);
-    TimerLayout.Named named = TimerLayout.Named.of(timer);
+    TimerLayout.Named named =
+        TimerLayout.Named.of(timer).after(summary.erasedTimers.versionOf(timer.key()));
     byte[] queueKey = named.queueKey(timer.key(), timer.name());
     storage.put(nameKey, named.toBytes());
     storage.put(queueKey, TimerLayout.contentOf(timer));
@@ -120,6 +138,16 @@ final class ShardTimers {
       removals++;
     }
     return old != null;
+  }
+
+  /**
+   * Hears that a move brings a record. Its key may have left and come back while this replica's
+   * sweep lagged behind its leader's.
+   */
+  void expect(byte[] recordKey) {
+    if (TimerLayout.holds(recordKey)) {
+      sweep.finish(TimerLayout.keyOf(recordKey));
+    }
   }
 
   /** Hears that a move or a restore has written or deleted a record. */

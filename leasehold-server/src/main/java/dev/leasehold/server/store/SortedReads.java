@@ -80,19 +80,18 @@ final class SortedReads {
   }
 
   /** Does as {@link Storage#timerNames}, but also returns some that have been deleted. */
-  Set<byte[]> timerNames(Database database, byte[] names) {
+  @Nullable Set<byte[]> timerNames(Database database, byte[] names, int most) {
     Set<byte[]> found = new TreeSet<>(Arrays::compareUnsigned);
+    Predicate<byte[]> take =
+        key -> {
+          found.add(key);
+          return found.size() <= most;
+        };
     // The buffers come first, as in a read.
-    buffers.forEach(buffer -> buffer.timerNames.forEach(names, found::add));
-    return database.scan(
-        new Database.Range(names, TimerLayout.endOf(names)),
-        null,
-        stored -> {
-          for (Entry entry = stored.get(); entry != null; entry = stored.get()) {
-            found.add(entry.key());
-          }
-          return found;
-        });
+    boolean whole =
+        buffers.stream().allMatch(buffer -> buffer.timerNames.forEach(names, take))
+            && database.forFewKeys(new Database.Range(names, TimerLayout.endOf(names)), take);
+    return whole ? found : null;
   }
 
   /** Returns when no read uses the database any more. */

@@ -4,6 +4,8 @@ import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.shard.CommitForm;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
@@ -24,7 +26,8 @@ final class Steps {
   private static final int PURGE = 111;
   private static final int STAGE = 204;
 
-  static final Message.Reader READER = ShardRole.READER.or(HistorySteps.READER).or(Steps::read);
+  static final Message.Reader READER =
+      ShardRole.READER.or(HistorySteps.READER).or(Messages.declaredIn(Steps.class)).or(Steps::read);
 
   private Steps() {}
 
@@ -127,6 +130,10 @@ final class Steps {
       out.writeLong(timeMillis).writeLong(horizonMillis);
     }
   }
+
+  /** Lowers the shard's time and its horizon to at most these. It waits for level 0.10. */
+  @Tag(219)
+  record SetBack(long timeMillis, long horizonMillis) implements Message {}
 
   /** Removes a key, if it is still idle and at this version. */
   record Purge(Key key, long version) implements Message {

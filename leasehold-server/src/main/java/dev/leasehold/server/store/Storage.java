@@ -84,9 +84,10 @@ public interface Storage extends AutoCloseable {
 
   /**
    * Returns the keys of the records that start with a {@link TimerLayout#namesOf}, in order. Like
-   * {@link #get}, it waits for no other thread.
+   * {@link #get}, it waits for no other thread. It returns null if there are over {@code most}, and
+   * may do so if it would have to pass over many that have been deleted.
    */
-  List<byte[]> timerNames(byte[] names);
+  @Nullable List<byte[]> timerNames(byte[] names, int most);
 
   /** Returns about how much room a range takes, without reading it. It may miss recent changes. */
   long bytesIn(byte[] from, byte[] to);

@@ -33,6 +33,9 @@ final class Summary {
 
   long horizonMillis;
 
+  /** The highest horizon that has been set back, or 0. */
+  long formerHorizonMillis;
+
   /** The highest epoch of any purged key. A claim of a key with no record must exceed it. */
   long epochFloor;
 
@@ -51,6 +54,8 @@ final class Summary {
 
   /** Whether a timer has ever been here. */
   boolean hasTimers;
+
+  final ErasedTimers erasedTimers = new ErasedTimers();
 
   final Delivered delivered = new Delivered();
 
@@ -150,8 +155,12 @@ final class Summary {
                 Wire.putNumber(out, home);
                 Wire.putNumber(out, reign);
               });
-          if (fence.isSet()) {
+          boolean more = formerHorizonMillis != 0 || !erasedTimers.keys().isEmpty();
+          if (fence.isSet() || more) {
             fence.write(out);
+          }
+          if (more) {
+            erasedTimers.write(out.writeLong(formerHorizonMillis));
           }
         });
   }
@@ -200,6 +209,10 @@ final class Summary {
     }
     if (in.isReadable()) {
       summary.fence.read(in);
+    }
+    if (in.isReadable()) {
+      summary.formerHorizonMillis = in.readLong();
+      summary.erasedTimers.read(in);
     }
     return summary;
   }

@@ -25,20 +25,35 @@ final class TimerLayout {
 
   private TimerLayout() {}
 
-  /** Which timer has a name, and where it is in the queues. */
-  record Named(long token, boolean failing, long dueMillis) {
+  /**
+   * Which timer has a name, and where it is in the queues.
+   *
+   * @param erasure its key's version among the {@link ErasedTimers} when it was set, or 0
+   */
+  record Named(long token, boolean failing, long dueMillis, long erasure) {
     static Named of(Timer timer) {
-      return new Named(timer.token(), timer.isFailing(), timer.dueMillis());
+      return new Named(timer.token(), timer.isFailing(), timer.dueMillis(), 0);
     }
 
     static Named of(byte[] bytes) {
       Buffer in = new Buffer(bytes);
-      return new Named(in.readLong(), in.readBoolean(), Wire.getNumber(in));
+      return new Named(
+          in.readLong(),
+          in.readBoolean(),
+          Wire.getNumber(in),
+          in.isReadable() ? Wire.getNumber(in) : 0);
+    }
+
+    Named after(long erasingVersion) {
+      return new Named(token, failing, dueMillis, erasingVersion);
     }
 
     byte[] toBytes() {
       Buffer out = Records.scratch().writeLong(token).writeBoolean(failing);
       Wire.putNumber(out, dueMillis);
+      if (erasure != 0) {
+        Wire.putNumber(out, erasure);
+      }
       return Records.written(out);
     }
 
@@ -86,6 +101,12 @@ final class TimerLayout {
     return Records.written(out);
   }
 
+  /** Returns the key of a timer's name, given that of either of its records. */
+  static byte[] nameKeyOf(byte[] recordKey) {
+    Buffer in = fromKey(recordKey);
+    return nameKey(Encodings.getKey(in), Wire.getString(in));
+  }
+
   /** Returns what the keys of a queue start with. */
   static byte[] queueOf(boolean failing) {
     return Records.written(queue(failing));
@@ -105,8 +126,11 @@ final class TimerLayout {
   }
 
   static Key keyOf(byte[] recordKey) {
-    int before = isQueued(recordKey) ? QUEUE_BYTES + Long.BYTES : 1;
-    return Encodings.getKey(new Buffer(recordKey).skipBytes(before));
+    return Encodings.getKey(fromKey(recordKey));
+  }
+
+  private static Buffer fromKey(byte[] recordKey) {
+    return new Buffer(recordKey).skipBytes(isQueued(recordKey) ? QUEUE_BYTES + Long.BYTES : 1);
   }
 
   static byte[] contentOf(Timer timer) {

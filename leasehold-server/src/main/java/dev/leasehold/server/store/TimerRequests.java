@@ -44,8 +44,9 @@ final class TimerRequests {
             return null;
           }
           NavigableMap<byte[], byte[]> gaps = state.timers.gaps.beginSearch();
+          ErasedTimers erased = state.summary.erasedTimers.copy();
           return records -> {
-            TimerSearch search = new TimerSearch(records, query.limit());
+            TimerSearch search = new TimerSearch(records, erased, query.limit());
             TimerQuery.Page page =
                 search.due(query, position -> map.groupAt(position) == shard, gaps);
             return () -> {
@@ -67,8 +68,9 @@ final class TimerRequests {
           } else if (answerIfUnused(caller)) {
             return null;
           }
+          ErasedTimers erased = state.summary.erasedTimers.copy();
           return records -> {
-            TimerQuery.Page page = new TimerSearch(records, query.limit()).ofKey(query);
+            TimerQuery.Page page = new TimerSearch(records, erased, query.limit()).ofKey(query);
             return () -> caller.reply(new TimersRead(page));
           };
         });

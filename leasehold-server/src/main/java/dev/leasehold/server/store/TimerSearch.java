@@ -17,13 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one page of timers, off the role's thread. */
 final class TimerSearch {
-  /** How many timers of other ranges a page may pass over. */
+  /** How many timers of other ranges, or hidden ones, a page may pass over. */
   private static final int MOST_PASSED = 20_000;
 
   /** The gaps that it has found. */
   final Map<byte[], byte[]> gaps = new TreeMap<>(Arrays::compareUnsigned);
 
   private final Storage.Sorted records;
+  private final ErasedTimers erased;
   private final int limit;
   private final List<Timer> timers = new ArrayList<>();
   private long bytes;
@@ -35,7 +36,8 @@ final class TimerSearch {
   /** The key of the last such record, once another has been seen for which there is no room. */
   private byte @Nullable [] stoppedAfter;
 
-  TimerSearch(Storage.Sorted records, int limit) {
+  TimerSearch(Storage.Sorted records, ErasedTimers erased, int limit) {
+    this.erased = erased;
     this.records = records;
     this.limit = limit;
   }
@@ -56,6 +58,10 @@ final class TimerSearch {
   private boolean takeNamed(Key key, String name, Entry record) {
     if (!goesOnTo(record)) {
       return false;
+    }
+    if (erased.hides(key, record.value())) {
+      passed++;
+      return true;
     }
     byte[] queueKey = TimerLayout.Named.of(record.value()).queueKey(key, name);
     add(queueKey, Objects.requireNonNull(records.get(queueKey), "The storage has lost a timer"));
@@ -92,12 +98,18 @@ final class TimerSearch {
     if (!goesOnTo(record)) {
       return false;
     }
-    if (wanted.test(TimerLayout.keyOf(record.key()).position())) {
+    Key key = TimerLayout.keyOf(record.key());
+    if (wanted.test(key.position()) && !isHidden(key, record.key())) {
       add(record.key(), record.value());
     } else {
       passed++;
     }
     return true;
+  }
+
+  private boolean isHidden(Key key, byte[] queueKey) {
+    return erased.versionOf(key) != 0
+        && erased.hides(key, records.get(TimerLayout.nameKeyOf(queueKey)));
   }
 
   private void noteGapUpTo(byte[] key) {

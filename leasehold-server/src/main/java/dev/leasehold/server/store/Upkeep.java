@@ -1,7 +1,6 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Env;
-import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.server.store.Records.ClaimRecord;
 import dev.leasehold.server.store.Records.RowRecord;
 import dev.leasehold.server.store.Steps.Purge;
@@ -9,78 +8,33 @@ import dev.leasehold.server.store.Steps.Tick;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A leader's background work: it advances the horizon, and sweeps the keys for idle ones. */
+/** A leader's background work: it sweeps the keys for idle ones. */
 final class Upkeep {
-  static final long LONGEST_TICK_MILLIS = 10_000;
-
   /** A sweep that purges one record in this many, or more, does not pause before its next page. */
   private static final int WORTH_HURRYING = 20;
 
   private final ShardState state;
   private final Proposals proposals;
   private final Env env;
-  private final long retentionMillis;
   private final BooleanSupplier leading;
-  private long tickedNanos;
   private byte[] cursor = Records.KEYS;
   private boolean sweeping;
 
-  Upkeep(
-      ShardState state, Proposals proposals, Env env, Duration retention, BooleanSupplier leading) {
+  Upkeep(ShardState state, Proposals proposals, Env env, BooleanSupplier leading) {
     this.state = state;
     this.proposals = proposals;
     this.env = env;
-    this.retentionMillis = retention.toMillis();
     this.leading = leading;
-    this.tickedNanos = env.clock().nanos();
   }
 
-  void run(long now) {
-    if (millisSinceTick(now) >= Math.min(retentionMillis / 10, LONGEST_TICK_MILLIS)) {
-      proposals.propose(tick(now));
-    }
-    // No key of a young shard has been idle for long enough.
-    if (!sweeping && state.summary.horizonMillis >= retentionMillis) {
+  void run() {
+    if (!sweeping) {
       sweep();
     }
-  }
-
-  /**
-   * The shard's time follows the wall clock at no more than twice the real rate. Otherwise a clock
-   * that was set to next year for a moment would drop every receipt, and refuse retries until then.
-   */
-  Tick tick(long now) {
-    long time = env.clock().wallMillis();
-    if (state.summary.timeMillis != 0) {
-      time = Math.min(time, state.summary.timeMillis + 2 * millisSinceTick(now));
-    }
-    long ageMillis = state.summary.horizonMillis + millisSinceTick(now);
-    tickedNanos = now;
-    // The first leader's clock has nothing to be checked against. But no receipt needs dropping
-    // until the shard has run for the retention time, so until then the horizon only counts its
-    // age.
-    long horizon = time - retentionMillis;
-    return new Tick(time, ageMillis < retentionMillis ? Math.min(ageMillis, horizon) : horizon);
-  }
-
-  /**
-   * Returns the horizon that members are told. In a young shard it is ahead of what has been
-   * dropped, and goes back if the clock is put back.
-   */
-  long horizonMillis() {
-    long time = Math.min(state.summary.timeMillis, env.clock().wallMillis());
-    return state.summary.horizonMillis < retentionMillis
-        ? Math.max(state.summary.horizonMillis, time - retentionMillis)
-        : state.summary.horizonMillis;
-  }
-
-  private long millisSinceTick(long now) {
-    return (now - tickedNanos) / Timing.MILLISECOND_NANOS;
   }
 
   private void sweep() {

@@ -99,8 +99,8 @@ final class WatchedStorage implements Storage {
   }
 
   @Override
-  public List<byte[]> timerNames(byte[] names) {
-    return storage.timerNames(names);
+  public @Nullable List<byte[]> timerNames(byte[] names, int most) {
+    return storage.timerNames(names, most);
   }
 
   @Override

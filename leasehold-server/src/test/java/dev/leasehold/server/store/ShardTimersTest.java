@@ -47,7 +47,7 @@ class ShardTimersTest extends ThreeShards {
         new Attachment.Timers(List.of(timer.ref()), List.of(timer.name()), List.of()));
   }
 
-  private static Commit commit(Key key, long version, boolean erases, Attachment... attachments) {
+  static Commit commit(Key key, long version, boolean erases, Attachment... attachments) {
     Row row = new Row(version, 0, new byte[0], null);
     Commit.Write write = new Commit.Write(key, 1, row, List.of(), Margins.NONE, erases);
     return new Commit(

@@ -63,10 +63,28 @@ class SortedReadsTest {
           boolean deletes = random.nextInt(3) == 0;
           Stream.of(rocks, model).forEach(each -> change(each, name, new byte[1], deletes));
           byte[] names = TimerLayout.namesOf(key);
-          assertThat(rocks.timerNames(names)).containsExactlyElementsOf(model.timerNames(names));
+          assertThat(rocks.timerNames(names, 3))
+              .containsExactlyElementsOf(model.timerNames(names, 3));
         }
       } finally {
         endOfRead.complete(true);
+      }
+    }
+  }
+
+  @Test
+  void theSearchForAKeysTimersGivesUpAmongManyWhereverTheyAre(@TempDir Path folder)
+      throws IOException {
+    Key key = new Key("table", "house");
+    byte[] names = TimerLayout.namesOf(key);
+    try (Storage rocks = new RocksStorage(folder, 16 << 20, 1 << 20)) {
+      for (boolean deletes : new boolean[] {false, true}) {
+        for (int lot = 0; lot < 2000; lot++) {
+          change(rocks, TimerLayout.nameKey(key, "lot" + lot), new byte[1], deletes);
+        }
+        assertThat(rocks.timerNames(names, 64)).as("in a buffer").isNull();
+        rocks.read(cursor -> true).join();
+        assertThat(rocks.timerNames(names, 64)).as("in the database").isNull();
       }
     }
   }

@@ -170,7 +170,7 @@ class StoredFormatTest {
                       .storage
                       .readSorted(
                           Storage.Index.TIMERS,
-                          records -> new TimerSearch(records, 10).ofKey(ofLot))
+                          records -> new TimerSearch(records, new ErasedTimers(), 10).ofKey(ofLot))
                       .join()
                       .timers())
               .usingRecursiveFieldByFieldElementComparator()
@@ -252,6 +252,23 @@ class StoredFormatTest {
     CheckpointSeal.check(snapshot);
     Files.writeString(snapshot.resolve("CURRENT"), "MANIFEST-000004\n");
     assertThatThrownBy(() -> CheckpointSeal.check(snapshot)).hasMessageContaining("damaged");
+  }
+
+  @Test
+  void aSummaryThatEndsWithAFormerHorizonAndErasedTimers() {
+    HexFormat hex = HexFormat.of();
+    byte[] stored =
+        hex.parseHex(
+            "02" + "00".repeat(46) + "01" + "00".repeat(19) + "00000000000003e8" + "010174016b07");
+    Key erased = new Key("t", "k");
+
+    Summary summary = Summary.of(stored);
+
+    assertThat(summary.formerHorizonMillis).isEqualTo(1000);
+    assertThat(summary.erasedTimers.hides(erased, hex.parseHex("00000000000000090005"))).isTrue();
+    assertThat(summary.erasedTimers.hides(erased, hex.parseHex("0000000000000009000507")))
+        .isFalse();
+    assertThat(summary.toBytes()).isEqualTo(stored);
   }
 
   @Test

@@ -71,6 +71,9 @@ final class TestShards implements AutoCloseable {
   final Store store;
   long wallSkewMillis;
 
+  /** How far single servers' clocks are ahead, on top of that. */
+  final Map<Address, Long> ownSkewsMillis = new HashMap<>();
+
   /** The move that the client, as the coordinator, says is its own. */
   Move planned;
 
@@ -462,7 +465,10 @@ final class TestShards implements AutoCloseable {
 
     @Override
     public long wallMillis() {
-      return START_MILLIS + wallSkewMillis + nanos / Timing.MILLISECOND_NANOS;
+      return START_MILLIS
+          + wallSkewMillis
+          + ownSkewsMillis.getOrDefault(self, 0L)
+          + nanos / Timing.MILLISECOND_NANOS;
     }
 
     @Override

@@ -119,7 +119,7 @@ final class TimerBench {
             .readSorted(
                 Storage.Index.TIMERS,
                 records -> {
-                  TimerSearch search = new TimerSearch(records, query.limit());
+                  TimerSearch search = new TimerSearch(records, new ErasedTimers(), query.limit());
                   return Map.entry(search.due(query, position -> true, known), search.gaps);
                 })
             .join();

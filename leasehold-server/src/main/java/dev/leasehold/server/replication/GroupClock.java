@@ -1,8 +1,9 @@
-package dev.leasehold.server.coordinator;
+package dev.leasehold.server.replication;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.lease.LeaseMessages.TimeBetween;
 import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
 import dev.leasehold.internal.protocol.Timing;
@@ -14,11 +15,16 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time of day that the lease group's leader tells its members: the median of the replicas'
- * clocks. No one clock of a group decides it, since a member may run on the same machine. Every
- * replica keeps the others' readings, so that a new leader still has the vote of a dead one.
+ * A group's time of day: the median of its replicas' clocks, so that no one of them decides it. A
+ * reading is kept, so a replica that has died still has its vote.
  */
-final class GroupClock {
+public final class GroupClock {
+  private static final int TIME_TAG = new TimeIs(0).tag();
+
+  /** Reads what replicas tell each other of the time. */
+  public static final Message.Reader READER =
+      (tag, in) -> tag == TIME_TAG ? CoordinatorMessages.READER.read(tag, in) : null;
+
   /** Another's time is old when it arrives, so a replica this little ahead is not outvoted. */
   private static final long DELAY_MILLIS = 1000;
 
@@ -27,27 +33,49 @@ final class GroupClock {
   /** How far each other replica's wall clock was ahead of this machine's monotonic one. */
   private final Map<Address, Long> aheadMillis = new HashMap<>();
 
-  GroupClock(Clock clock) {
+  /** The time, or two of which either may be right. */
+  public record Reading(long earliestMillis, long latestMillis) {
+    Reading(long millis) {
+      this(millis, millis);
+    }
+
+    public boolean isAgreed() {
+      return earliestMillis == latestMillis;
+    }
+  }
+
+  public GroupClock(Clock clock) {
     this.clock = clock;
   }
 
   /** Sends this replica's time to the others. */
-  static void showOwnTime(Env env, List<Address> replicas) {
+  public static void showOwnTime(Env env, List<Address> replicas) {
     TimeIs own = new TimeIs(env.clock().wallMillis());
     replicas.stream()
         .filter(replica -> !replica.equals(env.self()))
         .forEach(other -> env.send(other, own));
   }
 
-  void heard(Address replica, TimeIs time) {
+  public void heard(Address replica, TimeIs time) {
     aheadMillis.put(replica, time.millis() - monotonicMillis());
+  }
+
+  /** Returns what {@link #read} does, as members are told it. */
+  public @Nullable Message time(List<Address> replicas) {
+    Reading time = read(replicas);
+    if (time == null) {
+      return null;
+    }
+    return time.isAgreed()
+        ? new TimeIs(time.earliestMillis)
+        : new TimeBetween(time.earliestMillis, time.latestMillis);
   }
 
   /**
    * Returns the time by these replicas, or null if there are others and none has been heard. It
    * takes two to outvote this one. If only one was heard and differs, either may be right.
    */
-  @Nullable Message time(List<Address> replicas) {
+  public @Nullable Reading read(List<Address> replicas) {
     long nowMillis = monotonicMillis();
     List<Long> others =
         replicas.stream()
@@ -58,16 +86,16 @@ final class GroupClock {
             .toList();
     long millis = clock.wallMillis();
     if (others.isEmpty()) {
-      return replicas.size() > 1 ? null : new TimeIs(millis);
+      return replicas.size() > 1 ? null : new Reading(millis);
     } else if (others.size() == 1) {
       long other = others.get(0);
       return Math.abs(millis - other) <= DELAY_MILLIS
-          ? new TimeIs(millis)
-          : new TimeBetween(Math.min(millis, other), Math.max(millis, other));
+          ? new Reading(millis)
+          : new Reading(Math.min(millis, other), Math.max(millis, other));
     }
     int lower = others.size() / 2 - 1;
     millis = Math.min(millis, others.get(others.size() - 1 - lower) + DELAY_MILLIS);
-    return new TimeIs(Math.max(millis, others.get(lower) - 1));
+    return new Reading(Math.max(millis, others.get(lower) - 1));
   }
 
   private long monotonicMillis() {

@@ -1,0 +1,185 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
+import dev.leasehold.internal.protocol.IssueTimes;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.server.replication.GroupClock;
+import dev.leasehold.server.replication.GroupClock.Reading;
+import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.server.store.Steps.SetBack;
+import dev.leasehold.server.store.Steps.Tick;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Store;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How a leader moves its shard's time, and with it the horizon. It goes by the {@link GroupClock},
+ * so one replica's clock decides nothing unless it is the only one.
+ */
+final class ShardTime {
+  static final long LONGEST_TICK_MILLIS = 10_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ShardTime.class);
+
+  /** How far a request's date may be ahead of the group's clock while both are right. */
+  private static final long SKEW_MILLIS = 2000;
+
+  private final ShardState state;
+  private final ReplicatedLog<?> log;
+  private final Proposals proposals;
+  private final Env env;
+  private final GroupClock clock;
+  private final long retentionMillis;
+
+  /** How far the group's earliest time is ahead of the monotonic clock. Every read needs that. */
+  private long clocksAheadMillis;
+
+  private long tickedNanos;
+  private long askNanos;
+  private boolean ticked;
+  private boolean settingBack;
+
+  ShardTime(
+      ShardState state, ReplicatedLog<?> log, Proposals proposals, Env env, Duration retention) {
+    this.state = state;
+    this.log = log;
+    this.proposals = proposals;
+    this.env = env;
+    this.clock = new GroupClock(env.clock());
+    this.retentionMillis = retention.toMillis();
+    this.tickedNanos = env.clock().nanos();
+    this.askNanos = tickedNanos;
+    this.clocksAheadMillis = env.clock().wallMillis() - monotonicMillis();
+  }
+
+  void run(long now) {
+    Reading time = time();
+    if ((time == null || now >= askNanos) && log.level().has(Level.V0_10)) {
+      askNanos = now + Timing.SECOND_NANOS;
+      GroupClock.showOwnTime(env, log.replicas());
+    }
+    // Only the first time has no earlier one to limit it, so it needs clocks that agree.
+    if (time == null || (state.summary.timeMillis == 0 && !time.isAgreed())) {
+      return;
+    }
+    clocksAheadMillis = time.earliestMillis() - monotonicMillis();
+    if (!ticked || millisSinceTick(now) >= Math.min(retentionMillis / 10, LONGEST_TICK_MILLIS)) {
+      ticked = true;
+      proposals.propose(tick(time.earliestMillis(), now));
+    }
+    // The horizon has not followed a time that is ahead in this way, so nothing rests on it.
+    long soundMillis = Math.max(time.latestMillis(), state.summary.horizonMillis + retentionMillis);
+    if (!isYoung() && state.summary.timeMillis > soundMillis + LONGEST_TICK_MILLIS) {
+      setBack(new SetBack(soundMillis, Long.MAX_VALUE));
+    }
+  }
+
+  void heard(Address replica, TimeIs time) {
+    clock.heard(replica, time);
+    run(env.clock().nanos());
+  }
+
+  /** A follower of 0.9.1 or earlier shows no clock. */
+  private @Nullable Reading time() {
+    boolean alone = !log.level().has(Level.V0_10) && state.summary.timeMillis != 0;
+    return clock.read(alone ? List.of(env.self()) : log.replicas());
+  }
+
+  /**
+   * The shard's time follows the clocks at no more than twice the real rate. Otherwise clocks that
+   * were set to next year for a moment would drop every receipt.
+   */
+  private Tick tick(long clockMillis, long now) {
+    long time = clockMillis;
+    if (state.summary.timeMillis != 0) {
+      time = Math.min(time, state.summary.timeMillis + 2 * millisSinceTick(now));
+    }
+    long ageMillis = state.summary.horizonMillis + millisSinceTick(now);
+    tickedNanos = now;
+    long horizon = time - retentionMillis;
+    return new Tick(time, ageMillis < retentionMillis ? Math.min(ageMillis, horizon) : horizon);
+  }
+
+  /**
+   * No receipt needs dropping until the shard has run for the retention time, so until then its
+   * stored horizon only counts its age.
+   */
+  boolean isYoung() {
+    return state.summary.horizonMillis < retentionMillis;
+  }
+
+  /**
+   * Returns the horizon that members are told. In a young shard, and after a {@link SetBack}, it
+   * may be ahead of the stored one, and then goes back with the clocks.
+   */
+  long horizonMillis() {
+    Summary summary = state.summary;
+    long mostMillis =
+        isYoung() ? summary.timeMillis - retentionMillis : summary.formerHorizonMillis;
+    if (mostMillis <= summary.horizonMillis) {
+      return summary.horizonMillis;
+    }
+    long nowMillis = Math.min(env.clock().wallMillis(), monotonicMillis() + clocksAheadMillis);
+    return Math.max(summary.horizonMillis, Math.min(mostMillis, nowMillis - retentionMillis));
+  }
+
+  /**
+   * Looks for a receipt. A request that is dated ahead may have run before the horizon was set
+   * back, and have lost its receipt, unless its key has had none as late.
+   */
+  Store.Lookup findReceipt(Key key, RequestId id) {
+    Store.Lookup found = state.rows.findReceipt(key, id, horizonMillis());
+    long earliestMillis = IssueTimes.earliest(id);
+    long formerMillis = state.summary.formerHorizonMillis;
+    boolean mayBeLost =
+        found.receipt() == null
+            && earliestMillis <= formerMillis
+            && earliestMillis > found.horizonMillis()
+            && earliestMillis > monotonicMillis() + clocksAheadMillis + SKEW_MILLIS
+            && earliestMillis <= state.rows.read(key).row().newestRequestMillis();
+    return mayBeLost ? new Store.Lookup(null, formerMillis) : found;
+  }
+
+  /**
+   * Hears of a look-up. A horizon in the future refuses every request, but by the servers' clocks
+   * alone it cannot be told from a sound one, should they be behind. So it is set back only once a
+   * caller's clock agrees with them, and only as far as the present.
+   */
+  void asked(RequestId id) {
+    long horizonMillis = state.summary.horizonMillis;
+    Reading time = id.issuedAtMillis() > horizonMillis || settingBack ? null : time();
+    if (time != null
+        && log.level().has(Level.V0_10)
+        && horizonMillis > time.latestMillis() + 2 * SKEW_MILLIS
+        && Math.abs(id.issuedAtMillis() - time.latestMillis()) <= IssueTimes.FRESH_MILLIS) {
+      LOG.warn(
+          "A wrong clock had put this shard's horizon at {}. It goes back to the present, and no earlier request can be retried",
+          Instant.ofEpochMilli(horizonMillis));
+      setBack(new SetBack(time.latestMillis(), time.latestMillis() + SKEW_MILLIS));
+    }
+  }
+
+  private void setBack(SetBack step) {
+    if (!settingBack && log.level().has(Level.V0_10)) {
+      settingBack = true;
+      proposals.propose(step, outcome -> settingBack = false);
+    }
+  }
+
+  private long millisSinceTick(long now) {
+    return (now - tickedNanos) / Timing.MILLISECOND_NANOS;
+  }
+
+  private long monotonicMillis() {
+    return env.clock().nanos() / Timing.MILLISECOND_NANOS;
+  }
+}

@@ -1,0 +1,75 @@
+import java.nio.file.*;
+import java.util.*;
+
+/**
+ * A shard of 0.9.1 has its clocks a year ahead at its first start and again for a moment later, and
+ * so refuses every write. The clocks are corrected, a backup is taken, and the servers are upgraded
+ * one at a time. The shard must then serve, and so must a cluster that is restored from that
+ * backup. In the control the clocks are right throughout.
+ */
+public class ClockStopOutlastsUpgrade {
+  static final int[] SHARD = {7500, 7510, 7520};
+
+  static void startOld(Camp e, String offset) throws Exception {
+    for (int port : SHARD) {
+      ProcessBuilder b = e.server(port);
+      b.command().replaceAll(word -> word.equals(Camp.CP) ? System.getenv("JARS_0_9_1") : word);
+      b.environment()
+          .putAll(
+              Map.of(
+                  "LD_PRELOAD", Rig.sh("ls /usr/lib/*/faketime/libfaketimeMT.so.1"),
+                  "FAKETIME", offset,
+                  "FAKETIME_DONT_FAKE_MONOTONIC", "1",
+                  "FAKETIME_FORCE_MONOTONIC_FIX", "0",
+                  "FAKETIME_DISABLE_SHM", "1"));
+      e.servers.put(port, b.start());
+    }
+  }
+
+  static void restartOld(Camp e, String offset) throws Exception {
+    e.kill(SHARD);
+    startOld(e, offset);
+    Camp.need(e.ready(SHARD), "the shard serves");
+  }
+
+  public static void main(String[] args) {
+    Camp.run(
+        args,
+        e -> {
+          e.config = e.dir.resolve("old.properties");
+          e.coordinators = Camp.at(7400);
+          e.operate("init", "--coordinators", e.coordinators, "--shard", Camp.at(SHARD));
+          String file = Files.readString(e.config).replaceAll("(?m)^receipt-retention.*$", "");
+          Files.writeString(e.config, file + "\nreceipt-retention=20s\n");
+          startOld(e, e.control ? "+0" : "+365d");
+          e.start(7400);
+          Camp.need(e.ready(7400) && e.ready(SHARD), "the cluster serves");
+          restartOld(e, "+0");
+          var shop = e.instance("shop", Shop.class);
+          shop.must("put ada 50");
+          shop.close();
+          Rig.sleep(24_000);
+          restartOld(e, e.control ? "+0" : "+365d");
+          restartOld(e, "+0");
+          shop = e.instance("later", Shop.class);
+          shop.must("get ada");
+          Camp.need(e.control || shop.retry(3, "put ada 100").startsWith("!"), "a stopped shard");
+          e.operate("backup", e.dir + "/backup");
+
+          for (int port : SHARD) {
+            e.kill(port);
+            e.start(port);
+            Camp.need(e.ready(port), "an upgrade");
+          }
+          String upgraded = shop.retry(10, "put ada 200");
+          shop.close();
+          e.restoreInto(6000, e.dir + "/backup");
+          String restored = e.instance("restored", Shop.class).retry(10, "put bo 1");
+          return new Camp.Verdict(
+              upgraded.startsWith("!") || restored.startsWith("!"),
+              "writes succeed after the upgrade",
+              "%s; in a restored cluster: %s"
+                  .formatted(upgraded.split(":")[0], restored.split(":")[0]));
+        });
+  }
+}
