@@ -13,8 +13,9 @@ Release 0.9.1 has stored such values, correctly, and they must still read. Only 
 | Copy whatever a factory returns | A listener or an inner object still refers to the original, so sound classes would change |
 | **Run the creator twice, and compare identities** | Chosen. It needs no class file, and also works where Jackson reads the object |
 
-The second run gets the same arguments, and its result is the one that is used, so a part that refers back to its holder refers to the right one. If it throws, the first result is used: a look-up would not have thrown.
-Copies of the arguments were rejected, since a factory may choose its constant by an argument's identity. A factory or a builder that takes every field runs again only if a field has to be put back.
+The twin gets copies of the arguments, and the object that is used gets the stored ones, once. The first version gave both the same arguments, since a factory may choose its constant by an argument's identity,
+and I took creators that change their arguments for too rare to matter. [That lost data](bugs/twin-took-the-arguments.md) within half an hour of testing.
+A factory or a builder that takes every field runs again only if a field has to be put back.
 
 ## What a value reads as, if the shared object has another state
 
@@ -34,5 +35,5 @@ for each player, and the old build writes its constant over it. So such a value 
 
 - The application's own constructor or setter may write to a static object.
 - A factory that hands out shared objects in turn, as a pool does, looks like one that makes them.
-- Jackson gives a `@JsonBackReference` to a shared child.
+- So does one that chooses its constant by the identity of an argument that can change, or that throws when it is given copies.
 - In a merge within a merge, a shared default is found only if the inner class's constructor without arguments chooses it too.

@@ -5,7 +5,9 @@ import java.io.Serializable;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,24 +16,49 @@ public final class Copies {
   private static final PerClass<Constructor<?>> BLANKS = new PerClass<>(Copies::blankMaker);
 
   private final IdentityHashMap<Object, Object> copies = new IdentityHashMap<>();
-  private final boolean isDeep;
 
-  private Copies(boolean isDeep) {
-    this.isDeep = isDeep;
+  /** Gives the fields whose contents are copied at any depth. Without it no part is copied. */
+  private final @Nullable Function<Class<?>, Field[]> followed;
+
+  private final @Nullable Object forced;
+
+  private Copies(@Nullable Function<Class<?>, Field[]> followed, @Nullable Object forced) {
+    this.followed = followed;
+    this.forced = forced;
   }
 
   /**
    * Returns a copy.
    *
    * @param isDeep whether the parts that can change are copied too
+   * @param target a part that is then copied although only reflection can change it
    * @throws IOException if no copy is the same in every field
    */
-  public static Object of(Object original, boolean isDeep) throws IOException {
-    Object copy = new Copies(isDeep).copy(original);
+  public static Object of(Object original, boolean isDeep, @Nullable Object target)
+      throws IOException {
+    Object copy =
+        new Copies(isDeep ? type -> Structure.of(type).fields : null, target).copy(original);
     if (!isUnchanged(original, copy)) {
       throw new IOException("a copy of it differs");
     }
     return copy;
+  }
+
+  /**
+   * Returns arguments that code may change in the place of these.
+   *
+   * @param kept gives the fields that hold a value. Any other may lead to all of the program, so of
+   *     that only a collection is copied, without its elements
+   */
+  public static @Nullable Object[] ofArguments(
+      @Nullable Object[] arguments, Function<Class<?>, Field[]> kept) throws IOException {
+    Copies all = new Copies(kept, null);
+    @Nullable Object[] copied = new Object[arguments.length];
+    for (int i = 0; i < copied.length; i++) {
+      Object each = arguments[i];
+      copied[i] = each == null ? null : all.part(each);
+    }
+    return copied;
   }
 
   /** Whether a copy is the same as its original, in transient fields too. */
@@ -79,13 +106,21 @@ public final class Copies {
 
   private @Nullable Object partIn(Object holder, Field field) throws IOException {
     Object held = Structure.read(field, holder);
-    return held == null ? null : part(held);
+    if (held == null || followed == null) {
+      return held;
+    } else if (List.of(followed.apply(holder.getClass())).contains(field)) {
+      return part(held);
+    }
+    return Views.isCollection(held) && isSerializedByJdk(held)
+        ? new Copies(null, null).copy(held)
+        : copies.getOrDefault(held, held);
   }
 
   /** A lambda, or one of the JDK's objects that has no serial form, such as a thread, is kept. */
+  @SuppressWarnings("ReferenceEquality")
   private Object part(Object held) throws IOException {
     Class<?> type = held.getClass();
-    if (!isDeep || type.isHidden() || Immutability.holdsFor(held)) {
+    if (followed == null || type.isHidden() || (held != forced && Immutability.holdsFor(held))) {
       return held;
     } else if (held instanceof Optional<?> optional) {
       return Optional.of(part(optional.orElseThrow()));

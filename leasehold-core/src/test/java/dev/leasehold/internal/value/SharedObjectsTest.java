@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonManagedReference;
 import com.fasterxml.jackson.annotation.JsonMerge;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -285,5 +287,81 @@ class SharedObjectsTest {
       Keeper keeper = read(Keeper.class, "{'pet':{'age':" + age + "},'level':3}");
       assertThat(keeper.pet.keeper).isSameAs(keeper);
     }
+  }
+
+  static final class Follower {
+    public String name;
+    transient Party party;
+    final transient List<Party> listeners = new ArrayList<>();
+  }
+
+  static final class Party {
+    private Follower leader;
+    private List<Follower> others;
+    public int level;
+
+    @JsonCreator
+    static Party of(@JsonProperty("members") List<Follower> members) {
+      Party party = new Party();
+      for (Follower each : members) {
+        each.party = each.party == null ? party : each.party;
+        each.listeners.add(party);
+      }
+      party.leader = members.remove(0);
+      party.others = members;
+      return party;
+    }
+
+    public List<Follower> getMembers() {
+      List<Follower> all = new ArrayList<>(others);
+      all.add(0, leader);
+      return all;
+    }
+  }
+
+  @Test
+  void aCreatorIsGivenWhatIsStoredOnlyOnce() {
+    Party party = read(Party.class, "{'members':[{'name':'ada'},{'name':'bo'}],'level':3}");
+    for (Follower each : party.getMembers()) {
+      assertThat(each.party).isSameAs(party);
+      assertThat(each.listeners).containsExactly(party);
+    }
+  }
+
+  static final class Mixer {
+    static final Map<String, Sound> USUAL = Map.of("music", new Sound());
+    @JsonMerge public Map<String, Sound> sounds = new LinkedHashMap<>(USUAL);
+  }
+
+  @Test
+  void nothingIsMergedIntoTheSharedValuesOfANewMap() {
+    assertThat(read(Mixer.class, "{'sounds':{'music':{'volume':1}}}").sounds).hasSize(1);
+    assertThat(Mixer.USUAL.get("music").volume).isEqualTo(5);
+  }
+
+  static final class Slot {
+    static final Slot EMPTY = new Slot("");
+    public final String item;
+    @JsonBackReference public Knight owner;
+
+    Slot(String item) {
+      this.item = item;
+    }
+
+    @JsonCreator
+    static Slot of(@JsonProperty("item") String item) {
+      return item.isEmpty() ? EMPTY : new Slot(item);
+    }
+  }
+
+  static final class Knight {
+    @JsonManagedReference public Slot hand;
+  }
+
+  @Test
+  void noConstantIsMadeToReferBackToItsHolder() {
+    Knight knight = read(Knight.class, "{'hand':{'item':''}}");
+    assertThat(knight.hand.owner).isSameAs(knight);
+    assertThat(Slot.EMPTY.owner).isNull();
   }
 }

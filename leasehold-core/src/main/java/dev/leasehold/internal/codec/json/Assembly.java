@@ -238,8 +238,9 @@ final class Assembly {
         remember(shape.properties[i], valueOf(each));
       }
     }
-    Object made = build(target != null ? target : create());
-    Object own = creation == null ? made : creation.toSettle(made, () -> build(create()));
+    Object made = build(target != null ? target : create(given));
+    Object own =
+        creation == null ? made : creation.toSettle(made, values -> build(create(values)), given);
     made = own == null ? made : own;
     if (shape.ids != null) {
       in.unfinished().remove(made);
@@ -288,13 +289,13 @@ final class Assembly {
     }
   }
 
-  private Object create() throws IOException {
+  private Object create(@Nullable Object[] values) throws IOException {
     Creator creator = shape.creator;
     @Nullable Object[] arguments = creator.absent.clone();
     BitSet stored = creator.withDefaults == null ? null : new BitSet();
     int left = 0;
-    for (int i = 0; i < given.length; i++) {
-      Object each = given[i];
+    for (int i = 0; i < values.length; i++) {
+      Object each = values[i];
       if (each != null) {
         Property property = shape.properties[i];
         if (property.parameter < 0) {
@@ -309,7 +310,7 @@ final class Assembly {
         throw new IOException("the required field " + shape.properties[i].place + " is missing");
       }
     }
-    if (left == 0) {
+    if (left == 0 && !creator.ownership.alwaysCopies()) {
       return creator.create(arguments, stored);
     }
     Object made = createToFill(arguments, stored);
@@ -319,8 +320,8 @@ final class Assembly {
         return made;
       }
     }
-    for (int i = 0; i < given.length; i++) {
-      Object each = given[i];
+    for (int i = 0; i < values.length; i++) {
+      Object each = values[i];
       Property.Setter setter = shape.properties[i].setter;
       if (each != null && setter != null) {
         made = setter.set(made, valueOf(each));

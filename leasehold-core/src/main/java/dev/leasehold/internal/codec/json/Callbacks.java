@@ -161,7 +161,7 @@ final class Callbacks {
     @Override
     public BeanDeserializerBuilder updateBuilder(
         DeserializationConfig config, BeanDescription bean, BeanDeserializerBuilder builder) {
-      OwningInstantiator.addTo(builder, bean);
+      OwningInstantiator.addTo(builder, bean, binding);
       return builder;
     }
 

@@ -35,8 +35,7 @@ final class Creation {
 
   /** Returns an object or a builder that setters are to fill, unless it {@link #isShared}. */
   Object create(@Nullable Object[] arguments, @Nullable BitSet stored) throws IOException {
-    Ownership.Made made =
-        creator.ownership.make(() -> creator.create(arguments, stored), arguments);
+    Ownership.Made made = creator.ownership.make(given -> creator.create(given, stored), arguments);
     isTried = true;
     shared = made.isShared() ? made.object() : null;
     return made.object();
@@ -52,7 +51,7 @@ final class Creation {
    * @param converts whether one of them is to be given a former field
    */
   Object copyIfOther(Object found, boolean converts) throws IOException {
-    if (!converts && creator.build == null) {
+    if (!converts && creator.build == null && !creator.ownership.alwaysCopies()) {
       shape.runLazyGetters(found);
       if (settling.needsNoSetter(found)) {
         return found;
@@ -65,14 +64,14 @@ final class Creation {
    * Returns what to settle in the place of a finished object, or null if that may be shared and
    * needs no settling.
    */
-  @Nullable Object toSettle(Object made, Ownership.Making anew) throws IOException {
+  @Nullable Object toSettle(Object made, Ownership.Making anew, @Nullable Object[] stored)
+      throws IOException {
     if (creator.build == null && (isTried || !creator.ownership.mayShare)) {
       return isShared(made) ? null : made;
     } else if (shape.lazyGetters.isEmpty() && settling.isSettled(made)) {
       return null;
     }
-    Ownership.Made again = Ownership.again(made, anew);
-    return again.isShared() ? copyIfOther(made, false) : again.object();
+    return creator.ownership.twin(anew, stored) == made ? copyIfOther(made, false) : made;
   }
 
   /** Kotlin's code takes a copy for its {@code object} only if that is a {@code data object}. */

@@ -52,7 +52,7 @@ final class FieldRun {
   @Nullable Object ifEmpty(Field backing) throws IOException, ReflectiveOperationException {
     if (needsNoOthers()) {
       Ownership.Made first =
-          creator.ownership.make(() -> creator.create(creator.absent, null), creator.absent);
+          creator.ownership.make(none -> creator.create(none, null), creator.absent);
       Object made = first.isShared() ? creator.ownership.copyOf(first.object()) : first.object();
       Object empty = property.shape.empty();
       if (empty != null) {

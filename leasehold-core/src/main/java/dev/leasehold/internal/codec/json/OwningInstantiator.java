@@ -43,10 +43,11 @@ final class OwningInstantiator extends ValueInstantiator.Delegating {
   }
 
   /** Wraps a class's instantiator, unless all that it makes is sure to be new. */
-  static void addTo(BeanDeserializerBuilder builder, BeanDescription bean) {
+  static void addTo(BeanDeserializerBuilder builder, BeanDescription bean, Binding binding) {
     ValueInstantiator plain = builder.getValueInstantiator();
     List<AnnotatedMember> takers = new ArrayList<>();
     List<AnnotatedMember> filled = new ArrayList<>();
+    List<AnnotatedMember> merged = new ArrayList<>();
     for (Iterator<SettableBeanProperty> all = builder.getProperties(); all.hasNext(); ) {
       SettableBeanProperty property = all.next();
       AnnotatedMember member = property.getMember();
@@ -57,6 +58,7 @@ final class OwningInstantiator extends ValueInstantiator.Delegating {
         takers.add(member);
         if (merge != null) {
           filled.add(merge.getter);
+          merged.add(merge.getter);
         }
       }
     }
@@ -64,12 +66,17 @@ final class OwningInstantiator extends ValueInstantiator.Delegating {
     if (further != null) {
       (further instanceof AnnotatedField ? filled : takers).add(further);
     }
+    boolean refersBack = bean.findBackReferences() != null;
+    boolean hasSetters = takers.stream().anyMatch(AnnotatedMethod.class::isInstance);
     Ownership ownership =
         new Ownership(
-            mayShare(plain), takers.stream().anyMatch(AnnotatedMethod.class::isInstance), filled);
+            mayShare(plain),
+            new Ownership.Filling(hasSetters, refersBack, filled, merged),
+            type -> binding.bound(type).kept);
     if (ownership.isInDoubt()) {
       builder.setValueInstantiator(
-          new OwningInstantiator(plain, ownership, !takers.isEmpty() || !filled.isEmpty()));
+          new OwningInstantiator(
+              plain, ownership, refersBack || !takers.isEmpty() || !filled.isEmpty()));
     }
   }
 
@@ -109,7 +116,7 @@ final class OwningInstantiator extends ValueInstantiator.Delegating {
   /** Takes an object that its holder has made, before Jackson merges into it. */
   void prepare(DeserializationContext context, Object merged) throws IOException {
     if (!ownership.mayShare && canCreateUsingDefault()) {
-      ownership.separate(merged, delegate().createUsingDefault(context), new Object[0]);
+      ownership.separate(merged, delegate().createUsingDefault(context));
     }
   }
 
@@ -117,13 +124,16 @@ final class OwningInstantiator extends ValueInstantiator.Delegating {
       DeserializationContext context, Ownership.Making making, @Nullable Object[] arguments)
       throws IOException {
     if (!fills) {
-      return making.run();
+      return making.run(arguments);
     }
     Ownership.Made made = ownership.make(making, arguments);
     if (!made.isShared()) {
       return made.object();
     }
     Object copy = ownership.copyOf(made.object());
+    if (ownership.alwaysCopies()) {
+      return copy;
+    }
     Originals all =
         context.getAttribute(Originals.class) instanceof Originals known ? known : new Originals();
     all.byCopy.put(copy, new Original(made.object(), isSingleton(delegate())));
@@ -133,13 +143,13 @@ final class OwningInstantiator extends ValueInstantiator.Delegating {
 
   @Override
   public Object createUsingDefault(DeserializationContext context) throws IOException {
-    return own(context, () -> delegate().createUsingDefault(context), new Object[0]);
+    return own(context, none -> delegate().createUsingDefault(context), new Object[0]);
   }
 
   @Override
   public Object createFromObjectWith(DeserializationContext context, Object[] arguments)
       throws IOException {
-    return own(context, () -> delegate().createFromObjectWith(context, arguments), arguments);
+    return own(context, given -> delegate().createFromObjectWith(context, given), arguments);
   }
 
   @Override
@@ -148,10 +158,18 @@ final class OwningInstantiator extends ValueInstantiator.Delegating {
       throws IOException {
     @Nullable Object[] arguments = new Object[properties.length];
     for (int i = 0; i < arguments.length; i++) {
-      arguments[i] = read.hasParameter(properties[i]) ? read.getParameter(properties[i]) : null;
+      arguments[i] =
+          read.hasParameter(properties[i])
+              ? read.getParameter(properties[i])
+              : Creator.zeroOf(properties[i].getType().getRawClass());
     }
     return own(
-        context, () -> delegate().createFromObjectWith(context, properties, read), arguments);
+        context,
+        given ->
+            given == arguments
+                ? delegate().createFromObjectWith(context, properties, read)
+                : delegate().createFromObjectWith(context, given),
+        arguments);
   }
 
   // Jackson's wrapper does not pass these three on.
@@ -160,7 +178,7 @@ final class OwningInstantiator extends ValueInstantiator.Delegating {
   public Object createUsingDefaultOrWithoutArguments(DeserializationContext context)
       throws IOException {
     return own(
-        context, () -> delegate().createUsingDefaultOrWithoutArguments(context), new Object[0]);
+        context, none -> delegate().createUsingDefaultOrWithoutArguments(context), new Object[0]);
   }
 
   @Override
