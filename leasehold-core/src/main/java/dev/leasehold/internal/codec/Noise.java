@@ -16,8 +16,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The smallest parts in which two decodings of one stored value differ, such as a time of loading.
- * They say nothing about what is stored. All that is beside them may.
+ * The smallest parts in which decodings of one stored value differ, such as a time of loading. They
+ * say nothing about what is stored. All that is beside them may.
  */
 @SuppressWarnings("ReferenceEquality") // It follows objects by their identity.
 public final class Noise {
@@ -29,7 +29,7 @@ public final class Noise {
     /** The noisy places inside it, by their fields, keys or indexes. */
     final Map<Object, Place> inside = new HashMap<>();
 
-    /** The scalars that both decodings have here. */
+    /** The scalars that all decodings have here equally often. */
     final Set<@Nullable Object> steady = new HashSet<>();
 
     boolean inAnyOrder;
@@ -46,15 +46,22 @@ public final class Noise {
   private final @Nullable Place top;
 
   /**
-   * Takes two decodings.
+   * Takes one decoding, and others to hold it to.
    *
    * @param inOrder whether the order of linked sets and maps counts
    */
-  public Noise(Object first, Object second, Function<Class<?>, Field[]> fields, boolean inOrder) {
+  public Noise(Object first, List<?> others, Function<Class<?>, Field[]> fields, boolean inOrder) {
     this.first = first;
     this.fields = fields;
     this.inOrder = inOrder;
-    top = find(Collections.singletonList(first), Collections.singletonList(second));
+    top =
+        find(
+            Collections.singletonList(first),
+            others.stream().map(Collections::<@Nullable Object>singletonList).toList());
+  }
+
+  public boolean isEmpty() {
+    return top == null;
   }
 
   /** Returns where another value differs from the first in more than noise, or null. */
@@ -62,33 +69,38 @@ public final class Noise {
     return compare(other, first, top);
   }
 
-  private @Nullable Place find(List<@Nullable Object> ones, List<@Nullable Object> others) {
-    if (pairUp(ones, others, (one, other) -> exactly(one, other) == null)) {
+  /** Takes what the first decoding has in one place, and what each of the others has there. */
+  private @Nullable Place find(List<@Nullable Object> ones, List<List<@Nullable Object>> others) {
+    if (others.stream().allMatch(each -> areSame(ones, each))) {
       return null;
     } else if (!ones.isEmpty() && ones.stream().allMatch(places::containsKey)) {
       return places.get(ones.get(0));
     }
     Place place = new Place();
-    place.variesInNumber = ones.size() != others.size();
+    place.variesInNumber = others.stream().anyMatch(each -> each.size() != ones.size());
     ones.stream().filter(one -> !isLeaf(one)).forEach(one -> places.putIfAbsent(one, place));
-    place.steady.addAll(scalarsIn(ones));
-    place.steady.retainAll(scalarsIn(others));
-    Map<Object, List<@Nullable Object>> parts = partsOf(ones, false);
-    Map<Object, List<@Nullable Object>> otherParts = partsOf(others, false);
-    Map<Object, List<@Nullable Object>> pooled = partsOf(ones, true);
-    Map<Object, List<@Nullable Object>> otherPooled = partsOf(others, true);
+    var steady = scalarsIn(ones);
+    others.forEach(each -> steady.entrySet().retainAll(scalarsIn(each).entrySet()));
+    place.steady.addAll(steady.keySet());
+    Set<Object> steps = partsOf(ones, false).keySet();
+    var pooled = at(ANY, partsOf(ones, true));
     place.inAnyOrder =
-        !parts.keySet().equals(otherParts.keySet())
-            || pairUp(at(ANY, pooled), at(ANY, otherPooled), (a, b) -> exactly(a, b) == null);
-    (place.inAnyOrder ? pooled : parts)
+        others.stream().anyMatch(each -> !steps.equals(partsOf(each, false).keySet()))
+            || others.stream().allMatch(each -> areSame(pooled, at(ANY, partsOf(each, true))));
+    var otherParts = others.stream().map(each -> partsOf(each, place.inAnyOrder)).toList();
+    partsOf(ones, place.inAnyOrder)
         .forEach(
-            (step, each) -> {
-              Place inner = find(each, at(step, place.inAnyOrder ? otherPooled : otherParts));
+            (step, own) -> {
+              Place inner = find(own, otherParts.stream().map(each -> at(step, each)).toList());
               if (inner != null) {
                 place.inside.put(step, inner);
               }
             });
     return place;
+  }
+
+  private boolean areSame(List<@Nullable Object> ones, List<@Nullable Object> others) {
+    return pairUp(ones, others, (one, other) -> exactly(one, other) == null);
   }
 
   private @Nullable String compare(
@@ -117,9 +129,9 @@ public final class Noise {
       Place inner = place.inside.get(step);
       boolean same =
           (inner != null && inner.variesInNumber)
-              ? scalarsIn(at(step, parts)).stream()
+              ? scalarsIn(at(step, parts)).keySet().stream()
                   .filter(inner.steady::contains)
-                  .allMatch(scalarsIn(at(step, otherParts))::contains)
+                  .allMatch(scalarsIn(at(step, otherParts))::containsKey)
               : pairUp(at(step, otherParts), at(step, parts), (a, b) -> areAlike(a, b, inner));
       if (!same) {
         return step instanceof Field field ? "." + field.getName() + " differs" : " differs";
@@ -201,9 +213,10 @@ public final class Noise {
     return true;
   }
 
-  private static Set<@Nullable Object> scalarsIn(Collection<@Nullable Object> all) {
-    Set<@Nullable Object> scalars = new HashSet<>();
-    all.stream().filter(Noise::isScalar).forEach(scalars::add);
+  /** Returns how often each occurs. */
+  private static Map<@Nullable Object, Integer> scalarsIn(Collection<@Nullable Object> all) {
+    Map<@Nullable Object, Integer> scalars = new HashMap<>();
+    all.stream().filter(Noise::isScalar).forEach(each -> scalars.merge(each, 1, Integer::sum));
     return scalars;
   }
 

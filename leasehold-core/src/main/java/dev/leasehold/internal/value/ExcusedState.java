@@ -13,6 +13,7 @@ import dev.leasehold.internal.codec.json.JsonForms;
 import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * between two decodings of the stored value is passed over.
  */
 final class ExcusedState<V> {
+  /** Two decodings may agree on a random flag. So many do so once in a billion times. */
+  private static final int DECODINGS_AGAINST_CHANCE = 30;
+
   private final Codec<V> codec;
   private final Function<Class<?>, Field[]> kept;
 
@@ -78,8 +82,15 @@ final class ExcusedState<V> {
       return null;
     }
     MissingFields.awaitClockTick();
-    V second = decode(encode(decode(Objects.requireNonNull(stored.bytes())), inOrder));
-    difference = new Noise(first, second, this::allIn, inOrder).differenceOf(compared);
+    Supplier<V> anew =
+        () -> decode(encode(decode(Objects.requireNonNull(stored.bytes())), inOrder));
+    V second = anew.get();
+    Noise noise = new Noise(first, List.of(second), this::allIn, inOrder);
+    difference = noise.differenceOf(compared);
+    if (difference != null && !noise.isEmpty()) {
+      List<V> more = Stream.generate(anew).limit(DECODINGS_AGAINST_CHANCE).toList();
+      difference = new Noise(first, more, this::allIn, inOrder).differenceOf(compared);
+    }
     return difference == null && isEncodedOtherwise(compared, first, second)
         ? " differs in what is stored of it"
         : difference;

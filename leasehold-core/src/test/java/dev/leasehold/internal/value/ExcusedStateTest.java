@@ -15,6 +15,7 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.Stored;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -249,6 +251,24 @@ class ExcusedStateTest {
             sealed, json(stored), json(stored.replace(change.get(0), change.get(1))), false);
       }
     }
+  }
+
+  static final class Monster {
+    public int health;
+    final transient boolean facesLeft = ThreadLocalRandom.current().nextBoolean();
+  }
+
+  static final class Match {
+    public List<Monster> near;
+    public HashSet<Monster> far;
+    public ReproductionTest.Secret code;
+  }
+
+  @Test
+  void noiseOnWhichTwoDecodingsAgreeByChanceIsStillNoise() {
+    String monsters = Collections.nCopies(40, "{'health':1}").toString();
+    String match = "{'near':%s,'far':%1$s,'code':'1:a'}".formatted(monsters);
+    assertMatches(Codecs.json(Match.class), json(match), json(match.replace("1:a", "2:a")), true);
   }
 
   static final class Tally {
