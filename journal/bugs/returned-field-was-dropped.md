@@ -11,7 +11,10 @@ A value may still have the field from before its removal, so the hold also refus
 
 - A member of 0.9 answers a census with "I do not lack it" for a field that it drops. It is now asked about a path that it cannot find, so it counts as lacking.
 - Holding every field that a build lists in `@Retired` would have stopped, during the upgrade, one that came back on 0.9.1 and has been in use since. Only a start that follows a dropping build's start marks it.
+- The first fix rested on the dropping member's hearing of the hold's end. One that was cut off for longer than its lease is not in the census, and it dropped the field when it came back. Such a member now drops nothing until it has read the entry under its new lease.
+
+**What remains.** A dropping member hears of `--allow`, or of a census during which it started, some milliseconds later. It can drop a field that is set in that time.
 
 **Cost.** If an instance of the earlier build restarts while a removal is rolled out, its writes that set the field are refused. They were confirmed and then dropped before. A field that has come back must be retired before it is removed again.
 
-**Test.** `DeployTableTest.aFieldThatComesBackIsDroppedByNoBuild`.
+**Test.** `DeployTableTest.aFieldThatComesBackIsDroppedByNoBuild` and `norDoesOneThatWasCutOffWhileTheFieldCameBack`.

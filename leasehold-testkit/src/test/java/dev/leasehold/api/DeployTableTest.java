@@ -2,6 +2,7 @@ package dev.leasehold.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -18,18 +19,25 @@ import dev.leasehold.Retired;
 import dev.leasehold.Table;
 import dev.leasehold.Timers;
 import dev.leasehold.Topic;
+import dev.leasehold.internal.api.EntryCopies;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.schema.Rollout;
 import dev.leasehold.internal.schema.SchemaEntry;
+import dev.leasehold.store.Key;
 import dev.leasehold.testkit.EmbeddedCluster;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -394,8 +402,9 @@ class DeployTableTest {
   void aRetiredFieldThatIsAllowedAgainIsGuardedAgain(Carrier carrier) {
     var deployed = deployAndSet(Carrier.VALUE, Role.WRITER);
     retire(deployed);
+    deployed.member.close();
     var old = oldBuild();
-    changeEntry(deployed, entry -> Rollout.allowing(entry, RUNE));
+    changeEntry(old, entry -> Rollout.allowing(entry, RUNE));
     newBuild(Role.WRITER).write(carrier, "ada", 9);
 
     assertLosesNoRune(old, carrier);
@@ -415,6 +424,68 @@ class DeployTableTest {
     third.write(Carrier.VALUE, "first", 9);
     third.write(carrier, "ada", 9);
     assertLosesNoRune(droppingBuild(), carrier);
+  }
+
+  @Test
+  void norDoesOneThatWasCutOffWhileTheFieldCameBack() {
+    newBuild(Role.WRITER).member.close();
+    var second = droppingBuild();
+    var third = newBuild(Role.WRITER);
+    CompletableFuture<BarePlayer> update;
+    try (var cut = cluster.cutOff(second.member)) {
+      for (Throwable held;
+          (held = catchThrowable(() -> third.write(Carrier.VALUE, "ada", 9))) != null; ) {
+        assertThat(held).hasMessageContaining("cannot be set yet");
+      }
+      // Nobody can watch the entry until this member's lease has ended.
+      Leasehold holder = cluster.member();
+      holder.table(SchemaEntry.TABLE, Codecs.bytes()).prefer(TABLE);
+      var unused = cluster.cutOff(holder);
+      update = second.players().async().update("ada", ada -> new BarePlayer(new BareSword("b")));
+    }
+    assertThatThrownBy(update::join).hasStackTraceContaining("[rune]");
+    assertThat(third.players().get("ada").sword().rune()).isEqualTo(9);
+  }
+
+  @Test
+  void anEntryThatWasLostWithItsShardComesBackFromACopy() {
+    oldBuild().member.close();
+    var canary = newBuild(Role.WRITER);
+    canary.write(Carrier.VALUE, "ada", 0);
+    Table<byte[]> entries = cluster.member().table(SchemaEntry.TABLE, Codecs.bytes());
+    byte[] entry = entries.get(TABLE);
+    List<String> copies = EntryCopies.namesOf(TABLE);
+    assertThat(copies).containsExactly("leasehold.copy/knights/35", "leasehold.copy/knights/68");
+    await(() -> copies.stream().allMatch(copy -> Arrays.equals(entries.get(copy), entry)));
+    canary.member.close();
+    int lost = new Key(SchemaEntry.TABLE, TABLE).slot(2);
+    Stream.concat(Stream.of(TABLE), copies.stream())
+        .filter(name -> new Key(SchemaEntry.TABLE, name).slot(2) == lost)
+        .forEach(entries::delete);
+
+    var old = oldBuild();
+    assertThat(old.players().update("ada", same -> same).sword()).isEqualTo(new OldSword("a"));
+  }
+
+  @Test
+  void aPageThatWasFetchedBeforeARetirementDoesNotUndoIt() {
+    var deployed = deployAndSet(Carrier.HISTORY, Role.WRITER);
+    var old = oldBuild();
+    var page = old.players().scan("", null, 10);
+    old.players().get("first");
+    deployed.member.close();
+    changeEntry(old, entry -> SchemaEntry.of(entry).retiring(RUNE).toBytes());
+    await(() -> OutdatedTypes.unseenIn(Codecs.json(OldSword.class)).isEmpty());
+
+    assertThat(page.items().get(0).value()).isEqualTo(new OldPlayer(new OldSword("a")));
+    old.storeASword();
+  }
+
+  private static void await(BooleanSupplier condition) {
+    long deadline = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (!condition.getAsBoolean() && System.nanoTime() < deadline) {
+      LockSupport.parkNanos(1_000_000);
+    }
   }
 
   private Build<One, HasOne> buildOfOne() {
@@ -470,11 +541,7 @@ class DeployTableTest {
     assertThatThrownBy(old::storeASword).hasMessageContainingAll("the event bags/ada", "rune");
 
     retire(deployed);
-    long deadline = System.nanoTime() + Duration.ofSeconds(30).toNanos();
-    while (!OutdatedTypes.unseenIn(Codecs.json(OldSword.class)).isEmpty()
-        && System.nanoTime() < deadline) {
-      old.players().get("nobody");
-    }
+    await(() -> OutdatedTypes.unseenIn(Codecs.json(OldSword.class)).isEmpty());
     old.storeASword();
   }
 }

@@ -2,6 +2,8 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.log.Logs;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.schema.TableSchema;
@@ -9,6 +11,7 @@ import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.watch.Watcher;
 import dev.leasehold.store.Key;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -26,13 +29,18 @@ final class EntryWatch implements Watcher {
 
   private final Gate gate;
   private final TableCalls<byte[]> entries;
+  private final EntryCopies copies;
   private volatile boolean writing;
   private volatile boolean outdated;
+
+  /** Whether the entry was missing at the last read, and its copies have been asked for. */
+  private boolean seeking;
 
   EntryWatch(Gate gate, TableCalls<byte[]> entries, TableSchema schema) {
     this.gate = gate;
     this.entries = entries;
     this.schema = schema;
+    copies = new EntryCopies(gate, entries, schema.key.name());
     deadlineNanos = gate.clock.nanos() + gate.timeoutNanos;
     schema.freshness.onAsk(this::reread);
   }
@@ -44,12 +52,63 @@ final class EntryWatch implements Watcher {
   @Override
   public void found(Value value) {
     outdated = false;
+    byte[] stored = value.bytes();
+    if (stored == null) {
+      seekCopy();
+    } else {
+      learn(stored);
+    }
+  }
+
+  /** Only if there is no copy either is it a new table. */
+  private void seekCopy() {
+    if (seeking) {
+      return;
+    }
+    seeking = true;
+    var unused =
+        copies
+            .find()
+            .thenCompose(this::restore)
+            .whenComplete((exists, failure) -> gate.env.execute(() -> sought(exists)));
+  }
+
+  private CompletableFuture<Boolean> restore(Value copy) {
+    byte[] entry = copy.bytes();
+    return entry == null
+        ? CompletableFuture.completedFuture(false)
+        : gate.start(entries.putIfAbsent(schema.key.name(), entry, null))
+            .future
+            .thenApply(unused -> true);
+  }
+
+  private void sought(@Nullable Boolean exists) {
+    boolean isMissing = seeking;
+    seeking = false;
+    if (exists == null) {
+      gate.entrance
+          .router()
+          .context
+          .timers
+          .set(Timer.of(unused -> reread()), gate.clock.nanos() + Tuning.LONGEST_PAUSE_NANOS);
+    } else if (exists) {
+      reread();
+    } else if (isMissing) {
+      learn(null);
+    }
+  }
+
+  private void learn(byte @Nullable [] stored) {
+    seeking = false;
     try {
-      SchemaEntry entry = SchemaEntry.of(value.bytes());
+      SchemaEntry entry = SchemaEntry.of(stored);
       schema.learn(entry);
       schema.freshness.learnt(gate.clock.nanos());
       if (!schema.verdict.isDone() && !writing) {
-        join(entry, value.bytes());
+        join(entry, stored);
+      }
+      if (stored != null) {
+        copies.keep(stored);
       }
     } catch (CodecException e) {
       String table = schema.key.name();

@@ -19,8 +19,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The source of bytes that may be of any age: a state of history, a change, an event or a result.
- * They keep a field that has since been retired, and to miss that loses nothing.
+ * The source of bytes that may be of any age: a state of history, a change, an event, a result or
+ * an item of a page. They keep a field that has since been retired, and to miss that loses nothing.
  *
  * @param table whose value they were, or {@link Source#NO_TABLE}
  * @param name says in later refusals what has been read

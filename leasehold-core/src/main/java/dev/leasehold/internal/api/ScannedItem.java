@@ -1,8 +1,10 @@
 package dev.leasehold.internal.api;
 
 import dev.leasehold.Page;
+import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Key;
 import java.time.Instant;
 import java.util.Optional;
 
@@ -11,11 +13,13 @@ final class ScannedItem<V> implements Page.Item<V> {
   private final String key;
   private final byte[] bytes;
   private final TableCalls<V> calls;
+  private final Source source;
 
   ScannedItem(String key, byte[] bytes, TableCalls<V> calls) {
     this.key = key;
     this.bytes = bytes;
     this.calls = calls;
+    source = calls.pastOf(new Key(calls.table.name, key));
   }
 
   @Override
@@ -25,7 +29,7 @@ final class ScannedItem<V> implements Page.Item<V> {
 
   @Override
   public V value() {
-    return calls.decode(key, Value.of(bytes));
+    return calls.decode(new Key(calls.table.name, key), Value.of(bytes), source);
   }
 
   @Override

@@ -55,7 +55,7 @@ public final class Router {
   public final FleetList fleet;
   public final HandOver handOver;
   public final Censuses censuses;
-  final Context context;
+  public final Context context;
   final Hints hints;
   final Map<Key, ReserveCall> reserving = new HashMap<>();
   final DirectReads directReads;

@@ -22,6 +22,7 @@ import dev.leasehold.internal.member.CheckedClock;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.schema.OpenSchemas;
 import dev.leasehold.internal.watch.Watches;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
@@ -51,6 +52,7 @@ public final class Assembly {
   private final MemberSettings settings;
   private final CallsInFlight calls;
   private final OpenWatches watches = new OpenWatches();
+  private final OpenSchemas schemas;
   private final Supervisor supervisor;
   private final LeaseKeeper keeper;
   private final Client client;
@@ -92,6 +94,7 @@ public final class Assembly {
     this.closer = closer;
     calls = new CallsInFlight(settings);
     OwnedKeys keys = new OwnedKeys(counters, settings.observer());
+    schemas = keys.schemas;
     keeper = new LeaseKeeper(keeperEnv, coordinators, engineEnv.self(), new KeeperLink());
     supervisor =
         new Supervisor(env, settings, counters, keys, calls, watches, keeper.book(), reserve);
@@ -259,6 +262,7 @@ public final class Assembly {
     public void joined(Lease granted, Layout layout) {
       settings.observer().renewed(granted);
       lease = granted;
+      schemas.joined(env.clock().nanos());
       supervisor.joined(granted, layout);
       admitted.complete(layout);
     }
@@ -286,6 +290,7 @@ public final class Assembly {
       LOG.warn(
           "Member {} has lost its lease; dropping its keys and joining again", lost.member().id());
       counters.add(Counters.Counter.EXPIRIES, 1);
+      schemas.lostLease();
       supervisor.leaseChanged();
     }
 

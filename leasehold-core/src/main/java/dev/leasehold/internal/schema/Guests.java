@@ -21,12 +21,18 @@ import java.util.Set;
 final class Guests {
   private final SchemaEntry entry;
   private final BuildFields build;
+  private final boolean dropsNothing;
   private final Set<Pair> visited = new HashSet<>();
   private final IdentityHashMap<Outline, Map<String, Guest>> found = new IdentityHashMap<>();
   private final Set<Line> lacked = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<Line> absent = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private Guests(SchemaEntry entry, BuildFields build) {
+    this(entry, build, false);
+  }
+
+  private Guests(SchemaEntry entry, BuildFields build, boolean dropsNothing) {
+    this.dropsNothing = dropsNothing;
     this.entry = entry;
     this.build = build;
     visit(new Pair(SchemaEntry.TOP, SchemaEntry.TOP));
@@ -37,6 +43,12 @@ final class Guests {
     Guests guests = new Guests(entry, build);
     guests.found.values().removeIf(Map::isEmpty);
     return guests.found;
+  }
+
+  /** The same, as if every field that the build drops had been brought back. */
+  static IdentityHashMap<Outline, Map<String, Guest>> droppingNothing(
+      SchemaEntry entry, BuildFields build) {
+    return new Guests(entry, build, true).found;
   }
 
   /** Returns the very lines of the entry that are fields which the build lacks. */
@@ -91,7 +103,8 @@ final class Guests {
         continue;
       }
       boolean isAbsent = !EntryMerge.hasUnderAnyName(entry, build, pair, known);
-      boolean isBack = isAbsent && ReturnedFields.isInUse(entry, pair.known(), known);
+      boolean isBack =
+          isAbsent && (dropsNothing || ReturnedFields.isInUse(entry, pair.known(), known));
       if (isAbsent) {
         absent.add(known);
       }

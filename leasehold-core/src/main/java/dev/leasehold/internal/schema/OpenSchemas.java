@@ -32,6 +32,15 @@ public final class OpenSchemas implements Payloads {
     all.add(schema);
   }
 
+  public void lostLease() {
+    all.forEach(TableSchema::lostLease);
+  }
+
+  /** Hears that the member has a new lease. */
+  public void joined(long nowNanos) {
+    all.forEach(schema -> schema.rejoined(nowNanos));
+  }
+
   @Override
   public Value seal(Codec<?> codec, Value encoded, ScratchCells cells) {
     byte[] bytes = encoded.bytes();

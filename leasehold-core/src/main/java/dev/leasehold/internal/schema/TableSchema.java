@@ -3,6 +3,7 @@ package dev.leasehold.internal.schema;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.Setting;
+import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
@@ -17,6 +18,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +44,12 @@ public final class TableSchema {
   /** It runs when this member has learnt of a further retirement. */
   volatile Runnable onRetirement = () -> {};
 
+  /** A time without a lease, since which the entry has not been read. */
+  private record Absence(boolean hasEnded) {}
+
+  private final AtomicReference<@Nullable Absence> absence = new AtomicReference<>();
   private final BuildFields build;
-  private final Map<String, Long> readNanos = new HashMap<>();
+  private final Map<String, Long> readNanos = new ConcurrentHashMap<>();
   private @Nullable Integer retirements;
   private volatile SchemaEntry known;
   private Set<Line> lacked = Set.of();
@@ -50,6 +57,7 @@ public final class TableSchema {
   private int entriesLearnt;
   private volatile Set<String> lackedNames = Set.of();
   private volatile IdentityHashMap<Outline, Map<String, Guest>> guests = new IdentityHashMap<>();
+  private volatile IdentityHashMap<Outline, Map<String, Guest>> guestsAfterAbsence = guests;
 
   /** It may run the constructors of the codec's classes. */
   public TableSchema(String table, JsonCodec<?> plain) {
@@ -57,7 +65,45 @@ public final class TableSchema {
     build = new BuildFields(plain);
     known = build.entry;
     held = new HeldFields(table);
-    codec = plain.withGuests(outline -> guests.getOrDefault(outline, Map.of()));
+    codec =
+        plain.withGuests(
+            outline ->
+                (absence.get() == null ? guests : guestsAfterAbsence)
+                    .getOrDefault(outline, Map.of()));
+  }
+
+  /**
+   * Hears, on any thread, that the member's lease has ended. A census may now pass it over, so it
+   * drops no field until it has read the entry under its next lease.
+   */
+  void lostLease() {
+    absence.set(new Absence(false));
+  }
+
+  void rejoined(long nowNanos) {
+    Absence ended = new Absence(true);
+    absence.set(ended);
+    var unused = freshness.refresh(nowNanos).learnt().thenRun(() -> caughtUp(ended));
+  }
+
+  private void caughtUp(@Nullable Absence with) {
+    if (with != null && with.hasEnded && absence.compareAndSet(with, null)) {
+      readNanos.clear();
+      excuseDropped();
+    }
+  }
+
+  /** Reads during an absence have counted the fields that this build drops as missed. */
+  private void excuseDropped() {
+    Set<Setting> dropped = new HashSet<>();
+    for (EntryMerge.Pair pair : Guests.pairs(known, build)) {
+      known.at(pair.known()).stream()
+          .filter(line -> lackedOrDropped.contains(line) && !lacked.contains(line))
+          .forEach(line -> dropped.add(build.fieldOfClass(pair.own(), line.name())));
+    }
+    dropped.removeAll(byClass.inUse());
+    OutdatedTypes.givenUp(key.name(), missed -> dropped.contains(missed.withoutContent()));
+    OutdatedTypes.givenUp(Source.NO_TABLE, missed -> dropped.contains(missed.withoutContent()));
   }
 
   public boolean isAdmitted() {
@@ -102,6 +148,7 @@ public final class TableSchema {
   public void learn(SchemaEntry entry) {
     entriesLearnt++;
     guests = Guests.of(entry, build);
+    guestsAfterAbsence = Guests.droppingNothing(entry, build);
     known = withOwnFields(entry);
     lacked = Guests.lacked(known, build);
     lackedOrDropped = Guests.lackedOrDropped(known, build);
@@ -192,11 +239,18 @@ public final class TableSchema {
     if (readNanos.size() > MOST_READS_KEPT) {
       readNanos.clear();
     }
-    if (readNanos.putIfAbsent(fields, nowNanos) != null) {
+    Absence last = absence.get();
+    if (readNanos.putIfAbsent(fields, nowNanos) != null && last == null) {
       return;
     }
     try {
-      learn(SchemaEntry.of(entry));
+      if (entry != null) {
+        learn(SchemaEntry.of(entry));
+      }
+      caughtUp(last);
+      if (last == null) {
+        excuseDropped();
+      }
     } catch (CodecException unreadable) {
       // The entry's watch logs this, and the fields stay unknown.
     }
@@ -204,7 +258,7 @@ public final class TableSchema {
 
   /** Whether that had happened by some time, so that another read would show nothing more. */
   public boolean wasReadFor(String fields, long byNanos) {
-    return readNanos.getOrDefault(fields, Long.MAX_VALUE) < byNanos;
+    return absence.get() == null && readNanos.getOrDefault(fields, Long.MAX_VALUE) < byNanos;
   }
 
   /** Whether the entry has admitted builds with both of two facts about one field's form. */

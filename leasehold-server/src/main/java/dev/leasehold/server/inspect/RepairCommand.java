@@ -7,7 +7,9 @@ import dev.leasehold.Page;
 import dev.leasehold.RefusedException;
 import dev.leasehold.Table;
 import dev.leasehold.Timers;
+import dev.leasehold.internal.api.EntryCopies;
 import dev.leasehold.internal.api.TableHistory;
+import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
@@ -228,6 +230,12 @@ public abstract class RepairCommand extends MemberCommand {
           (table, key, row) -> {
             if (version != null) {
               requireVersion(row, version);
+            }
+            if (key.table().equals(SchemaEntry.TABLE)) {
+              // The next member would take the entry for lost, and bring it back.
+              EntryCopies.namesOf(key.name()).forEach(table::delete);
+            }
+            if (version != null) {
               replace(table, key, row.value(), null);
             } else if (row.value() != null) {
               table.delete(key.name());

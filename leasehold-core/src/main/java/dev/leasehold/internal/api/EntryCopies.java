@@ -1,0 +1,116 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.Puts;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.schema.SchemaEntry;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Key;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Two copies of a table's entry, far from it and from each other among the keys' positions. Values
+ * on every shard rest on the entry, so it must outlive the loss of its own.
+ */
+public final class EntryCopies {
+  private static final long THIRD = RangeMap.SPACE / 3;
+  private static final long LEEWAY = RangeMap.SPACE / 64;
+
+  private final Gate gate;
+  private final TableCalls<byte[]> entries;
+  private final List<Copy> copies;
+
+  EntryCopies(Gate gate, TableCalls<byte[]> entries, String table) {
+    this.gate = gate;
+    this.entries = entries;
+    copies = namesOf(table).stream().map(Copy::new).toList();
+  }
+
+  /** Returns their keys in {@link SchemaEntry#TABLE}. Stored data depends on it. */
+  public static List<String> namesOf(String table) {
+    return List.of(nameAt(table, THIRD), nameAt(table, 2 * THIRD));
+  }
+
+  private static String nameAt(String table, long distance) {
+    long wanted = new Key(SchemaEntry.TABLE, table).position() + distance;
+    for (int number = 0; ; number++) {
+      Key copy = new Key(SchemaEntry.TABLE, "leasehold.copy/" + table + "/" + number);
+      if (Math.floorMod(copy.position() - wanted, RangeMap.SPACE) < LEEWAY) {
+        return copy.name();
+      }
+    }
+  }
+
+  /**
+   * Gives the fullest copy, or an absent value. It fails unless it can tell which of those is so.
+   */
+  CompletableFuture<Value> find() {
+    return copies.stream()
+        .map(copy -> gate.start(entries.get(copy.name)).future)
+        .reduce(
+            (one, other) ->
+                one.thenCombine(
+                    other, (first, second) -> first.size() < second.size() ? second : first))
+        .orElseThrow();
+  }
+
+  /** Brings them up to date, on the engine's thread. A store of one shard loses all or nothing. */
+  void keep(byte[] entry) {
+    if (gate.entrance.router().context.shards.count() > 1) {
+      copies.forEach(copy -> copy.keep(entry));
+    }
+  }
+
+  /** Of many members that hear of a change, most find it copied already. */
+  private final class Copy {
+    final String name;
+    private byte[] wanted = {};
+    private byte @Nullable [] stored;
+    private boolean isBusy;
+
+    Copy(String name) {
+      this.name = name;
+    }
+
+    void keep(byte[] entry) {
+      wanted = entry;
+      if (isBusy || Arrays.equals(stored, entry) || !gate.isOpen()) {
+        return;
+      }
+      isBusy = true;
+      long startNanos = gate.clock.nanos();
+      var unused =
+          gate.start(entries.get(name))
+              .future
+              .thenCompose(found -> replace(found.bytes(), entry))
+              .whenComplete(
+                  (done, failure) -> gate.env.execute(() -> ended(entry, done, startNanos)));
+    }
+
+    private CompletableFuture<Boolean> replace(byte @Nullable [] found, byte[] entry) {
+      return Arrays.equals(found, entry)
+          ? CompletableFuture.completedFuture(true)
+          : gate.start(entries.compareAndSet(name, found, entry, null))
+              .future
+              .thenApply(Puts::wasSet);
+    }
+
+    private void ended(byte[] entry, @Nullable Boolean done, long startNanos) {
+      isBusy = false;
+      stored = done != null && done ? entry : null;
+      if (done != null) {
+        keep(wanted);
+      } else {
+        gate.entrance
+            .router()
+            .context
+            .timers
+            .set(Timer.of(unused -> keep(wanted)), startNanos + Tuning.SLOW_SERVER_NANOS);
+      }
+    }
+  }
+}
