@@ -9,10 +9,10 @@ import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.receipt.Archived;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
-import dev.leasehold.store.Receipt;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +71,7 @@ public final class Job extends Timer {
   public long queuedNanos;
 
   /** The receipt that a look-up found for it. */
-  public @Nullable Receipt archived;
+  public @Nullable Archived archived;
 
   /** If not, a late copy of it may still run, so no write may count on following it. */
   public boolean leavesReceipt = true;

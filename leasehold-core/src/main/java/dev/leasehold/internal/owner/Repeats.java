@@ -16,9 +16,11 @@ import dev.leasehold.internal.placement.Mover;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.protocol.IssueTimes;
 import dev.leasehold.internal.receipt.ArchiveCache;
+import dev.leasehold.internal.receipt.Archived;
 import dev.leasehold.internal.receipt.Finding;
 import dev.leasehold.internal.receipt.Receipts;
 import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Store;
 import java.util.ArrayList;
@@ -48,10 +50,14 @@ final class Repeats {
    * Returns true if the request has certainly never run. Otherwise it deals with the job itself.
    */
   boolean isFirstRun(Job job, Stamp stamp, List<Draft> drafts, @Nullable KeyState state) {
+    if (job.archived != null && mayBeErased(job.archived, drafts)) {
+      job.archived = null;
+    }
     if (job.archived != null) {
       // The commit that stored it may be so new that its owner still shows the value from before.
       // A commit of our own lands only once no owner does.
-      committer.add(job, Receipts.replay(stamp, job.archived, drafts.get(0).value), 0, state);
+      committer.add(
+          job, Receipts.replay(stamp, job.archived.receipt(), drafts.get(0).value), 0, state);
       return false;
     }
     long wallMillis = context.env.clock().wallMillis();
@@ -72,6 +78,12 @@ final class Repeats {
       }
     }
     return !startsLookUp(job, stamp, drafts, state, wallMillis);
+  }
+
+  /** A look-up can pass the commit of an erasure that has run, and must then be made again. */
+  private static boolean mayBeErased(Archived found, List<Draft> drafts) {
+    return drafts.stream()
+        .anyMatch(draft -> draft.key.equals(found.key()) && draft.ledger.life() != found.life());
   }
 
   /** Whether a lease vouches for a key's ledger. None does for a key that is borrowed. */
@@ -146,12 +158,15 @@ final class Repeats {
     void start(Draft draft) {
       ArchiveCache archive = draft.ledger.archive();
       long mark = archive.mark();
+      Key key = draft.key;
+      long life = draft.ledger.storedLife();
       int shard = context.shards.of(draft.key);
       owingShards.add(shard);
       calls.add(
           context
               .store()
-              .findReceipt(draft.key, stamp.id(), found -> heard(found, archive, mark, shard)));
+              .findReceipt(
+                  draft.key, stamp.id(), found -> heard(found, key, life, archive, mark, shard)));
     }
 
     private void areLate(long nowNanos) {
@@ -176,7 +191,8 @@ final class Repeats {
       }
     }
 
-    private void heard(Store.Lookup found, ArchiveCache archive, long mark, int shard) {
+    private void heard(
+        Store.Lookup found, Key key, long life, ArchiveCache archive, long mark, int shard) {
       if (context.isAbandoned()) {
         return;
       }
@@ -187,7 +203,7 @@ final class Repeats {
       owingShards.remove(Integer.valueOf(shard));
       long wallMillis = context.env.clock().wallMillis();
       Finding finding = Finding.of(stamp.id(), found, wallMillis, context.retentionMillis());
-      job.archived = finding.receipt();
+      job.archived = finding.receipt() == null ? null : new Archived(finding.receipt(), key, life);
       if (job.archived != null) {
         cancel();
         goOn();

@@ -86,6 +86,8 @@ public final class Ledger {
   private Margins margins = Margins.NONE;
   private boolean erasing;
   private long life;
+  private long sealedLife;
+  private long storedLife;
 
   /** The receipts, in the row or not yet sent to the archive, that hold a large value. */
   private @Nullable Set<RequestId> largeUpdates;
@@ -129,16 +131,7 @@ public final class Ledger {
     Receipt receipt = inRow.get(id);
     return receipt != null || archive == null
         ? receipt
-        : archive.find(id, bindsFrom(id, wallMillis, retentionMillis));
-  }
-
-  /** Returns the earliest issue time of a receipt that would keep this request from running. */
-  private static long bindsFrom(RequestId id, long wallMillis, long retentionMillis) {
-    if (id.generated()) {
-      return id.issuedAtMillis();
-    }
-    long nowMillis = IssueTimes.nowFor(id, wallMillis);
-    return Math.min(IssueTimes.earliest(id), nowMillis - retentionMillis + 1);
+        : archive.find(id, IssueTimes.bindsFrom(id, wallMillis, retentionMillis));
   }
 
   /** Whether a request that {@link #find} lacks could have a receipt in the store's archive. */
@@ -147,7 +140,7 @@ public final class Ledger {
       return true;
     }
     RequestId id = stamp.id();
-    long fromMillis = bindsFrom(id, wallMillis, retentionMillis);
+    long fromMillis = IssueTimes.bindsFrom(id, wallMillis, retentionMillis);
     boolean possible =
         fromMillis <= archivedEarlierMillis
             || (archive != null && archive.mayHaveDropped(id, fromMillis))
@@ -186,6 +179,11 @@ public final class Ledger {
    */
   public long life() {
     return life;
+  }
+
+  /** Returns the {@link #life} that the store is known to have. */
+  public long storedLife() {
+    return storedLife;
   }
 
   /** Returns the {@link #life} of a stored row. */
@@ -250,6 +248,7 @@ public final class Ledger {
     }
     Commit.Write write = new Commit.Write(key, epoch, row, archived, spared, erasing);
     erasing = false;
+    sealedLife = life;
     return write;
   }
 
@@ -313,6 +312,7 @@ public final class Ledger {
 
   /** Notes that the last {@link #seal} is durable. */
   public void committed() {
+    storedLife = sealedLife;
     if (archive != null) {
       archive.committed();
     }
@@ -379,6 +379,8 @@ public final class Ledger {
       BitSet.valueOf(Wire.getBytes(in)).stream().forEach(at -> ledger.noteLargeUpdate(ids.get(at)));
     }
     ledger.life = in.isReadable() ? Wire.getNumber(in) : 0;
+    ledger.sealedLife = ledger.life;
+    ledger.storedLife = ledger.life;
     return ledger;
   }
 

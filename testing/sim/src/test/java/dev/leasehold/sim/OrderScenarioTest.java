@@ -4,6 +4,10 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.AlreadyAppliedException;
+import dev.leasehold.AsyncTable;
+import dev.leasehold.Codecs;
+import dev.leasehold.RequestId;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
@@ -202,5 +206,22 @@ class OrderScenarioTest extends Stage {
     world.runFor(SECOND);
 
     assertThat(stored()).containsExactly(first, warm);
+  }
+
+  @Test
+  void aRetryBehindAnErasureDoesNotGetTheErasedResult() {
+    AsyncTable<String> homes = b.leasehold().table("home", Codecs.string()).async();
+    RequestId form = order("form-1");
+    finished(homes.prefer("ada")).join();
+    finished(homes.put("ada", "1 Quay Street", form)).join();
+    // The next owner has to look the receipt up.
+    AsyncTable<String> next = c.leasehold().table("home", Codecs.string()).async();
+    finished(next.prefer("ada")).join();
+
+    var erasure = next.erase("ada");
+    var retry = next.put("ada", "1 Quay Street", form).handle((none, failure) -> failure);
+
+    finished(erasure).join();
+    assertThat(finished(retry).join()).isInstanceOf(AlreadyAppliedException.class);
   }
 }
