@@ -118,6 +118,8 @@ public final class Main {
             (mistake, words) -> usual.handleParseException(withoutUrl(mistake), words))
         // One of the library's request ids starts with @, and so may a table's name.
         .setExpandAtFiles(false)
+        // Otherwise any word that starts with -h would ask for help.
+        .setPosixClusteredShortOptionsAllowed(false)
         .setExecutionStrategy(Main::runAndCheckOutput)
         .registerConverter(Address.class, Address::parse)
         .setExecutionExceptionHandler(
@@ -134,6 +136,7 @@ public final class Main {
 
   /** Java's printing streams swallow their errors, and a script would trust a file that is cut. */
   private static int runAndCheckOutput(CommandLine.ParseResult parsed) {
+    parsed.subcommands().forEach(Main::requireNoArgumentBesideHelp);
     int status = new CommandLine.RunLast().execute(parsed);
     CommandLine command = parsed.commandSpec().commandLine();
     if (parsed.asCommandLineList().stream().anyMatch(each -> each.getOut().checkError())
@@ -144,6 +147,15 @@ public final class Main {
       return 1;
     }
     return status;
+  }
+
+  /** The word may have been meant as a value, and then status 0 would say that it was written. */
+  private static void requireNoArgumentBesideHelp(CommandLine.ParseResult command) {
+    if (command.isUsageHelpRequested() && !command.matchedPositionals().isEmpty()) {
+      throw new CommandLine.ParameterException(
+          command.commandSpec().commandLine(),
+          "Nothing was done, since -h and --help ask for help. If that was a value, put -- before it");
+    }
   }
 
   /** A complaint quotes the words that were not understood, and a URL may hold a password. */
