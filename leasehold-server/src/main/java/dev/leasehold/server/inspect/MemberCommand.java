@@ -15,8 +15,6 @@ import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Protection;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.DatagramSocket;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -93,7 +91,7 @@ abstract class MemberCommand extends InspectCommand {
             .startTimeout(TIMEOUT)
             .timeout(TIMEOUT);
     if (listen != null || cluster.protection().mode() != Protection.Mode.LOOPBACK) {
-      builder.listen(listen != null ? listen : ownAddress(cluster).toString());
+      builder.listen(listen != null ? listen : OwnAddress.in(cluster).toString());
     }
     if (cluster.shards().isEmpty() && cluster.gateways().isEmpty() && database.hasUrl()) {
       builder.store(database.commandStore());
@@ -119,20 +117,6 @@ abstract class MemberCommand extends InspectCommand {
                 .formatted(wanted, clusterId));
       }
     }
-  }
-
-  /** Connecting a datagram socket sends nothing, and only picks the route. */
-  private static Address ownAddress(ClusterFile cluster) throws IOException {
-    for (Address coordinator : cluster.coordinators()) {
-      InetSocketAddress remote = new InetSocketAddress(coordinator.host(), coordinator.port());
-      if (!remote.isUnresolved()) {
-        try (DatagramSocket socket = new DatagramSocket()) {
-          socket.connect(remote);
-          return new Address(socket.getLocalAddress().getHostAddress(), 0);
-        }
-      }
-    }
-    throw new IOException("No name of a coordinator resolves: " + cluster.coordinators());
   }
 
   static String tableName(String typed) {
