@@ -11,12 +11,14 @@ import dev.leasehold.server.replication.ServerFacts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -70,20 +72,28 @@ final class BeginCommand implements Callable<Integer> {
   }
 
   /**
-   * With no ticket, only the shards' servers can show that a cluster of the first generation has
-   * run, so all of them must answer.
+   * With no ticket, only the shards' servers and the gateways can show that a cluster of the first
+   * generation has run, so all of them must answer.
    */
   private FirstOrder awaitServers(ClusterFile cluster, ServerSurvey survey, Ticket ticket)
       throws IOException {
-    boolean needsAll = cluster.generation() == 1 && !ticket.isValid();
+    List<Address> needed =
+        cluster.generation() == 1 && !ticket.isValid()
+            ? Stream.concat(cluster.servers().stream(), cluster.gateways().stream()).toList()
+            : cluster.coordinators();
     long endNanos = Clock.SYSTEM.nanos() + LIMIT.toNanos();
     String said = "";
     while (true) {
       Map<Address, ServerFacts> answers = survey.ask();
-      requireNeverBegun(cluster, answers, ticket);
+      Map<Address, Boolean> sawItRun = new LinkedHashMap<>();
+      answers.forEach(
+          (server, facts) -> sawItRun.put(server, facts.showBeginningOf(cluster.generation())));
+      survey
+          .askGateways()
+          .forEach((gateway, seen) -> sawItRun.put(gateway, seen >= cluster.generation()));
+      requireNeverBegun(sawItRun, ticket);
       List<Address> silent =
-          (needsAll ? cluster.servers() : cluster.coordinators())
-              .stream().filter(server -> !answers.containsKey(server)).toList();
+          needed.stream().filter(server -> !sawItRun.containsKey(server)).toList();
       if (silent.isEmpty()) {
         return orderFor(cluster, answers)
             .orElseThrow(
@@ -102,10 +112,10 @@ final class BeginCommand implements Callable<Integer> {
     }
   }
 
-  private static void requireNeverBegun(
-      ClusterFile cluster, Map<Address, ServerFacts> answers, Ticket ticket) throws IOException {
-    for (Map.Entry<Address, ServerFacts> answer : answers.entrySet()) {
-      if (answer.getValue().showBeginningOf(cluster.generation())) {
+  private static void requireNeverBegun(Map<Address, Boolean> sawItRun, Ticket ticket)
+      throws IOException {
+    for (Map.Entry<Address, Boolean> answer : sawItRun.entrySet()) {
+      if (answer.getValue()) {
         var unused = ticket.use();
         throw new IOException(
             "%s knows that this cluster has begun, so no order was given. If its coordinators are empty, start them on their own folders, or run rebuild-coordinator"

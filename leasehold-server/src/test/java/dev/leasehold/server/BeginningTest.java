@@ -11,6 +11,7 @@ import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.disk.Folders;
+import dev.leasehold.server.gateway.Gateway;
 import dev.leasehold.server.inspect.ServerSurvey;
 import dev.leasehold.server.process.Server;
 import dev.leasehold.server.process.Ticket;
@@ -18,12 +19,19 @@ import dev.leasehold.server.process.TicketFile;
 import dev.leasehold.server.replication.LogPosition;
 import dev.leasehold.server.replication.ServerFacts;
 import dev.leasehold.server.replication.ServerFacts.CommitMark;
+import dev.leasehold.store.ClusterMemory;
+import dev.leasehold.store.Store;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +71,61 @@ class BeginningTest extends ServersOnFolders {
 
     restartOnOtherFolders(List.of(coordinator));
     assertThat(get()).isEqualTo("value");
+  }
+
+  @Test
+  void emptyCoordinatorsTakeNoFirstOrderWhileAGatewayShowsThatTheClusterHasRun() throws Exception {
+    coordinator = TestPorts.servers(1).get(0);
+    List<Address> gateways = TestPorts.servers(1);
+    cluster = ClusterFile.create(List.of(coordinator), 1, List.of()).withGateways(gateways);
+    writeFileAndTicket();
+    CompletableFuture<byte[]> met = new CompletableFuture<>();
+    Store.Provider unreachable =
+        new Store.Provider() {
+          @Override
+          public Store open(String id, Duration retention, Executor engine) {
+            throw new UncheckedIOException("No database.", new IOException());
+          }
+
+          @Override
+          public Store open(String id, Duration retention, Executor engine, ClusterMemory memory) {
+            met.complete(memory.mark());
+            return open(id, retention, engine);
+          }
+        };
+    try (Gateway gateway = new Gateway(cluster, gateways.get(0), null, unreachable)) {
+      beginByCommand(List.of(coordinator), false);
+      met.join();
+
+      wipe(List.of(coordinator));
+      assertThat(run("begin", "--without-ticket")).isOne();
+      assertThat(output.toString())
+          .contains(gateways.get(0) + " knows that this cluster has begun");
+      assertThat(gateway.failure()).isNotDone();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rw-rw-r--", "r--r-----"})
+  void whoeverCouldReadTheClusterFileCanReadItAndItsTicketAfterARebuild(String mode)
+      throws IOException {
+    cluster = ClusterFile.create(TestPorts.servers(1), 1, List.of(TestPorts.servers(1)));
+    Path file = root.resolve("cluster");
+    cluster.write(file);
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString(mode));
+    try {
+      Files.setAttribute(file, "unix:uid", 65534);
+      Files.setAttribute(file, "unix:gid", 65534);
+    } catch (FileSystemException notRoot) {
+      // Then only the mode is put to the test.
+    }
+    String access = "posix:owner,group,permissions";
+    Map<String, Object> before = Files.readAttributes(file, access);
+
+    assertThat(run("rebuild-coordinator")).as("%s", output).isZero();
+
+    assertThat(Files.readAttributes(file, access)).isEqualTo(before);
+    assertThat(Files.readAttributes(root.resolve("cluster.begin"), access)).isEqualTo(before);
   }
 
   @ParameterizedTest(name = "with the ticket: {0}")

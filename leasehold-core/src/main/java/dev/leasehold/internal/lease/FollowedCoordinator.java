@@ -50,6 +50,10 @@ final class FollowedCoordinator {
     this.book = rpc.book();
   }
 
+  int generation() {
+    return followed == null ? 0 : followed.generation();
+  }
+
   /** Hears that the coordinator is silent. */
   void ask() {
     long now = env.clock().nanos();

@@ -80,6 +80,11 @@ public final class MemoryClient implements ClusterMemory, AnchorKeeper, AutoClos
     followed.referred(answer);
   }
 
+  /** Returns the generation of the coordinator that it follows, or 0. For the actor's thread. */
+  public int followedGeneration() {
+    return followed.generation();
+  }
+
   @Override
   public View view() {
     return ((AnchorIs) askLeases(new AskAnchor())).view();

@@ -29,7 +29,8 @@ final class FileEdit {
       lock.lock();
       ClusterFile before = ClusterFile.read(file);
       ClusterFile after = change.apply(before);
-      DiskFiles.replace(real, changed(Files.readString(real), before.settings(), after.settings()));
+      DiskFiles.replace(
+          real, changed(Files.readString(real), before.settings(), after.settings()), real);
       return after;
     } catch (FileSystemException e) {
       throw new IOException(

@@ -2,6 +2,7 @@ package dev.leasehold.server.disk;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -9,8 +10,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import org.jspecify.annotations.Nullable;
 
 /** Whole reads and writes, and files whose names survive a power cut. */
 public final class DiskFiles {
@@ -27,13 +34,51 @@ public final class DiskFiles {
 
   /** Gives a file this text, whole or not at all. */
   public static void replace(Path path, String text) throws IOException {
+    replace(path, text, null);
+  }
+
+  /** The same, and whoever can read {@code model} can read the new file. */
+  public static void replace(Path path, String text, @Nullable Path model) throws IOException {
     Path next = path.resolveSibling(path.getFileName() + ".next");
-    Files.writeString(next, text);
-    try (FileChannel file = FileChannel.open(next, WRITE)) {
+    if (Files.isRegularFile(next)) {
+      Files.delete(next); // One that a crash has left may be read-only.
+    }
+    try (FileChannel file = FileChannel.open(next, CREATE_NEW, WRITE)) {
+      if (model != null) {
+        copyAccess(model, next);
+      }
+      write(file, StandardCharsets.UTF_8.encode(text), 0);
       file.force(true);
     }
     Files.move(next, path, ATOMIC_MOVE);
     Folders.syncParent(path);
+  }
+
+  private static void copyAccess(Path model, Path file) throws IOException {
+    PosixFileAttributes wanted = Files.readAttributes(model, PosixFileAttributes.class);
+    PosixFileAttributeView view =
+        Files.getFileAttributeView(file, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+    PosixFileAttributes present = view.readAttributes();
+    if (!present.permissions().equals(wanted.permissions())) {
+      view.setPermissions(wanted.permissions());
+    }
+    try {
+      if (!present.group().equals(wanted.group())) {
+        view.setGroup(wanted.group());
+      }
+      if (!present.owner().equals(wanted.owner())) {
+        view.setOwner(wanted.owner());
+      }
+    } catch (FileSystemException e) {
+      // Only root may give a file away. That locks nobody out if everybody may read it.
+      if (!wanted.permissions().contains(PosixFilePermission.OTHERS_READ)) {
+        Files.delete(file);
+        throw new IOException(
+            "This user cannot keep the owner and group of %s, %s:%s, so it is left as it was. Run this command as root"
+                .formatted(model, wanted.owner(), wanted.group()),
+            e);
+      }
+    }
   }
 
   /** Reads a text. A damaged byte becomes a wrong character, for the caller to refuse by name. */

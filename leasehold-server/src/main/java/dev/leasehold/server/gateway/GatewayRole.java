@@ -4,6 +4,8 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.GatewayMessages.Announce;
+import dev.leasehold.internal.lease.GatewayMessages.AskFollowed;
+import dev.leasehold.internal.lease.GatewayMessages.Followed;
 import dev.leasehold.internal.lease.GatewayMessages.Gateways;
 import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
 import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
@@ -124,6 +126,9 @@ public final class GatewayRole implements Actor {
     if (message instanceof Request request) {
       if (request.body() instanceof ListGateways) {
         env.send(from, new Reply(request.call(), new Gateways(List.of(), true)));
+      } else if (request.body() instanceof AskFollowed) {
+        int generation = memory == null ? 0 : memory.followedGeneration();
+        env.send(from, new Reply(request.call(), new Followed(generation)));
       } else if (store == null || leaving) {
         env.send(from, new NotLeader(request.call(), null));
       } else if (request.body() instanceof HoldTo) {

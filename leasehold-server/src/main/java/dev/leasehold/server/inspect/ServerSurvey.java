@@ -1,6 +1,8 @@
 package dev.leasehold.server.inspect;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.lease.GatewayMessages.AskFollowed;
+import dev.leasehold.internal.lease.GatewayMessages.Followed;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.replication.ServerFacts;
@@ -9,8 +11,10 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 
-/** Asks every server of a cluster file for its {@link ServerFacts}. Calls block. */
+/** Asks every server of a cluster file what it knows. Calls block. */
 public final class ServerSurvey implements AutoCloseable {
   private final ClusterFile cluster;
   private final Calls calls;
@@ -22,18 +26,29 @@ public final class ServerSurvey implements AutoCloseable {
 
   /** Returns the facts of those that answer within a few seconds, in the file's order. */
   public Map<Address, ServerFacts> ask() {
+    return ask(cluster.servers(), new AskFacts(), ServerFacts::in);
+  }
+
+  /** Returns the generation that each gateway which answers has seen run, or 0 if it names none. */
+  public Map<Address, Integer> askGateways() {
+    return ask(
+        cluster.gateways(),
+        new AskFollowed(),
+        answer -> Optional.of(answer instanceof Followed followed ? followed.generation() : 0));
+  }
+
+  private <T> Map<Address, T> ask(
+      List<Address> servers, Message question, Function<Message, Optional<T>> read) {
     Map<Address, Calls.Pending> asked = new LinkedHashMap<>();
-    for (Address server : cluster.servers()) {
+    for (Address server : servers) {
       asked.put(
-          server,
-          calls.members(server.toString(), List.of(server), new AskFacts(), Calls.PATIENCE));
+          server, calls.members(server.toString(), List.of(server), question, Calls.PATIENCE));
     }
-    Map<Address, ServerFacts> answers = new LinkedHashMap<>();
+    Map<Address, T> answers = new LinkedHashMap<>();
     asked.forEach(
         (server, pending) -> {
           try {
-            ServerFacts.in(pending.await(Message.class))
-                .ifPresent(facts -> answers.put(server, facts));
+            read.apply(pending.await(Message.class)).ifPresent(said -> answers.put(server, said));
           } catch (IOException silent) {
             // The caller sees who is missing.
           }

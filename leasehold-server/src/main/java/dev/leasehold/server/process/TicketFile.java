@@ -18,19 +18,21 @@ public final class TicketFile implements Ticket {
 
   private static final Logger LOG = LoggerFactory.getLogger(TicketFile.class);
 
+  private final Path clusterFile;
   private final Path file;
   private final List<String> lines;
 
   public TicketFile(Path clusterFile, ClusterFile cluster) {
+    this.clusterFile = clusterFile;
     this.file = clusterFile.toAbsolutePath().resolveSibling(clusterFile.getFileName() + ".begin");
     this.lines =
         List.of(
             "format=1", "cluster-id=" + cluster.clusterId(), "generation=" + cluster.generation());
   }
 
-  /** Writes the file, in place of any earlier ticket. */
+  /** Writes the file, in place of any earlier ticket, for those who can read the cluster file. */
   public void issue() throws IOException {
-    DiskFiles.replace(file, COMMENT + String.join("\n", lines) + "\n");
+    DiskFiles.replace(file, COMMENT + String.join("\n", lines) + "\n", clusterFile);
   }
 
   /** Returns what an operator is told of a new ticket. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +17,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TicketFileTest {
   @TempDir Path folder;
   private final ClusterFile cluster = ClusterFile.create(Address.parseList("c:7400"), 1, List.of());
+
+  @BeforeEach
+  void writeClusterFile() throws IOException {
+    cluster.write(folder.resolve("cluster"));
+  }
 
   private TicketFile ticketOf(ClusterFile file) {
     return new TicketFile(folder.resolve("cluster"), file);
