@@ -88,6 +88,11 @@ class LabTest {
   }
 
   @Test
+  void tradesOfJsonValuesSurviveAKilledOwner() throws IOException {
+    survives("--values json --faults kill-owner");
+  }
+
+  @Test
   void tradesSurviveLostLeadersLostDisksAndACrashOfEverything() throws IOException {
     survives("--faults kill-leader,wipe-replica,kill-all");
   }

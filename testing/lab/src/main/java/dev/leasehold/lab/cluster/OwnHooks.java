@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.member.Observer;
 import dev.leasehold.internal.runtime.Hooks;
+import dev.leasehold.lab.history.Audits;
 import dev.leasehold.lab.member.Watch;
 import dev.leasehold.store.Key;
 
@@ -27,12 +28,16 @@ final class OwnHooks implements Hooks, Observer {
 
   @Override
   public void serving(long member, Key key, long epoch) {
-    watch.serving(member, key.name(), epoch);
+    if (!Audits.isOfLibrary(key)) {
+      watch.serving(member, key.name(), epoch);
+    }
   }
 
   @Override
   public void stopped(long member, Key key, long epoch) {
-    watch.stopped(member, key.name(), epoch);
+    if (!Audits.isOfLibrary(key)) {
+      watch.stopped(member, key.name(), epoch);
+    }
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.leasehold.lab.history;
 
-import dev.leasehold.internal.feed.ConsumerState;
 import dev.leasehold.lab.history.Violation.Kind;
 import dev.leasehold.server.coordinator.Audit;
 import dev.leasehold.server.store.AuditFile;
@@ -20,11 +19,14 @@ public final class Audits {
 
   private Audits() {}
 
-  /** Returns a key's number. That of a consumer is beyond the load's, and so is passed over. */
+  /** Whether a key is the library's own, such as a consumer's state or a table's entry. */
+  public static boolean isOfLibrary(Key key) {
+    return key.table().startsWith("leasehold.");
+  }
+
+  /** Returns a key's number. One of the library's is beyond the load's, and so is passed over. */
   static int number(Key key) {
-    return key.table().equals(ConsumerState.TABLE)
-        ? Integer.MAX_VALUE
-        : Integer.parseInt(key.name());
+    return isOfLibrary(key) ? Integer.MAX_VALUE : Integer.parseInt(key.name());
   }
 
   /** Checks promise P3 in every replica's record, and returns how many events they hold. */
