@@ -35,7 +35,7 @@ class BillingRelay implements AutoCloseable {
     subscription = leasehold.events(Rules.PURCHASES).consume("billing", this::post);
   }
 
-  /** If billing is down or answers with an error, this throws, and the purchases come again. */
+  /** Unless billing accepts them, this throws, and the purchases come again. */
   private void post(List<Feed.Event<Bought>> purchases) {
     List<Sale> sales = purchases.stream().map(BillingRelay::saleOf).toList();
     billing
@@ -43,6 +43,12 @@ class BillingRelay implements AutoCloseable {
         .contentType(MediaType.APPLICATION_JSON)
         .body(sales)
         .retrieve()
+        // By itself the client throws only from 400 up, and would take a redirect for success.
+        .onStatus(
+            status -> !status.is2xxSuccessful(),
+            (request, response) -> {
+              throw new IllegalStateException("Billing answered " + response.getStatusCode());
+            })
         .toBodilessEntity();
   }
 
