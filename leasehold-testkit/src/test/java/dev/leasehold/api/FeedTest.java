@@ -30,6 +30,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -212,6 +213,27 @@ class FeedTest extends ClusterTest {
     await(() -> a.leasehold().stats().feedLagMillis() > 500);
     down.set(false);
     assertThat(List.of(got.take(), got.take())).containsExactly("sword", "axe");
+  }
+
+  @Test
+  void aHandlerMayThrowWhatIsNeitherAnExceptionNorAnError() throws InterruptedException {
+    AtomicBoolean down = new AtomicBoolean(true);
+    purchases.consume(
+        "billing",
+        events -> {
+          if (down.getAndSet(false)) {
+            FeedTest.<Exception>throwAsKotlinCan(new Throwable("billing is down"));
+          }
+          note(events);
+        });
+    a.banks().apply("ada", BUY, "sword");
+    assertThat(got.poll(30, TimeUnit.SECONDS)).isEqualTo("sword");
+    assertThat(a.leasehold().stats().feedFailed()).isEqualTo(1);
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T extends Throwable> void throwAsKotlinCan(Throwable thrown) throws T {
+    throw (T) thrown;
   }
 
   @Test

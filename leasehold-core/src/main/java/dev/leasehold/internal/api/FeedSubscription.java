@@ -21,6 +21,10 @@ final class FeedSubscription implements Feed.Subscription {
   private volatile long lagMillis;
   private volatile boolean off;
   private volatile boolean failing;
+  private int races;
+
+  /** How long into the close the worker last had to begin its save anew. */
+  private volatile long racedAfterNanos;
 
   FeedSubscription(
       Gate gate,
@@ -44,6 +48,10 @@ final class FeedSubscription implements Feed.Subscription {
     off = worker.isOff();
     failing = worker.isFailing();
     lagMillis = worker.lagMillis();
+    if (worker.racesAtLeaving() != races) {
+      races = worker.racesAtLeaving();
+      racedAfterNanos = gate.clock.nanos() - closingSinceNanos.join();
+    }
     if (worker.hasLeft()) {
       end();
     }
@@ -72,16 +80,37 @@ final class FeedSubscription implements Feed.Subscription {
   public void close() {
     gate.requireMayBlock();
     beginToClose();
-    if (!handler.isCurrentThread() && !endsWithin(timeoutNanos)) {
+    awaitHandler();
+    awaitSave();
+  }
+
+  /** Gives the handler the timeout, from the beginning of the close, and then interrupts it. */
+  void awaitHandler() {
+    if (!handler.isCurrentThread() && !endsWithin(leftOf(timeoutNanos))) {
       handler.stop();
       workerThread.execute(() -> worker.leave(true));
-      var unused = endsWithin(2 * timeoutNanos);
     }
   }
 
+  /** Workers save one after another, so the timeout begins anew whenever another came first. */
+  void awaitSave() {
+    if (handler.isCurrentThread()) {
+      return;
+    }
+    // What the worker does shows here only at its next tick.
+    long slackNanos = 2 * Worker.TICK_NANOS;
+    long leftNanos;
+    do {
+      leftNanos = leftOf(Math.max(timeoutNanos, racedAfterNanos) + timeoutNanos + slackNanos);
+    } while (leftNanos > 0 && !endsWithin(leftNanos));
+  }
+
+  private long leftOf(long nanos) {
+    return closingSinceNanos.join() + nanos - gate.clock.nanos();
+  }
+
   private boolean endsWithin(long nanos) {
-    long leftNanos = closingSinceNanos.join() + nanos - gate.clock.nanos();
-    return ended.copy().completeOnTimeout(false, leftNanos, TimeUnit.NANOSECONDS).join();
+    return ended.copy().completeOnTimeout(false, nanos, TimeUnit.NANOSECONDS).join();
   }
 
   void end() {

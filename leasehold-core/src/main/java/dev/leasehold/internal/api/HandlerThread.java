@@ -101,7 +101,7 @@ final class HandlerThread<T> implements Recipient {
       entries.forEach(entry -> feed.items.read(entry, batches::add));
       batches.flush();
       return true;
-    } catch (Exception | Error e) {
+    } catch (Throwable e) {
       if (!executor.isShutdown()) {
         Throwable cause =
             e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;

@@ -110,7 +110,8 @@ public final class Subscriptions {
   public void close() {
     List<FeedSubscription> closing = shut();
     closing.forEach(FeedSubscription::beginToClose);
-    closing.forEach(FeedSubscription::close);
+    closing.forEach(FeedSubscription::awaitHandler);
+    closing.forEach(FeedSubscription::awaitSave);
     abort();
   }
 

@@ -30,6 +30,9 @@ final class Sharing {
   /** An idle cursor is saved too, so that its age shows whether anyone is reading. */
   private static final long IDLE_SAVE_NANOS = 10 * Timing.SECOND_NANOS;
 
+  /** Every holder may leave at once, and each wins one race. The rest is for those that stay. */
+  private static final int MOST_RACES_AT_LEAVING = 4 * Feeds.PARTS;
+
   private enum Stage {
     WORKING,
     /** It begins no batch, and waits for the last one. */
@@ -52,6 +55,7 @@ final class Sharing {
   private long nextRoundNanos = Long.MIN_VALUE;
   private long savedBatches;
   private long savedNanos;
+  private int racesAtLeaving;
 
   Sharing(String key, long number, FeedCalls calls, Delivery delivery, RandomGenerator random) {
     this.key = key;
@@ -75,6 +79,10 @@ final class Sharing {
 
   boolean hasLeft() {
     return stage == Stage.LEFT;
+  }
+
+  int racesAtLeaving() {
+    return racesAtLeaving;
   }
 
   void tick() {
@@ -177,7 +185,7 @@ final class Sharing {
         inThisRound(
             (Boolean replaced) -> {
               if (!replaced) {
-                againAfter(random.nextLong(held.isEmpty() ? ROUND_NANOS : QUICK_ROUND_NANOS));
+                lostRace();
                 return;
               }
               saved.run();
@@ -187,6 +195,16 @@ final class Sharing {
               follow(state, self);
               rest(state, self);
             }));
+  }
+
+  private void lostRace() {
+    if (stage == Stage.LEAVING && !held.isEmpty() && racesAtLeaving < MOST_RACES_AT_LEAVING) {
+      // Its process is about to end, and what it has not saved by then comes twice.
+      racesAtLeaving++;
+      begin();
+    } else {
+      againAfter(random.nextLong(held.isEmpty() ? ROUND_NANOS : QUICK_ROUND_NANOS));
+    }
   }
 
   private void rest(ConsumerState state, Holder self) {

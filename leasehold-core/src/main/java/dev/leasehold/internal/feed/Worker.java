@@ -47,6 +47,11 @@ public final class Worker {
     return sharing.hasLeft();
   }
 
+  /** Counts how often another worker's write has made it save its last cursors anew. */
+  public int racesAtLeaving() {
+    return sharing.racesAtLeaving();
+  }
+
   /** Returns how far the range that is furthest behind is from the present. */
   public long lagMillis() {
     return delivery.lagMillis();

@@ -37,6 +37,9 @@ final class ScriptedFeed implements Clock {
   int dropped;
   long shardWidth = 1L << 32;
 
+  /** Whether a write can land between a load and its reply, so that workers race. */
+  boolean loadsLag;
+
   private final List<Member> members = new ArrayList<>();
   private final Queue<Runnable> replies = new ArrayDeque<>();
   private long nanos;
@@ -154,7 +157,8 @@ final class ScriptedFeed implements Clock {
 
     @Override
     public void load(String key, Consumer<Stored> reply) {
-      replies.add(() -> reply.accept(new Stored(clusterId, stored)));
+      byte[] asked = stored;
+      replies.add(() -> reply.accept(new Stored(clusterId, loadsLag ? asked : stored)));
     }
 
     @Override

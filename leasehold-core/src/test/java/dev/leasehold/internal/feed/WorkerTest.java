@@ -6,6 +6,7 @@ import dev.leasehold.internal.feed.ScriptedFeed.Member;
 import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistorySetting;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -36,6 +37,19 @@ class WorkerTest {
     ConsumerState state = ConsumerState.of(feed.stored);
     assertThat(state.workers()).map(state::shareOf).containsExactlyInAnyOrder(5L, 5L, 6L);
     assertEachCameOnceAndInOrder();
+  }
+
+  @Test
+  void workersThatLeaveTogetherSaveTheirCursorsWithNoPause() {
+    List<Member> all = new ArrayList<>(List.of(first));
+    LongStream.rangeClosed(2, Feeds.PARTS).forEach(id -> all.add(startUnderLoad(id)));
+    feed.runSeconds(15);
+    feed.loadsLag = true;
+    all.forEach(member -> member.runs = false);
+    all.forEach(member -> member.worker.leave(false));
+    feed.runSeconds(1);
+    assertThat(all).allMatch(member -> member.worker.hasLeft());
+    assertThat(ConsumerState.of(feed.stored).workers()).isEmpty();
   }
 
   private Member startUnderLoad(long id) {
