@@ -83,6 +83,23 @@ class TimersTest {
   }
 
   @Test
+  void nothingIsSentToATableThatNobodyCanOpen() {
+    Command<String, String, Void> give =
+        command(
+            "give",
+            (cell, table) -> {
+              cell.set("given");
+              cell.send(table, "bo", APPEND, "sword");
+            });
+    for (String table : List.of("leasehold.changes/notes", "leasehold.events/sales")) {
+      assertThatThrownBy(() -> notes.apply("ada", give, table))
+          .isInstanceOf(UpdateFailedException.class)
+          .hasMessageContaining("reserved for a feed");
+    }
+    assertThat(notes.get("ada")).isNull();
+  }
+
+  @Test
   void aProcedureThatRefusesChangesNoTimer() {
     notes.apply("ada", SET, "kept 1 kept");
     Command<String, String, Void> regrets =

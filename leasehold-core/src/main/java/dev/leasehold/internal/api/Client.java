@@ -22,9 +22,8 @@ import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.key.WrittenTables;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Counters.Counter;
+import dev.leasehold.internal.value.TableNames;
 import dev.leasehold.internal.value.Value;
-import dev.leasehold.internal.wire.Text;
-import dev.leasehold.store.Feeds;
 import dev.leasehold.store.Key;
 import java.time.Duration;
 import java.time.Instant;
@@ -80,10 +79,7 @@ public final class Client implements Leasehold {
   @Override
   @SuppressWarnings("unchecked") // The table's codec equals the one that was given.
   public <V> Table<V> table(String name, Codec<V> codec) {
-    Text.check("A table's name", name, Limits.MAX_NAME_BYTES);
-    if (Feeds.isFeed(name)) {
-      throw new IllegalArgumentException("The name '" + name + "' is reserved for a feed");
-    }
+    TableNames.check(name);
     OwnedTable table = tables.open(gate, name, Objects.requireNonNull(codec, "codec"));
     Codec<V> opened = (Codec<V>) Objects.requireNonNull(table.codec());
     return new BlockingTable<>(gate, new TableCalls<>(gate, table, opened, 0));

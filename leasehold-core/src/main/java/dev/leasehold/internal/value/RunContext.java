@@ -61,10 +61,7 @@ final class RunContext {
   }
 
   <A> void send(int cell, String table, String key, Command<?, A, ?> command, A argument) {
-    Key target =
-        new Key(
-            Text.check("A table's name", table, Limits.MAX_NAME_BYTES),
-            Text.check("A key", key, Limits.MAX_KEY_BYTES));
+    Key target = new Key(TableNames.check(table), Text.check("A key", key, Limits.MAX_KEY_BYTES));
     setTimer(cell, target, "", roundedUp(now()), command, argument);
   }
 

@@ -1,0 +1,19 @@
+package dev.leasehold.internal.value;
+
+import dev.leasehold.Limits;
+import dev.leasehold.internal.wire.Text;
+import dev.leasehold.store.Feeds;
+
+/** The names under which a table can be opened. */
+public final class TableNames {
+  private TableNames() {}
+
+  /** Returns the name, or throws {@link IllegalArgumentException}. */
+  public static String check(String name) {
+    Text.check("A table's name", name, Limits.MAX_NAME_BYTES);
+    if (Feeds.isFeed(name)) {
+      throw new IllegalArgumentException("The name '" + name + "' is reserved for a feed");
+    }
+    return name;
+  }
+}
