@@ -7,10 +7,12 @@ import java.io.Serializable;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Type;
 import java.util.AbstractMap.SimpleImmutableEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -58,6 +60,9 @@ public final class Comparison {
   /** The collections met so far that may show another. */
   private final List<Object> views = new ArrayList<>(0);
 
+  /** The sets and maps that had the order of insertion, and read back in another. */
+  private @Nullable Set<Object> reordered;
+
   /** Whether two sets or maps that both keep the order of insertion must have the same one. */
   private final boolean orderCounts;
 
@@ -77,8 +82,17 @@ public final class Comparison {
    */
   public static @Nullable String difference(
       Object written, @Nullable Object read, Function<Class<?>, Field[]> kept) {
+    return difference(written, read, kept, Object.class);
+  }
+
+  /** The same, for a value whose declared type is known. */
+  public static @Nullable String difference(
+      Object written, @Nullable Object read, Function<Class<?>, Field[]> kept, Type declared) {
     Comparison comparison = new Comparison(kept, false);
     String difference = comparison.compare(written, read, 0);
+    if (difference == null && comparison.reordered != null) {
+      difference = new DeclaredOrder(comparison.reordered, kept).lostIn(written, declared);
+    }
     return difference != null ? difference : comparison.sharedView(written);
   }
 
@@ -362,6 +376,12 @@ public final class Comparison {
       }
       if (difference == null && before.needsSameOrder(after)) {
         return " reads back in another order, as a " + read.getClass().getName();
+      }
+      if (difference == null && before.keepsOrder()) {
+        if (reordered == null) {
+          reordered = Collections.newSetFromMap(new IdentityHashMap<>());
+        }
+        reordered.add(written);
       }
     }
     if (difference == null && !findsItsOwn(read) && findsItsOwn(written)) {

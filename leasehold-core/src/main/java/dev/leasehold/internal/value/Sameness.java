@@ -6,6 +6,7 @@ import dev.leasehold.internal.codec.Contents;
 import dev.leasehold.internal.codec.MissingFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import java.lang.reflect.Field;
+import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -98,7 +99,8 @@ public final class Sameness {
 
   /** Returns how what was read back differs from what was written, or null if it does not. */
   static @Nullable String difference(Codec<?> codec, Object written, @Nullable Object read) {
-    return Comparison.difference(written, read, keptBy(codec));
+    Type declared = codec instanceof JsonCodec<?> json ? json.type() : Object.class;
+    return Comparison.difference(written, read, keptBy(codec), declared);
   }
 
   static Function<Class<?>, Field[]> keptBy(Codec<?> codec) {

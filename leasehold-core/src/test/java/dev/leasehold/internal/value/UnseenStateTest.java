@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonManagedReference;
+import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -275,5 +276,31 @@ class UnseenStateTest {
     line.waiting.putAll(line.scores);
     assertThatThrownBy(() -> Value.encode(codec, line))
         .hasMessageContaining(".waiting reads back in another order");
+  }
+
+  record Season(List<LinkedHashMap<String, Integer>> rankings) {}
+
+  record Box<T>(T content) {}
+
+  @Test
+  void aDeclaredOrderCountsWhereverItsMapIs() {
+    ObjectMapper sorts = new ObjectMapper().enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS);
+    LinkedHashMap<String, Integer> ranking = new LinkedHashMap<>();
+    var whole = new TypeReference<LinkedHashMap<String, Integer>>() {};
+    var boxed = new TypeReference<Map<String, Box<LinkedHashMap<String, Integer>>>>() {};
+    var undeclared = new TypeReference<List<Map<String, Integer>>>() {};
+    List<Runnable> writes =
+        List.of(
+            () -> Value.encode(Codecs.json(sorts, whole), ranking),
+            () -> Value.encode(Codecs.json(sorts, Season.class), new Season(List.of(ranking))),
+            () -> Value.encode(Codecs.json(sorts, boxed), Map.of("north", new Box<>(ranking))));
+    List.of("bo", "cy").forEach(name -> ranking.put(name, 1));
+    writes.forEach(Runnable::run);
+
+    ranking.put("ada", 1);
+    for (Runnable write : writes) {
+      assertThatThrownBy(write::run).hasMessageContaining("reads back in another order");
+    }
+    assertThat(Value.encode(Codecs.json(sorts, undeclared), List.of(ranking)).bytes()).isNotEmpty();
   }
 }

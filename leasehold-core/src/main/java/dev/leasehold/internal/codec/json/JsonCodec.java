@@ -91,6 +91,11 @@ public final class JsonCodec<V> implements Schema<V> {
         : new JsonCodec<>(mapper, type, bind(mapper, type), null);
   }
 
+  /** Returns the declared type of its values. */
+  public Type type() {
+    return type;
+  }
+
   /** Returns what its JSON holds. */
   public Outline outline() {
     // A class inside a leaf may fill any other's fields, so all are described first.
