@@ -77,8 +77,8 @@ public interface Feed<T> {
 
     /**
      * Hears that some keys' items may have left the store before this consumer came to them. It is
-     * told before it gets those keys' later items, and again if it throws. The member also logs an
-     * error, and counts it in {@link Stats#feedGaps}.
+     * told between those keys' earlier and later items, and again if it throws. The member also
+     * logs an error, and counts it in {@link Stats#feedGaps}.
      *
      * @param since about when the last of those keys' items that it had handled was written
      */

@@ -10,7 +10,7 @@ public final class Limits {
   /** The most UTF-8 bytes in the name of a table, a procedure, a timer or a request id. */
   public static final int MAX_NAME_BYTES = 128;
 
-  /** The most bytes in an encoded value, argument or result. */
+  /** The most bytes in an encoded value, argument or result, or in a refusal. */
   public static final int MAX_VALUE_BYTES = 4 << 20;
 
   /** The most keys in one transaction. */

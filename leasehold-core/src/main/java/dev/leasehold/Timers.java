@@ -26,7 +26,12 @@ public interface Timers {
    * Removes a timer without running it, if the key has one by that name. It is a write of the key,
    * with a write's outcomes, and leaves the value as it is.
    */
-  void cancel(String table, String key, String name);
+  default void cancel(String table, String key, String name) {
+    cancel(table, key, name, null);
+  }
+
+  /** Cancels under a request id, so that a retry removes no timer that has been set since. */
+  void cancel(String table, String key, String name, @Nullable RequestId id);
 
   /**
    * One timer.

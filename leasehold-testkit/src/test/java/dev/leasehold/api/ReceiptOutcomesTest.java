@@ -8,15 +8,19 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.History;
+import dev.leasehold.Limits;
 import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.RequestOutcome;
+import dev.leasehold.UpdateFailedException;
 import dev.leasehold.store.Receipt;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** A receipt tells what its own request did, and answers for no other. */
@@ -93,6 +97,32 @@ class ReceiptOutcomesTest extends ClusterTest {
   }
 
   @Test
+  void aLongReasonReachesTheCallerAndItsRetryWhole() {
+    String reason = "x".repeat(1999) + "🗡".repeat(50_000);
+    RequestId id = RequestId.of("order", Instant.now());
+    for (Game game : List.of(a, b)) {
+      game.banks().prefer("k");
+      assertThatThrownBy(() -> b.banks().update("k", refusing(reason), id))
+          .isInstanceOf(RefusedException.class)
+          .matches(e -> e.getMessage().equals(reason), "has the whole reason");
+    }
+  }
+
+  @Test
+  void aReasonThatIsLargerThanAResultFailsItsWrite() {
+    String reason = "x".repeat(Limits.MAX_VALUE_BYTES + 1);
+    assertThatThrownBy(() -> a.banks().update("k", refusing(reason)))
+        .isInstanceOf(UpdateFailedException.class)
+        .hasMessageContaining("A refusal may hold at most");
+  }
+
+  private static UnaryOperator<Long> refusing(String reason) {
+    return gold -> {
+      throw new RefusedException(reason);
+    };
+  }
+
+  @Test
   void aCancelWhoseAnswerWasLostIsAppliedAndLeavesNoRecord() {
     a.banks().history().keepFor(DAY);
     a.banks().prefer("k");
@@ -108,5 +138,9 @@ class ReceiptOutcomesTest extends ClusterTest {
     assertThat(a.leasehold().timers().of("bank", "k", null, 10).items()).isEmpty();
     assertThat(a.leasehold().outcomeOf(id, a.banks().key("k"))).isEqualTo(RequestOutcome.APPLIED);
     assertThat(a.banks().history().list("k", null, 10).entries()).hasSize(1);
+
+    a.banks().apply("k", PROMISE, null);
+    a.leasehold().timers().cancel("bank", "k", "payout", id);
+    assertThat(a.leasehold().timers().of("bank", "k", null, 10).items()).hasSize(1);
   }
 }

@@ -3,6 +3,7 @@ package dev.leasehold.internal.api;
 import dev.leasehold.Codecs;
 import dev.leasehold.Limits;
 import dev.leasehold.Page;
+import dev.leasehold.RequestId;
 import dev.leasehold.Timers;
 import dev.leasehold.internal.call.Change;
 import dev.leasehold.internal.call.TimerListCall;
@@ -18,6 +19,7 @@ import dev.leasehold.internal.wire.Text;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Timer;
 import dev.leasehold.store.TimerQuery;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -55,11 +57,12 @@ final class ClusterTimers implements Timers {
   }
 
   @Override
-  public void cancel(String table, String key, String name) {
+  public void cancel(String table, String key, String name, @Nullable RequestId id) {
     Key checked = key(table, key);
     Intent cancel =
         new Intent.CancelTimer(0, Text.check("A timer's name", name, Limits.MAX_NAME_BYTES));
-    Stamp stamp = gate.stamp(null, "=cancel", List.of(checked), Codecs.bytes());
+    Value named = Value.of(name.getBytes(StandardCharsets.UTF_8));
+    Stamp stamp = gate.stamp(id, "=cancel", List.of(checked), Codecs.bytes(), named);
     Change change = Change.intending(checked, stamp, cancel);
     long thread = gate.env.callingThread();
     var unused =

@@ -70,7 +70,10 @@ public record Effect(
       }
       return new Effect(Receipt.Outcome.APPLIED, after, result, null, cells.run.intents());
     } catch (RefusedException e) {
-      return new Effect(Receipt.Outcome.REFUSED, values, RefusalText.of(e), null);
+      Value text = RefusalText.of(e);
+      return text.size() <= Limits.MAX_VALUE_BYTES
+          ? new Effect(Receipt.Outcome.REFUSED, values, text, null)
+          : failed("A refusal may hold at most " + Limits.MAX_VALUE_BYTES + " bytes", values);
     } catch (Throwable e) {
       return new Effect(
           Receipt.Outcome.FAILED,

@@ -8,8 +8,6 @@ import java.util.Objects;
 
 /** A refusal as its receipt holds it: the reason in UTF-8, and then its code, if it has one. */
 public final class RefusalText {
-  private static final int MOST_REASON_CHARS = 2000;
-
   /** UTF-8 has no such byte, so no reason can pass for a code. */
   private static final byte BEFORE_CODE = (byte) 0xFF;
 
@@ -18,8 +16,7 @@ public final class RefusalText {
   static Value of(RefusedException refusal) {
     String reason = String.valueOf(refusal.getMessage());
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    out.writeBytes(
-        reason.substring(0, Math.min(reason.length(), MOST_REASON_CHARS)).getBytes(UTF_8));
+    out.writeBytes(reason.getBytes(UTF_8));
     if (!refusal.code().isEmpty()) {
       out.write(BEFORE_CODE);
       out.writeBytes(refusal.code().getBytes(UTF_8));
