@@ -81,6 +81,9 @@ public interface History<V> {
    * @throws IllegalStateException with nothing changed and the id unused, unless the history shows
    *     that the later writes touched nothing but this key's value: no other key of a transaction,
    *     no sent command and no timer. The message names them.
+   * @throws CodecException with nothing changed and the id unused, if the state would set a field
+   *     that a running build lacks and that is still held, or if the table's entry shows that no
+   *     build could read it
    * @throws UpdateFailedException if its time to live has run out
    */
   boolean restore(String key, State<V> state, long version, @Nullable RequestId id);

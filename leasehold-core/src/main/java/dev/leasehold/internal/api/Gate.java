@@ -8,6 +8,7 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.callback.CallbackPool;
+import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.member.Tuning;
@@ -53,6 +54,8 @@ public final class Gate {
     Subscriptions subscriptions();
 
     String clusterId();
+
+    OwnedKeys keys();
 
     /** Whether the calling thread is in one of the engine's turns. */
     boolean mustNotBlock();

@@ -64,11 +64,15 @@ final class OpenTables {
     return owned.schemas;
   }
 
+  /** Returns the calls on the table of entries. */
+  static TableCalls<byte[]> entries(Gate gate, OwnedKeys owned) {
+    return new TableCalls<>(gate, owned.open(SchemaEntry.TABLE, Codecs.bytes()), Codecs.bytes(), 0);
+  }
+
   private synchronized EntryWatch check(Gate gate, Opening opening, TableSchema schema) {
     EntryWatch check = checks.get(opening);
     if (check == null) {
-      OwnedTable entries = owned.open(SchemaEntry.TABLE, Codecs.bytes());
-      check = new EntryWatch(gate, new TableCalls<>(gate, entries, Codecs.bytes(), 0), schema);
+      check = new EntryWatch(gate, entries(gate, owned), schema);
       checks.put(opening, check);
       gate.watches.entries.add(check);
       check.tellEngine();

@@ -130,6 +130,9 @@ public final class TableHistory<V> implements History<V> {
                     staying.size() > MOST_LISTED ? "; and more" : ""));
       }
     }
+    if (!outOfDate) {
+      new RepairCheck(gate, calls).require(state.stored(), Value.of(row(newest).value()), false);
+    }
     return gate.await(
         calls.restore(
             state.key(), state.stored(), state.name(), outOfDate ? NO_VERSION : version, id));

@@ -55,7 +55,10 @@ final class Census extends Timer implements FleetList.Asker {
 
   private final Router router;
   private final Context context;
-  private final TableSchema schema;
+
+  /** Null if it only asks, and leaves the hold as it is. */
+  private final @Nullable TableSchema schema;
+
   private final DoYouLack question;
   private final String path;
   private final Queue<Address> unasked = new ArrayDeque<>();
@@ -65,8 +68,9 @@ final class Census extends Timer implements FleetList.Asker {
   private @Nullable Address suspect;
   private boolean wasSilent;
   private int wave;
+  private String obstacle = "";
 
-  Census(Router router, TableSchema schema, DoYouLack question) {
+  Census(Router router, @Nullable TableSchema schema, DoYouLack question) {
     this.router = router;
     this.schema = schema;
     this.question = question;
@@ -83,6 +87,11 @@ final class Census extends Timer implements FleetList.Asker {
       enter(Stage.ASKING_SUSPECT, Tuning.PING_NANOS);
       ask(first);
     }
+  }
+
+  /** Returns why the field was last found to be held. */
+  String obstacle() {
+    return obstacle;
   }
 
   private void list() {
@@ -108,7 +117,11 @@ final class Census extends Timer implements FleetList.Asker {
 
   private void askWave() {
     if (unasked.isEmpty()) {
-      allow();
+      if (schema == null) {
+        end(Verdict.ALLOWED);
+      } else {
+        allow(schema);
+      }
       return;
     }
     enter(Stage.ASKING_ALL, Tuning.RESEND_NANOS);
@@ -161,7 +174,7 @@ final class Census extends Timer implements FleetList.Asker {
   }
 
   /** The write passes this member's lines, which the writes that wait for it may fill. */
-  private void allow() {
+  private void allow(TableSchema schema) {
     stage = Stage.ALLOWING;
     suspect = null;
     context.timers.cancel(this);
@@ -195,8 +208,10 @@ final class Census extends Timer implements FleetList.Asker {
     context.timers.set(this, nowNanos + patienceNanos + router.peers.slownessNanos(nowNanos));
   }
 
-  private void hold(String obstacle) {
-    end(schema.held.blame(path, obstacle) ? Verdict.HELD_ANEW : Verdict.HELD);
+  private void hold(String reason) {
+    obstacle = reason;
+    boolean isNew = schema != null && schema.held.blame(path, reason);
+    end(isNew ? Verdict.HELD_ANEW : Verdict.HELD);
   }
 
   private void end(Verdict verdict) {

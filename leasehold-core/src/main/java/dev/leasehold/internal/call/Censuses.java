@@ -7,12 +7,14 @@ import dev.leasehold.internal.peer.CensusMessage.LackIs;
 import dev.leasehold.internal.schema.ReturnedFields;
 import dev.leasehold.internal.schema.TableSchema;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Keeps this member's {@link Census} of each held field, and answers those of others. */
 public final class Censuses {
   private final Router router;
   private final Map<DoYouLack, Census> byField = new HashMap<>();
+  private final Map<DoYouLack, Census> onlyAsking = new HashMap<>();
 
   Censuses(Router router) {
     this.router = router;
@@ -24,13 +26,22 @@ public final class Censuses {
         question -> new Census(router, schema, question));
   }
 
+  Census onlyAsking(DoYouLack question) {
+    return onlyAsking.computeIfAbsent(question, unused -> new Census(router, null, question));
+  }
+
   public void receive(Address from, CensusMessage message) {
     if (message instanceof DoYouLack question) {
       TableSchema schema = router.host.keys.table(question.table()).schema;
       boolean lacks = schema != null && schema.lacks(ReturnedFields.pathOf(question.path()));
       router.context.env.send(from, new LackIs(question, lacks));
-    } else if (message instanceof LackIs answer && byField.containsKey(answer.question())) {
-      byField.get(answer.question()).heard(from, answer.lacks());
+    } else if (message instanceof LackIs answer) {
+      for (Map<DoYouLack, Census> all : List.of(byField, onlyAsking)) {
+        Census census = all.get(answer.question());
+        if (census != null) {
+          census.heard(from, answer.lacks());
+        }
+      }
     }
   }
 }

@@ -22,7 +22,6 @@ import dev.leasehold.internal.member.CheckedClock;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.protocol.Layout;
-import dev.leasehold.internal.schema.OpenSchemas;
 import dev.leasehold.internal.watch.Watches;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
@@ -52,9 +51,9 @@ public final class Assembly {
   private final MemberSettings settings;
   private final CallsInFlight calls;
   private final OpenWatches watches = new OpenWatches();
-  private final OpenSchemas schemas;
   private final Supervisor supervisor;
   private final LeaseKeeper keeper;
+  private final OwnedKeys keys;
   private final Client client;
   private final Subscriptions subscriptions;
   private final MemberProblems problems;
@@ -93,8 +92,7 @@ public final class Assembly {
     this.spareThread = spareThread;
     this.closer = closer;
     calls = new CallsInFlight(settings);
-    OwnedKeys keys = new OwnedKeys(counters, settings.observer());
-    schemas = keys.schemas;
+    keys = new OwnedKeys(counters, settings.observer());
     keeper = new LeaseKeeper(keeperEnv, coordinators, engineEnv.self(), new KeeperLink());
     supervisor =
         new Supervisor(env, settings, counters, keys, calls, watches, keeper.book(), reserve);
@@ -207,6 +205,11 @@ public final class Assembly {
     }
 
     @Override
+    public OwnedKeys keys() {
+      return keys;
+    }
+
+    @Override
     public Watches watches() {
       return supervisor.engine().watches;
     }
@@ -262,7 +265,7 @@ public final class Assembly {
     public void joined(Lease granted, Layout layout) {
       settings.observer().renewed(granted);
       lease = granted;
-      schemas.joined(env.clock().nanos());
+      keys.schemas.joined(env.clock().nanos());
       supervisor.joined(granted, layout);
       admitted.complete(layout);
     }
@@ -290,7 +293,7 @@ public final class Assembly {
       LOG.warn(
           "Member {} has lost its lease; dropping its keys and joining again", lost.member().id());
       counters.add(Counters.Counter.EXPIRIES, 1);
-      schemas.lostLease();
+      keys.schemas.lostLease();
       supervisor.leaseChanged();
     }
 

@@ -6,6 +6,7 @@ import dev.leasehold.internal.codec.json.FieldDefault;
 import dev.leasehold.internal.codec.json.Form;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
+import dev.leasehold.internal.codec.json.Takes;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ final class BuildFields {
     Outline root = codec.outline();
     top.add(new Line(Step.VALUE, "", place(root), Set.of(root.kind()), Set.of(), null, Set.of()));
     top.addAll(Forms.linesOf("", codec.form()));
+    top.add(Line.remark(Step.TAKES, "", root.takes()));
     entry = new SchemaEntry(places, Rollout.NONE);
   }
 
@@ -162,7 +164,11 @@ final class BuildFields {
             missing == null ? null : missing.constant(),
             member.leftOut() ? Set.of(Note.LEFT_OUT) : Set.of());
     places.get(place).add(line);
-    Form form = Objects.requireNonNull(outlines.get(place)).formOf(member);
+    Outline holder = Objects.requireNonNull(outlines.get(place));
+    if (line.isStored()) {
+      places.get(place).add(takes(name, holder, member));
+    }
+    Form form = holder.formOf(member);
     if (form != null) {
       places.get(place).addAll(Forms.linesOf(name, form));
     }
@@ -172,6 +178,13 @@ final class BuildFields {
       places.get(place).add(remark);
       fields.put(List.of(place, step, name), new Field(new Defaults(line, remark), missing));
     }
+  }
+
+  private static Line takes(String name, Outline holder, Outline.Member member) {
+    String word =
+        holder.retired().contains(member.name()) ? Takes.CONVERTS : member.value().takes();
+    Set<String> words = holder.takesNullAs(member) ? Set.of(word, Takes.NULL) : Set.of(word);
+    return new Line(Step.TAKES, name, SchemaEntry.NOTHING, words, Set.of(), null, Set.of());
   }
 
   private static Step stepInto(Outline outline) {

@@ -279,7 +279,9 @@ final class EntryMerge {
       names.requireSameConstant(known, own, path);
     } else if (!converts && own.step() == Step.CLASS) {
       names.requireSameClass(known, own, path);
-    } else if (!converts && !isKindOfSamples(names.pair(), known, own)) {
+    } else if (!converts
+        && own.step() != Step.TAKES
+        && !isKindOfSamples(names.pair(), known, own)) {
       requireSameKind(known, own, path);
     }
     return new Line(

@@ -53,17 +53,23 @@ public final class HeldFields {
   }
 
   CodecException refusal(ScratchCells cells, int index, String path) {
-    String reason =
+    String obstacle = obstacles.getOrDefault(path, "a member may lack it");
+    return cells.refusalOfHeld(refusal(table, path, obstacle), table, path, index);
+  }
+
+  public static CodecException refusal(String table, String path, String obstacle) {
+    return new CodecException(
         ("The new field %s cannot be set yet, since %s. Repeat the call once every member that"
                 + " uses the table has the field, or see `leasehold schema %s --allow`")
-            .formatted(path, obstacles.getOrDefault(path, "a member may lack it"), table);
-    return cells.refusalOfHeld(new CodecException(reason, null), table, path, index);
+            .formatted(path, obstacle, table),
+        null);
   }
 
   /**
-   * A key may still have what a returned field held before, and a change to that would be dropped.
+   * Whether a write sets a field. A key may still have what a returned field held before, and a
+   * change to that would be dropped.
    */
-  private static boolean sets(SchemaEntry entry, String path, Value before, Value after) {
+  public static boolean sets(SchemaEntry entry, String path, Value before, Value after) {
     StoredFields now = fieldsOf(entry, after);
     if (!now.maySet(path)) {
       return false;

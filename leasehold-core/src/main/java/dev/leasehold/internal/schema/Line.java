@@ -72,7 +72,12 @@ public record Line(
     /** Says that the {@link #PART} of this name is the value of a {@code Map.Entry}. */
     ENTRY_VALUE,
     /** Says that a build has brought the field of this name back after another had dropped it. */
-    RETURNED;
+    RETURNED,
+    /**
+     * What builds can read in the field, the element or the value of this name. Its kinds are words
+     * of {@link dev.leasehold.internal.codec.json.Takes}. Releases before 0.10.0 add none.
+     */
+    TAKES;
 
     boolean isNewerThan08() {
       return compareTo(ANY) > 0;
@@ -144,7 +149,7 @@ public record Line(
   String pathBelow(String above) {
     return switch (step) {
       case VALUE, ACCEPTED -> "$";
-      case FIELD, TYPE_ID, IGNORED, DROPPED, DEFAULT, RENAMED, OUTER_ID, FORM, RETURNED ->
+      case FIELD, TYPE_ID, IGNORED, DROPPED, DEFAULT, RENAMED, OUTER_ID, FORM, RETURNED, TAKES ->
           above + "." + name;
       case CONSTANT -> above + "=" + name;
       case COLUMN, ELEMENT -> above + "[" + name + "]";

@@ -80,7 +80,7 @@ public final class ReturnedFields {
         && entry.rollout().held().stream().noneMatch(path -> entry.field(path) == field);
   }
 
-  static String inCensus(SchemaEntry entry, String path) {
+  public static String inCensus(SchemaEntry entry, String path) {
     return has(entry, path) ? path + IN_CENSUS : path;
   }
 

@@ -279,8 +279,9 @@ class SchemaEntryTest {
     entry = SchemaEntry.of(json(sample));
     assertThat(text(entry.toBytes())).isEqualTo(sample);
     open(SparseLives.class);
-    SchemaEntry upgraded = entry;
+    SchemaEntry upgraded = withoutLinesOf010();
     openAll(AliasedGold.class, SparseLives.class);
+    entry = withoutLinesOf010();
     String held = text(upgraded.toBytes()).replace("'places'", "'held':['$.lives'],'places'");
     assertThat(SchemaEntry.of(json(held))).isEqualTo(entry);
     assertThat(text(entry.toBytes())).isEqualTo(held);
@@ -311,6 +312,31 @@ class SchemaEntryTest {
             + "{'step':'IGNORED','name':'CONSTANT:ICE','kinds':['ICE']}]"
             + "]}";
     openAll(Mage.class, Wizard.class);
+    assertThat(SchemaEntry.of(json(sample))).isEqualTo(withoutLinesOf010());
+    assertThat(text(withoutLinesOf010().toBytes())).isEqualTo(sample);
+  }
+
+  private SchemaEntry withoutLinesOf010() {
+    return new SchemaEntry(
+        entry.places().stream()
+            .map(lines -> lines.stream().filter(line -> line.step() != Line.Step.TAKES).toList())
+            .toList(),
+        entry.rollout());
+  }
+
+  record Level(Integer level) {}
+
+  @Test
+  void theLinesOfRelease010OpenAndAreStillWritten() {
+    String sample =
+        "{'format':1,'places':[[{'step':'VALUE','name':'','holds':1,'kinds':['object']},"
+            + "{'step':'IGNORED','name':'TAKES:','kinds':['whole']},"
+            + "{'step':'IGNORED','name':'FORM:','kinds':[' is plain']}],"
+            + "[{'step':'FIELD','name':'level','kinds':['number'],'unset':'null'},"
+            + "{'step':'IGNORED','name':'DEFAULT:level','kinds':['constant'],'unset':'null'},"
+            + "{'step':'IGNORED','name':'TAKES:level','kinds':['Integer','null']},"
+            + "{'step':'IGNORED','name':'FORM:level','kinds':[' is plain'],'aliases':['level']}]]}";
+    openAll(Level.class);
     assertThat(SchemaEntry.of(json(sample))).isEqualTo(entry);
     assertThat(text(entry.toBytes())).isEqualTo(sample);
   }

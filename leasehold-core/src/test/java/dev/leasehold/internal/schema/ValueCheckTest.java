@@ -5,15 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.leasehold.CodecException;
 import dev.leasehold.Retired;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an operator's value is refused for is also what the table's build cannot read. */
 class ValueCheckTest {
@@ -54,6 +59,91 @@ class ValueCheckTest {
   void whatNoBuildCanReadIsNamed(String value, String words) {
     assertThatThrownBy(() -> builds.read(Item.class, value)).isInstanceOf(CodecException.class);
     assertThatThrownBy(() -> put(value)).hasMessageContaining(words);
+  }
+
+  sealed interface Pet {}
+
+  record Cat(int lives) implements Pet {}
+
+  record Name(@JsonValue int code) {}
+
+  record Player(
+      long gold,
+      Integer level,
+      double luck,
+      boolean banned,
+      String title,
+      UUID id,
+      Name name,
+      LocalDate joined,
+      @JsonFormat(pattern = "dd.MM.yyyy") LocalDate born,
+      Set<String> tags,
+      int[] scores,
+      Map<Long, Grade> runes,
+      Cat cat,
+      Pet pet) {}
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          500                         | 500 in $
+          null                        | null in $
+          {'gold':null}               | null in $.gold
+          {'gold':499.5}              | 499.5 in $.gold
+          {'gold':[500]}              | [500] in $.gold
+          {'gold':true}               | true in $.gold
+          {'gold':''}                 | $.gold
+          {'level':3000000000}        | $.level
+          {'banned':1}                | $.banned
+          {'title':{}}                | $.title
+          {'id':'ada'}                | $.id
+          {'name':1.5}                | $.name
+          {'joined':'31.01.2000'}     | $.joined
+          {'born':'2000-01-31'}       | $.born
+          {'tags':'vip'}              | $.tags
+          {'tags':['vip','vip']}      | "vip" twice in $.tags
+          {'scores':[1,null]}         | null in $.scores[]
+          {'runes':[]}                | $.runes
+          {'runes':{'first':'RARE'}}  | the key "first" in $.runes
+          {'runes':{'1':0}}           | 0 in $.runes{}
+          {'cat':9}                   | 9 in $.cat
+          {'pet':{'lives':9}}         | $.pet
+          {'pet':{'@type':'Dog'}}     | $.pet
+          """)
+  void soIsWhatDoesNotFitItsFieldsType(String value, String words) {
+    Builds players = Builds.of(Player.class);
+    assertThatThrownBy(() -> players.read(Player.class, value)).isInstanceOf(CodecException.class);
+    assertThatThrownBy(() -> new ValueCheck(players.entry).require("t", Builds.json(value)))
+        .hasMessageContaining(words);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'gold':5.0,'level':null,'luck':499.5,'name':null,'title':5,'cat':null}",
+        "{'gold':'500','joined':'2000-01-31','born':'31.01.2000','runes':{'1':'FINE'}}",
+        "{'tags':['a',null],'scores':[1,1],'pet':{'lives':9,'@type':'Cat'}}"
+      })
+  void whatFitsItPasses(String value) {
+    Builds players = Builds.of(Player.class);
+    new ValueCheck(players.entry).require("t", Builds.json(value));
+    assertThat(players.read(Player.class, value)).isNotNull();
+  }
+
+  record Purse(int gold) {}
+
+  record Vault(Double gold) {}
+
+  @Test
+  void aValuePassesIfAnyBuildReadsIt() {
+    Builds purses = Builds.of(Purse.class, Vault.class, Purse.class);
+    for (String value : List.of("{'gold':499.5}", "{'gold':null}")) {
+      new ValueCheck(purses.entry).require("t", Builds.json(value));
+      assertThat(purses.read(Vault.class, value)).isNotNull();
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.leasehold.server.inspect;
 
+import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdException;
@@ -7,8 +8,10 @@ import dev.leasehold.Limits;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.api.LocalTables;
+import dev.leasehold.internal.api.RepairCheck;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.schema.SchemaEntry;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.server.inspect.ImportLane.Line;
 import dev.leasehold.server.inspect.ImportLane.Mark;
 import java.io.IOException;
@@ -64,8 +67,8 @@ public final class ImportCommand extends MemberCommand {
               + " lines again.")
   String name = "";
 
-  private FieldCheck fields;
   private Table<byte[]> target;
+  private RepairCheck fields;
 
   /**
    * What this run and the earlier ones have done together, or would have after a dry run.
@@ -154,7 +157,7 @@ public final class ImportCommand extends MemberCommand {
       while (members.size() < count) {
         members.add(join(inquiry.cluster, count));
       }
-      fields = new FieldCheck(members.get(0), table);
+      fields = RepairCheck.of(members.get(0).table(table, Codecs.bytes()));
       return run(source, table, members);
     } catch (LeaseholdException e) {
       throw new IOException(e.getMessage(), e);
@@ -288,8 +291,8 @@ public final class ImportCommand extends MemberCommand {
         continue;
       }
       try {
-        fields.require(read.value());
-      } catch (IllegalArgumentException e) {
+        requireFit(Value.of(read.value()));
+      } catch (CodecException e) {
         say("Line " + lines.number() + " is left out: " + e.getMessage());
         bad++;
         continue;
@@ -316,6 +319,15 @@ public final class ImportCommand extends MemberCommand {
     }
     pump.finish();
     return new Counts(good, bad, fed, lines.number());
+  }
+
+  private void requireFit(Value value) {
+    var unused =
+        patiently(
+            () -> {
+              fields.require(value, Value.ABSENT, dryRun);
+              return value;
+            });
   }
 
   private static long done(List<ImportLane> lanes) {

@@ -1,6 +1,7 @@
 package dev.leasehold.server.inspect;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.leasehold.CodecException;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Limits;
 import dev.leasehold.Page;
@@ -8,6 +9,7 @@ import dev.leasehold.RefusedException;
 import dev.leasehold.Table;
 import dev.leasehold.Timers;
 import dev.leasehold.internal.api.EntryCopies;
+import dev.leasehold.internal.api.RepairCheck;
 import dev.leasehold.internal.api.TableHistory;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.value.Value;
@@ -94,6 +96,16 @@ public abstract class RepairCommand extends MemberCommand {
     }
   }
 
+  /** See {@link RepairCheck#require}. */
+  static void requireFit(
+      RepairCheck check, byte @Nullable [] value, byte @Nullable [] present, boolean isTrial) {
+    try {
+      check.require(Value.of(value), Value.of(present), isTrial);
+    } catch (CodecException e) {
+      throw new IllegalArgumentException("Nothing was changed: " + e.getMessage(), e);
+    }
+  }
+
   /** Writes a value only if the key still holds the bytes of a row that has just been read. */
   static void replace(
       Table<byte[]> table, Key key, byte @Nullable [] seen, byte @Nullable [] value) {
@@ -157,16 +169,6 @@ public abstract class RepairCommand extends MemberCommand {
       return repair(inquiry, this::put);
     }
 
-    @Override
-    void check(Leasehold member, String table) {
-      FieldCheck fields = new FieldCheck(member, table);
-      try {
-        fields.require(value);
-      } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException("Nothing was changed: " + e.getMessage(), e);
-      }
-    }
-
     private Effect put(Table<byte[]> table, Key key, Row row) throws IOException {
       byte[] present = row.value();
       if (text != null
@@ -187,6 +189,9 @@ public abstract class RepairCommand extends MemberCommand {
       }
       if (version != null) {
         requireVersion(row, version);
+      }
+      requireFit(RepairCheck.of(table), value, present, ifAbsent && present != null);
+      if (version != null) {
         replace(table, key, present, value);
       } else if (ifAbsent) {
         replace(table, key, null, value);

@@ -1,8 +1,10 @@
 package dev.leasehold.server.inspect;
 
+import dev.leasehold.Codecs;
 import dev.leasehold.History;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
+import dev.leasehold.internal.api.RepairCheck;
 import dev.leasehold.internal.api.TableHistory;
 import dev.leasehold.internal.history.OtherSides;
 import dev.leasehold.store.Key;
@@ -48,7 +50,7 @@ public final class RestoreKeyCommand extends PastCommand {
           "Does not ask before it undoes this key's side of later transactions, sends and timers.")
   boolean oneSided;
 
-  private FieldCheck fields;
+  private RepairCheck fields;
 
   enum Outcome {
     RESTORED,
@@ -88,7 +90,7 @@ public final class RestoreKeyCommand extends PastCommand {
     if ((to == null) == (before == null)) {
       throw new IllegalArgumentException("Give either --to or --before");
     }
-    fields = new FieldCheck(member, table);
+    fields = RepairCheck.of(member.table(table, Codecs.bytes()));
   }
 
   /** A read removes a value whose time is up, which the history would show as the present one. */
@@ -115,7 +117,7 @@ public final class RestoreKeyCommand extends PastCommand {
       return new Restored(
           key, Terminal.word(Outcome.UNCHANGED), seen, changes, List.of(), List.of());
     }
-    requireKnownFields(target.bytes());
+    RepairCommand.requireFit(fields, target.bytes(), newest.get(0).after().bytes(), true);
     TableHistory<byte[]> history = (TableHistory<byte[]>) past.history();
     OtherSides sides = patiently(() -> history.otherSides(past.key().name(), target));
     List<String> notUndone = sides.describe(Names::of);
@@ -153,16 +155,6 @@ public final class RestoreKeyCommand extends PastCommand {
             () ->
                 new IllegalArgumentException(
                     "The history of " + Names.of(past.key()) + " has no record " + record));
-  }
-
-  private void requireKnownFields(byte @Nullable [] value) {
-    try {
-      if (value != null) {
-        fields.require(value);
-      }
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("Nothing was changed: " + e.getMessage(), e);
-    }
   }
 
   private void show(String key, List<String> changes, List<String> notUndone) {

@@ -132,7 +132,7 @@ public final class SchemaCommand extends MemberCommand {
   }
 
   private Report run(Leasehold member, String table) throws IOException {
-    SchemaEntry entry = FieldCheck.entryOf(member, table);
+    SchemaEntry entry = SchemaEntry.of(member.table(SchemaEntry.TABLE, Codecs.bytes()).get(table));
     if (entry.equals(SchemaEntry.NONE)) {
       throw new IOException(
           "The table '%s' has no entry. It gets one when a member of 0.8.0 or later opens it with Codecs.json"

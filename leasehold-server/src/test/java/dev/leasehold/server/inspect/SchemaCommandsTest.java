@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
+import dev.leasehold.History;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
 import dev.leasehold.server.config.Protection;
@@ -86,6 +88,15 @@ class SchemaCommandsTest {
     assertThat(cluster.run("put", "typed/ada", "--file", file.toString()).err())
         .contains("not JSON");
     assertThat(players.get("ada")).isEqualTo(new Player(1));
+  }
+
+  @Test
+  void putReplacesNoEntryThatCanBeRead() {
+    game.table("guarded", Codecs.json(Player.class));
+    assertThat(
+            cluster.run("put", "leasehold.schemas/guarded", "{\"format\":1,\"places\":[[]]}").err())
+        .contains("has another entry");
+    assertThat(cluster.run("schema", "guarded").out()).contains("$.gold");
   }
 
   @Test
@@ -297,6 +308,70 @@ class SchemaCommandsTest {
       assertThat(lines.get(lines.size() - 1))
           .contains("\"fame\":" + (boss.gold() - boss.fame()) + "}");
     }
+  }
+
+  private List<List<String>> waysToSetFame(String table, History.Id record) throws IOException {
+    String value = "{\"gold\":2,\"fame\":9}";
+    Path in = Files.writeString(folder.resolve("in"), "{\"key\":\"ada\",\"value\":" + value + "}");
+    return List.of(
+        List.of("put", table + "/ada", value),
+        List.of("import", table, in.toString()),
+        List.of("restore-key", table + "/ada", "--to", record.toString(), "--yes"));
+  }
+
+  private static void assertRefused(List<List<String>> commands, String reason) {
+    for (List<String> command : commands) {
+      Outcome outcome =
+          cluster.run(command.get(0), command.stream().skip(1).toArray(String[]::new));
+      assertThat(outcome.err()).as(command.get(0)).contains("$.fame cannot be set", reason);
+      assertThat(outcome.status()).isNotZero();
+    }
+  }
+
+  @Test
+  void noRepairSetsAFieldThatARollbackHasGivenUp() throws IOException {
+    try (Leasehold first = member()) {
+      first.table("mended", Codecs.json(Player.class)).history().keepFor(Duration.ofDays(1));
+    }
+    History.Id famous;
+    try (Leasehold canary = member()) {
+      Table<Famous> players = canary.table("mended", Codecs.json(Famous.class));
+      players.put("ada", new Famous(2, 9));
+      famous = players.history().list("ada", null, 1).entries().get(0).id();
+      players.put("ada", new Famous(1, 9));
+    }
+    cluster.json("schema", "mended", "--retire", "$.fame", "--save", folder + "/fame");
+    List<List<String>> commands = waysToSetFame("mended", famous);
+    assertRefused(commands, "retired");
+
+    try (Leasehold fresh = member()) {
+      Table<Famous> players = fresh.table("mended", Codecs.json(Famous.class));
+      try (Leasehold old = member()) {
+        Table<Player> plain = old.table("mended", Codecs.json(Player.class));
+        assertRefused(commands, "since the member at");
+        for (Table<?> either : List.of(plain, players)) {
+          assertThatThrownBy(() -> restore(either.history(), famous))
+              .isInstanceOf(CodecException.class)
+              .hasMessageContaining("$.fame cannot be set");
+        }
+        assertThat(players.get("ada")).isEqualTo(new Famous(1, 0));
+      }
+
+      TestCluster.until(
+          () ->
+              cluster.run("import", "mended", folder + "/in", "--dry-run", "--name=again").status()
+                  == 0);
+      assertThat(cluster.run("schema", "mended").out()).contains("held");
+      TestCluster.until(() -> catchThrowable(() -> restore(players.history(), famous)) == null);
+      assertThat(players.get("ada")).isEqualTo(new Famous(2, 9));
+      assertThat(cluster.run("schema", "mended").out()).doesNotContain("held");
+    }
+  }
+
+  private static <V> void restore(History<V> history, History.Id record) {
+    History.State<V> state = history.entry("ada", record).orElseThrow().after();
+    assertThat(history.restore("ada", state, history.list("ada", null, 1).version(), null))
+        .isTrue();
   }
 
   record Ban(@JsonFormat(pattern = "dd/MM/yyyy") LocalDate until) {}

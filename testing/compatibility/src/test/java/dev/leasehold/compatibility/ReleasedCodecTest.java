@@ -15,6 +15,8 @@ import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.protocol.Fingerprints;
+import dev.leasehold.internal.schema.SchemaEntry;
+import dev.leasehold.internal.schema.ValueCheck;
 import dev.leasehold.processes.Releases;
 import java.io.IOException;
 import java.lang.reflect.Array;
@@ -151,6 +153,7 @@ class ReleasedCodecTest {
             .as("a retry is the same request")
             .isTrue();
       }
+      new ValueCheck(SchemaEntry.of(newer.open(null))).require("imported", stored);
       for (byte[] variant : variantsOf(stored)) {
         json = variant;
         compareReadings(generated, older, newer, variant);

@@ -16,6 +16,7 @@ final class ContainerOutline implements Outline {
   private final Supplier<List<Member>> members;
   private final Supplier<List<EnumConstant>> keys;
   private @Nullable String sampledKind;
+  private @Nullable Outline declared;
   @Nullable String entryValue;
 
   ContainerOutline(String kind, Supplier<List<Member>> members, Supplier<List<EnumConstant>> keys) {
@@ -43,6 +44,7 @@ final class ContainerOutline implements Outline {
     boolean keepsOrder = property.backing.stream().noneMatch(field -> losesOrder(run, field));
     ContainerOutline outline =
         new ContainerOutline(kindOf(isMap, keepsOrder), declared::members, declared::constants);
+    outline.declared = declared;
     outline.sampledKind = run.needsNoOthers() ? null : kindOf(isMap, !keepsOrder);
     return outline;
   }
@@ -54,6 +56,16 @@ final class ContainerOutline implements Outline {
     } catch (IOException | ReflectiveOperationException | RuntimeException takesNoEmptyOne) {
       return false;
     }
+  }
+
+  @Override
+  public String takes() {
+    return declared == null ? Takes.ALL : declared.takes();
+  }
+
+  @Override
+  public boolean takesNullAs(Member member) {
+    return declared == null || declared.takesNullAs(member);
   }
 
   @Override

@@ -21,6 +21,7 @@ import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.temporal.TemporalAccessor;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,12 +34,22 @@ final class Conversions {
   /** Converts whatever is declared as a type. */
   static ConvertedShape of(MapperBinding binding, JavaType type, MapperShapes.Site site) {
     ByType conversion = new ByType(type, site);
-    return new ConvertedShape(
-        kindOf(binding.mapper, type, site),
-        type,
-        conversion::write,
-        frozenIf(site, type, conversion::read),
-        hasIds(binding.mapper, type, site));
+    ConvertedShape leaf =
+        new ConvertedShape(
+            kindOf(binding.mapper, type, site),
+            type,
+            conversion::write,
+            frozenIf(site, type, conversion::read),
+            hasIds(binding.mapper, type, site));
+    if (type.isTypeOrSubTypeOf(TemporalAccessor.class)) {
+      JsonFormat.Value format = formatOf(binding.mapper, type, site);
+      leaf.pattern =
+          format.hasPattern()
+                  && (!format.hasShape() || format.getShape() == JsonFormat.Shape.STRING)
+              ? format.getPattern()
+              : null;
+    }
+    return leaf;
   }
 
   /** Converts one field, as its own annotations say. */

@@ -35,6 +35,9 @@ final class ConvertedShape extends Shape {
   /** Finds what it holds. That is only asked once a table is opened. */
   Supplier<Outline> inside = () -> this;
 
+  /** That of a time, if it has one. */
+  @Nullable String pattern;
+
   private volatile @Nullable Outline outline;
 
   ConvertedShape(String kind, JavaType type, Writer writer, Reader reader, boolean refers) {
@@ -102,6 +105,11 @@ final class ConvertedShape extends Shape {
       outline = known;
     }
     return known;
+  }
+
+  @Override
+  public String takes() {
+    return pattern == null ? Takes.scalar(declared.getRawClass()) : Takes.PATTERN + pattern;
   }
 
   @Override

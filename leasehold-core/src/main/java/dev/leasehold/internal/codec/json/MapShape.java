@@ -100,6 +100,11 @@ final class MapShape extends Shape {
   }
 
   @Override
+  public String takes() {
+    return Takes.KEYS + key.takes();
+  }
+
+  @Override
   public String kind() {
     return ContainerOutline.kindOf(true, Contents.keepsOrder(unfinished()));
   }

@@ -336,6 +336,7 @@ final class MapperShapes {
     OneOfShape all =
         new OneOfShape(
             binding, typeIds, typing.getIdVisible(), Conversions.of(binding, type, Site.NONE));
+    all.hasFallback = reader.hasDefaultImpl();
     hierarchies.put(type, all);
     Map<String, JavaType> subtypes = new TreeMap<>();
     for (NamedType each :

@@ -82,7 +82,7 @@ record NamedDates(String pattern, Locale locale) {
     if (format == null || !holdsDates(type) || !format.hasPattern()) {
       return;
     }
-    String letters = format.getPattern().replaceAll("'[^']*'", "");
+    String letters = lettersOf(format.getPattern());
     if (format.hasLocale()) {
       // Older releases of Jackson take all of "en_GB" for a language, and so count other weeks.
       if (letters.matches(".*[wW].*") && format.getLocale().getLanguage().matches(".*[-_].*")) {
@@ -118,6 +118,15 @@ record NamedDates(String pattern, Locale locale) {
                   + " a locale. Stored values still read if you name the locale that wrote them")
               .formatted(calendar, place));
     }
+  }
+
+  /** Whether a pattern stands for the same digits in every locale. */
+  static boolean isNumeric(String pattern) {
+    return NUMERIC.matcher(lettersOf(pattern)).matches();
+  }
+
+  private static String lettersOf(String pattern) {
+    return pattern.replaceAll("'[^']*'", "");
   }
 
   private static boolean holdsDates(JavaType type) {
@@ -188,7 +197,7 @@ record NamedDates(String pattern, Locale locale) {
       JsonFormat.Value declared = findFormatOverrides(context, property, handledType());
       if (declared == null
           || !declared.hasPattern()
-          || !NAMES.matcher(declared.getPattern().replaceAll("'[^']*'", "")).find()) {
+          || !NAMES.matcher(lettersOf(declared.getPattern())).find()) {
         return plain;
       }
       Locale locale = declared.hasLocale() ? declared.getLocale() : context.getLocale();

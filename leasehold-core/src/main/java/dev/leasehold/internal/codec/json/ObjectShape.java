@@ -270,6 +270,20 @@ final class ObjectShape extends Shape {
   }
 
   @Override
+  public String takes() {
+    return ids == null && !isOnlyOutline ? Takes.WHOLE : Takes.ALL;
+  }
+
+  @Override
+  public boolean takesNullAs(Member member) {
+    FieldDefault field = member.missing();
+    return isOnlyOutline
+        || field == null
+        || field.property.omission != null
+        || !(field.property.shape instanceof ScalarShape scalar && scalar.isPrimitive());
+  }
+
+  @Override
   public String kind() {
     return isRow ? "row" : "object";
   }

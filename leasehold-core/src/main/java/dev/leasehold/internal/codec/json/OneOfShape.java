@@ -38,6 +38,9 @@ final class OneOfShape extends Shape {
   /** Also reads an id that is missing, has another spelling, or does not come first. */
   private final Shape converted;
 
+  /** Whether an object with no id reads as a default subtype. */
+  boolean hasFallback;
+
   OneOfShape(Binding binding, TypeSerializer ids, boolean visible, Shape converted) {
     this.binding = binding;
     this.ids = ids;
@@ -107,6 +110,15 @@ final class OneOfShape extends Shape {
       throw new IOException(value.getClass().getName() + " is not among the listed subtypes");
     }
     return object.copy(value);
+  }
+
+  @Override
+  public String takes() {
+    return !hasFallback
+            && byId.size() == subtypes.size()
+            && byId.values().stream().allMatch(each -> each.takes().equals(Takes.WHOLE))
+        ? Takes.WHOLE
+        : Takes.ALL;
   }
 
   @Override

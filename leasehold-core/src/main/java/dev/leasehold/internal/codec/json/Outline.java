@@ -36,6 +36,16 @@ public interface Outline {
    */
   String kind();
 
+  /** Returns what of its kind it can read, as one of the words of {@link Takes}. */
+  default String takes() {
+    return Takes.ALL;
+  }
+
+  /** False if one of its members is sure not to read a null. */
+  default boolean takesNullAs(Member member) {
+    return true;
+  }
+
   /** Returns another kind that release 0.8.0 may have found for the same code, by its samples. */
   default @Nullable String sampledKind() {
     return null;

@@ -246,6 +246,15 @@ final class ScalarShape extends Shape {
     };
   }
 
+  boolean isPrimitive() {
+    return type.isPrimitive();
+  }
+
+  @Override
+  public String takes() {
+    return Takes.scalar(type);
+  }
+
   @Override
   public String kind() {
     return switch (sort) {

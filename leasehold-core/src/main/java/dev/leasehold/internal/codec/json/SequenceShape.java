@@ -131,6 +131,21 @@ final class SequenceShape extends Shape {
     return maker.apply(new ArrayList<>());
   }
 
+  /** Objects and arrays that are stored alike need not be equal. */
+  @Override
+  public String takes() {
+    return element instanceof ScalarShape
+            && !element.kind().equals("bytes")
+            && empty() instanceof Set
+        ? Takes.DISTINCT
+        : Takes.ALL;
+  }
+
+  @Override
+  public boolean takesNullAs(Member member) {
+    return !(element instanceof ScalarShape scalar && scalar.isPrimitive());
+  }
+
   @Override
   public String kind() {
     return ContainerOutline.kindOf(false, keepsOrder);

@@ -1,0 +1,115 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.CodecException;
+import dev.leasehold.Table;
+import dev.leasehold.internal.call.CensusCall;
+import dev.leasehold.internal.schema.HeldFields;
+import dev.leasehold.internal.schema.Line;
+import dev.leasehold.internal.schema.ReturnedFields;
+import dev.leasehold.internal.schema.Rollout;
+import dev.leasehold.internal.schema.SchemaEntry;
+import dev.leasehold.internal.schema.TableSchema;
+import dev.leasehold.internal.schema.ValueCheck;
+import dev.leasehold.internal.value.Value;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds bytes that no codec has just made to a table's entry: those of {@code put}, {@code import}
+ * and a restore. Some build must be able to read them, and they must set no held field. For one
+ * thread.
+ */
+public final class RepairCheck {
+  /** A long import must hear of a field that is retired meanwhile. */
+  private static final long ENTRY_LIFE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** An entry, and what stands in the way of each held field that has been asked about. */
+  private record Known(
+      SchemaEntry entry,
+      ValueCheck check,
+      Map<String, Optional<String>> obstacles,
+      long readNanos) {}
+
+  private final Gate gate;
+  private final TableCalls<?> calls;
+  private final TableCalls<byte[]> entries;
+  private final String table;
+  private @Nullable Known known;
+
+  RepairCheck(Gate gate, TableCalls<?> calls) {
+    this.gate = gate;
+    this.calls = calls;
+    entries = OpenTables.entries(gate, gate.entrance.keys());
+    table = calls.table.name;
+  }
+
+  /** Takes a member's table. */
+  public static RepairCheck of(Table<?> table) {
+    BlockingTable<?> own = (BlockingTable<?>) table;
+    return new RepairCheck(own.gate, own.calls);
+  }
+
+  /**
+   * Throws {@link CodecException} with the reason why a value must not be written.
+   *
+   * @param present what it is to replace. A held field that is set there may stay so
+   * @param isTrial false if the write follows. As for any write, a hold then ends if no member
+   *     lacks the field
+   */
+  public void require(Value value, Value present, boolean isTrial) {
+    byte[] bytes = value.bare().bytes();
+    if (bytes == null) {
+      return;
+    }
+    Known now = known();
+    now.check.require(table, bytes);
+    if (table.equals(SchemaEntry.TABLE)) {
+      ValueCheck.requireNoOtherEntry(bytes, present.bare().bytes());
+    }
+    List<String> paths =
+        now.entry.rollout().held().stream()
+            .filter(path -> HeldFields.sets(now.entry, path, present, value))
+            .toList();
+    for (String path : paths) {
+      Optional<String> obstacle =
+          now.obstacles.computeIfAbsent(path, unused -> obstacleTo(path, now.entry));
+      if (obstacle.isPresent()) {
+        throw HeldFields.refusal(table, path, obstacle.get());
+      }
+    }
+    for (String path : isTrial ? List.<String>of() : paths) {
+      var unused = gate.await(entries.update(table, entry -> Rollout.allowing(entry, path), null));
+      known = null;
+    }
+  }
+
+  private Known known() {
+    if (known == null || gate.clock.nanos() - known.readNanos > ENTRY_LIFE_NANOS) {
+      SchemaEntry entry = SchemaEntry.of(gate.await(entries.get(table)));
+      known = new Known(entry, new ValueCheck(entry), new HashMap<>(), gate.clock.nanos());
+    }
+    return known;
+  }
+
+  /** A tool has no build, so its write does not show that a retired field is wanted again. */
+  private Optional<String> obstacleTo(String path, SchemaEntry entry) {
+    TableSchema own = calls.table.schema;
+    Line line = entry.field(path);
+    if (own != null && own.lacks(path)) {
+      return Optional.of("this member lacks it");
+    } else if (own == null && line != null && line.notes().contains(Line.Note.RETIRED)) {
+      return Optional.of("it has been retired, and no build that has it has started since");
+    }
+    return gate.await(
+        new PreparedCall<Optional<String>, Optional<String>>(
+            SchemaEntry.TABLE,
+            "census",
+            (router, done) ->
+                new CensusCall(router, table, ReturnedFields.inCensus(entry, path), done),
+            obstacle -> obstacle));
+  }
+}
