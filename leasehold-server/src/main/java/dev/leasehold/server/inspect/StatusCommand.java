@@ -106,6 +106,7 @@ public final class StatusCommand extends InspectCommand {
     boolean whole = true;
     List<Group> leaderless = new ArrayList<>();
     List<Address> followers = new ArrayList<>();
+    Map<Address, Long> behind = new LinkedHashMap<>();
     for (Group group : inquiry.liveGroups().all()) {
       boolean led = false;
       for (Address replica : group.replicas()) {
@@ -126,9 +127,15 @@ public final class StatusCommand extends InspectCommand {
       List<ReplicaStatus> answers =
           group.replicas().stream().map(statuses::get).filter(Objects::nonNull).toList();
       if (led) {
-        answers.stream()
-            .filter(answer -> answer.state() == ReplicaStatus.State.FOLLOWER)
-            .forEach(answer -> followers.add(answer.replica()));
+        long furthest = answers.stream().mapToLong(ReplicaStatus::appliedIndex).max().orElseThrow();
+        for (ReplicaStatus answer : answers) {
+          if (answer.state() == ReplicaStatus.State.FOLLOWER) {
+            followers.add(answer.replica());
+            if (answer.appliedIndex() < furthest) {
+              behind.put(answer.replica(), furthest);
+            }
+          }
+        }
       } else {
         leaderless.add(group);
       }
@@ -144,6 +151,14 @@ public final class StatusCommand extends InspectCommand {
       problems.add(
           "The followers %s do not hear their leaders, and so get no writes. Check the Raft ports."
               .formatted(cutOff));
+    }
+    cutOff.forEach(behind::remove);
+    List<Address> lagging = lagging(cluster, behind);
+    if (!lagging.isEmpty()) {
+      whole = false;
+      problems.add(
+          "The followers %s are seconds behind their leaders. Check their disks and links."
+              .formatted(lagging));
     }
     if (!leaderless.isEmpty()) {
       problems.add("No leader in " + leaderless.stream().map(Group::name).toList() + ".");
@@ -192,6 +207,12 @@ public final class StatusCommand extends InspectCommand {
         lines,
         Survival.of(cluster),
         problems);
+  }
+
+  private static List<Address> lagging(ClusterFile cluster, Map<Address, Long> leadersIndexes) {
+    try (ReplicaClient client = cluster.client()) {
+      return FollowerCheck.lagging(client::statuses, leadersIndexes);
+    }
   }
 
   /**

@@ -46,6 +46,14 @@ public interface Role<T> extends Actor, SnapshotCheck, AutoCloseable {
     return false;
   }
 
+  /**
+   * Whether its own disk holds it up, so that it slows writes or turns them away. Its replica then
+   * hands over to a follower that keeps up, and is handed nothing.
+   */
+  default boolean isStalled() {
+    return false;
+  }
+
   /** Returns the numbers to show to monitoring. It must be quick. */
   default List<Figure> figures() {
     return List.of();

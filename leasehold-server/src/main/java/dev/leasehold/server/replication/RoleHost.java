@@ -293,7 +293,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
 
   private ReplicaStatus statusWith(List<Address> list, long storedTerm) {
     ReplicaStatus.State state =
-        !serves() || (leading == null && role().isPreparing())
+        !serves() || (leading == null && (role().isPreparing() || isStalled()))
             ? ReplicaStatus.State.CATCHING_UP
             : leading == null ? ReplicaStatus.State.FOLLOWER : ReplicaStatus.State.LEADER;
     long term = disk.isRefilling() ? 0 : storedTerm;
@@ -330,6 +330,11 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   @Override
   public boolean isSettled() {
     return leading != null && leading.isSettled();
+  }
+
+  @Override
+  public boolean isStalled() {
+    return role().isStalled();
   }
 
   @Override

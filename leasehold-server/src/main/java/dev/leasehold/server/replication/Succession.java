@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes leadership on, to the preferred replica or because this one stops. It runs on the role's
- * thread, and does no I/O.
+ * Passes leadership on, to the preferred replica or because this one stops or is stalled. It runs
+ * on the role's thread, and does no I/O.
  *
  * <ol>
  *   <li>The leader polls its followers until one may take over.
@@ -55,6 +55,7 @@ final class Succession {
 
   private static final long SUCCESSOR_POLL_NANOS = MILLISECOND;
   private static final long LAGGING_NANOS = 1000 * MILLISECOND;
+  private static final long STALLED_RETRY_NANOS = 1000 * MILLISECOND;
   private static final long FORGIVE_NANOS = 600_000 * MILLISECOND;
   private static final int MOST_DOUBLINGS = 16;
   private static final ReplicaOrder STATUS = new ReplicaOrder(ReplicaOrder.Kind.STATUS, List.of());
@@ -101,6 +102,9 @@ final class Succession {
     /** Whether no proposal, confirmation or change of replicas is under way. */
     boolean isSettled();
 
+    /** Does as {@link Role#isStalled}. */
+    boolean isStalled();
+
     /** Tells the followers what is committed, without waiting for the next heartbeat. */
     void announceCommits();
 
@@ -140,7 +144,9 @@ final class Succession {
   /** A leader that stops waits two polls for the follower that callers can find soonest. */
   private boolean maySucceed(Address follower, long now) {
     long findable = findableNanos(follower, now);
-    if (!leaving) {
+    if (!leaving && leadership.isStalled()) {
+      return now - attemptNanos >= STALLED_RETRY_NANOS;
+    } else if (!leaving) {
       return follower.equals(settings.preferredLeader()) && findable == now && isCalm(now);
     }
     return now - leaveNanos >= 2 * POLL_NANOS
@@ -243,7 +249,9 @@ final class Succession {
 
   private boolean wantsSuccessor() {
     Address preferred = settings.preferredLeader();
-    return leaving || (preferred != null && !preferred.equals(settings.self()));
+    return leaving
+        || (preferred != null && !preferred.equals(settings.self()))
+        || leadership.isStalled();
   }
 
   private long pollFollowers(long now) {

@@ -15,6 +15,7 @@ final class Backlog {
 
   private static final long LEAST_WRITE_BYTES_PER_SECOND = 1 << 20;
   private static final int BUFFERS = 3;
+  private static final long STALLED_NANOS = 3 * Timing.SECOND_NANOS;
 
   private final long mostBytes;
   private final LongSupplier nanos;
@@ -54,6 +55,13 @@ final class Backlog {
 
   synchronized boolean isNearlyFull() {
     return bytes >= mostBytes - mostBytes / 16;
+  }
+
+  /** Whether the last buffer is filling while the worker has long been at one task. */
+  synchronized boolean isStalled() {
+    return working
+        && bytes >= mostBytes - mostBytes / BUFFERS
+        && nanos.getAsLong() - beganNanos >= STALLED_NANOS;
   }
 
   /** Returns a rate at which the database would take what waits for it in half a second. */

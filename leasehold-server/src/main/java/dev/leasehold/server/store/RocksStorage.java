@@ -195,6 +195,11 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
+  public boolean isStalled() {
+    return backlog.isStalled();
+  }
+
+  @Override
   public CompletableFuture<?> failure() {
     return failure;
   }

@@ -253,6 +253,11 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   }
 
   @Override
+  public boolean isStalled() {
+    return storage.isStalled();
+  }
+
+  @Override
   public boolean isPreparing() {
     return !state.summary.namesIndexed;
   }

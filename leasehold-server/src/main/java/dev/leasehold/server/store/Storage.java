@@ -103,6 +103,11 @@ public interface Storage extends AutoCloseable {
   /** Whether writes come faster than the disk takes them, so that more would soon block. */
   boolean congested();
 
+  /** Does the work of {@link Role#isStalled}. */
+  default boolean isStalled() {
+    return false;
+  }
+
   /** Fails, on any thread, as soon as background work does. It never completes otherwise. */
   default CompletableFuture<?> failure() {
     return new CompletableFuture<>();

@@ -28,6 +28,7 @@ final class NumbersRole implements Role<CompletableFuture<Boolean>> {
   volatile boolean leading;
   volatile boolean restored;
   volatile boolean preparing;
+  volatile boolean stalled;
   volatile long bytesPerSecond = ANY_RATE;
   volatile Runnable onLeading = () -> {};
 
@@ -39,6 +40,11 @@ final class NumbersRole implements Role<CompletableFuture<Boolean>> {
   @Override
   public boolean isPreparing() {
     return preparing;
+  }
+
+  @Override
+  public boolean isStalled() {
+    return stalled;
   }
 
   /** Completes with true once the entry is applied, or false if this replica does not lead. */

@@ -15,10 +15,11 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Replicas that are slow to store a vote, or the log. */
+/** Replicas that are slow to store a vote, the log or their state. */
 class SlowDiskTest {
   /** Longer than a round of votes is open. */
   private static final long SYNC_MILLIS = 700;
@@ -98,6 +99,31 @@ class SlowDiskTest {
 
       growth.get();
       group.assertAllHold(List.of(1L, 2L, 3L));
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void aStalledLeaderGivesWayToTheFollowerThatIsNot() throws Exception {
+    try (TestGroup group = new TestGroup(root, 3)) {
+      group.add(1, 8);
+      Address sound = group.followers().get(0);
+      List<Address> stalled = group.addresses.stream().filter(each -> !each.equals(sound)).toList();
+
+      stalled.forEach(replica -> group.role(replica).stalled = true);
+
+      while (!group.leader().equals(sound)) {
+        Thread.sleep(10);
+      }
+      while (!group.client.statuses(stalled).stream()
+          .map(ReplicaStatus::state)
+          .toList()
+          .equals(List.of(ReplicaStatus.State.CATCHING_UP, ReplicaStatus.State.CATCHING_UP))) {
+        Thread.sleep(10);
+      }
+      group.add(2, 8);
+      stalled.forEach(replica -> group.role(replica).stalled = false);
+      group.assertAllHold(List.of(1L, 2L));
     }
   }
 

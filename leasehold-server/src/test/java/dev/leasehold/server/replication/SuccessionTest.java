@@ -189,6 +189,11 @@ class SuccessionTest {
     }
 
     @Override
+    public boolean isStalled() {
+      return false;
+    }
+
+    @Override
     public void announceCommits() {}
 
     @Override

@@ -71,4 +71,19 @@ class BacklogTest {
     backlog.began(BUFFER);
     assertThat(backlog.diskBytesPerSecond()).isEqualTo(Backlog.LEAST_DISK_BYTES_PER_SECOND);
   }
+
+  @Test
+  void itIsStalledOnlyWhileOneLongTaskLetsTheLastBufferFill() {
+    backlog.add(BUFFER);
+    backlog.began(0);
+    nanos += 10 * Timing.SECOND_NANOS;
+    assertThat(backlog.isStalled()).isFalse();
+
+    backlog.add(BUFFER);
+    assertThat(backlog.isStalled()).isTrue();
+
+    backlog.ended();
+    backlog.began(BUFFER);
+    assertThat(backlog.isStalled()).isFalse();
+  }
 }
