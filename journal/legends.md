@@ -13,7 +13,7 @@ Only the last was built. The others were judged by argument.
 | An entry for each topic and command | It reuses the most code. But a topic is first seen inside a procedure, so a misfit build would get ready and then fail its purchases. Each first `emit` would need the entry's shard. A change would be refused for ever, though the events are gone in a week |
 | A digest of the class in each payload, and the class stored under it | The same need of a shard, for readers too |
 | The digest alone | It tells only that something differs, so an added field would stop every old consumer |
-| Write every field, and constants by name | It changes the JSON that other systems get, and does nothing for formats |
+| Write every field, and constants by name | It changes the JSON that other systems get, and does nothing for formats. It was later taken up for defaults that are not empty |
 | All of the class's facts in each payload | No parsing, but an enum of 200 ordinals makes 200 facts, and a changed default refuses payloads that spell the field out |
 | **The facts that this payload rests on** | Chosen. It needs no other process, and refuses only what would be misread |
 
@@ -22,13 +22,23 @@ White space after the JSON passes through every release, message and store uncha
 
 A fact is tied to an offset in the JSON, since two builds may have other paths for the same part. The reader works out its own facts for the same bytes, with the code that the writer used, and compares.
 
+## What a model-run test found
+
+| Find | Fix |
+|---|---|
+| A timer failed for ever after the class of a left-out default had gained a list, or a default constant had a new name (`SoundDeployStrandsTimer`). A reordered default list, and a left-out field with a new name, went unnoticed (`TimerPaysGemsForGold`) | A digest of a default was the wrong tool. A payload now spells out every default that is not empty, and so reads as it was written. Only a class that Jackson itself writes still needs the digest |
+| Two fields, or two subtypes, that swapped their stored names went unnoticed | A name in the code is a fact if it differs from the stored one. It may change, unless another field or subtype now has it |
+| Legends took a run of 10,000 small events past its 4 MiB (`LegendsStrandWaitingPayout`) | They count only against the transaction's 16 MiB. Such a run still fails with about 65 left-out fields in each event |
+| A held field reached history in a call's argument, and an unset place of an array was unknown (`CanaryArgumentStopsOldWrites`) | The hold covers arguments, and such a place is judged as a field is |
+| A converter that logs its instance's name strands the timers of the instance before it (`SettingOfOneProcessStrandsTimer`) | None. It is the entry's known false refusal. To leave a converter's settings out of legends would let a changed one be misread in silence |
+
 ## Costs
 
 | | Bytes |
 |---|---|
 | Any JSON payload but a result that its key keeps | 41 |
 | Each field that is left out as null or 0, once for each path | 25 to about 40 |
-| Each other default, ordinal, place or form | 53 to about 70 |
+| Each other default, ordinal, place, form or differing name | 53 to about 70 |
 
 A type with no such part, as most records, is not parsed. Any other is parsed once more by its writer and by each reader. Its first use examines its classes, as `table(...)` does. The time was not measured here.
 An enum behind a converter adds a fact for each constant.

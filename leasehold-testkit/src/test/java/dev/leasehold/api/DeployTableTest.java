@@ -14,11 +14,13 @@ import dev.leasehold.Command;
 import dev.leasehold.Feed;
 import dev.leasehold.History;
 import dev.leasehold.Leasehold;
+import dev.leasehold.Limits;
 import dev.leasehold.RequestId;
 import dev.leasehold.Retired;
 import dev.leasehold.Table;
 import dev.leasehold.Timers;
 import dev.leasehold.Topic;
+import dev.leasehold.Transfer;
 import dev.leasehold.internal.api.EntryCopies;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.schema.Rollout;
@@ -312,12 +314,9 @@ class DeployTableTest {
         .hasStackTraceContaining("[rune], which this build does not know");
   }
 
-  /** A caller's own argument is not refused. An owner that lacks the field sends the call back. */
   private static void assertIsHeld(Build<?, ?> build, Carrier carrier) {
-    if (carrier != Carrier.RECORDED_ARGUMENT) {
-      assertThatThrownBy(() -> build.write(carrier, "bo", 9))
-          .hasMessageContainingAll(RUNE, "cannot be set yet");
-    }
+    assertThatThrownBy(() -> build.write(carrier, "bo", 9))
+        .hasMessageContainingAll(RUNE, "cannot be set yet");
   }
 
   /** A read in part outdates its class in the whole JVM. */
@@ -497,7 +496,16 @@ class DeployTableTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(
+      mode = Mode.EXCLUDE,
+      names = {"VALUE", "HISTORY", "CHANGE"})
+  void aChangedDefaultChangesNoPayload(Carrier carrier) {
+    buildOfOne().write(carrier, "ada", 0);
+    assertThat(buildOfTen().read(carrier, "ada")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"VALUE", "HISTORY", "CHANGE"})
   void aChangedDefaultIsRefused(Carrier carrier) {
     buildOfOne().write(carrier, "ada", 0);
     assertThatThrownBy(() -> buildOfTen().read(carrier, "ada"))
@@ -510,13 +518,7 @@ class DeployTableTest {
   void aMovedOrdinalIsRefused(Carrier carrier) {
     new Build<>(Role.WRITER, Kind.class, HasKind.class, rune -> Kind.SWORD, HasKind::new)
         .write(carrier, "ada", 0);
-    var moved =
-        new Build<>(
-            Role.READER,
-            MovedKind.class,
-            HasMovedKind.class,
-            rune -> MovedKind.SWORD,
-            HasMovedKind::new);
+    var moved = buildOfMovedKind();
     assertThatThrownBy(() -> moved.read(carrier, "ada"))
         .hasStackTraceContaining("CodecException")
         .hasStackTraceContaining("DAGGER");
@@ -524,10 +526,66 @@ class DeployTableTest {
 
   @Test
   void anOwnerThatWouldMisreadAnArgumentLeavesTheCallToItsCaller() {
-    var caller = buildOfOne();
-    buildOfTen().bags.prefer("ada");
-    caller.bags.apply("ada", caller.deliver, new One());
-    assertThat(caller.bags.get("ada")).isEqualTo("1");
+    var caller =
+        new Build<>(Role.WRITER, Kind.class, HasKind.class, rune -> Kind.SWORD, HasKind::new);
+    buildOfMovedKind().bags.prefer("ada");
+    caller.bags.apply("ada", caller.deliver, Kind.SWORD);
+    assertThat(caller.bags.get("ada")).isEqualTo("SWORD");
+  }
+
+  private Build<MovedKind, HasMovedKind> buildOfMovedKind() {
+    return new Build<>(
+        Role.READER,
+        MovedKind.class,
+        HasMovedKind.class,
+        rune -> MovedKind.SWORD,
+        HasMovedKind::new);
+  }
+
+  @Test
+  void aRestartDuringARemovalStopsNoCallThatOnlyCarriesTheFieldAlong() {
+    var veteran = newBuild(Role.WRITER);
+    veteran.write(Carrier.VALUE, "ada", 3);
+    droppingBuild();
+    var restarted = newBuild(Role.WRITER);
+    Transfer<NewPlayer, NewPlayer, Void, NewSword> give =
+        new Transfer<>(
+            "give",
+            1,
+            Codecs.none(),
+            Codecs.json(NewSword.class),
+            (from, to, none) -> {
+              to.set(from.get());
+              from.set(null);
+              return to.get().sword();
+            });
+
+    Table<NewPlayer> players = restarted.players();
+    assertThat(restarted.member.transact(give, players.key("ada"), players.key("bo"), null).rune())
+        .isEqualTo(3);
+    veteran.players().update("cy", none -> new NewPlayer(new NewSword("a", 3)));
+  }
+
+  @Test
+  void aLegendCountsAgainstNoLimitOfARun() {
+    Table<String> bags = oldBuild().bags;
+    Codec<String> json = Codecs.json(String.class);
+    String largest = "x".repeat(Limits.MAX_VALUE_BYTES - 2);
+    String letter = "x".repeat(Limits.MAX_EFFECT_BYTES / Limits.MAX_EFFECTS - 70);
+    Topic<String> topic = new Topic<>("t", json);
+    bags.apply(
+        "ada",
+        command(
+            "mail",
+            json,
+            (bag, text) -> {
+              for (int i = 0; i < Limits.MAX_EFFECTS; i++) {
+                bag.emit(topic, letter);
+              }
+              bag.set("sent");
+            }),
+        largest);
+    assertThat(firstItem(oldBuild().member.events(topic), "ada").value()).isEqualTo(letter);
   }
 
   @Test

@@ -22,6 +22,7 @@ import dev.leasehold.internal.call.WriteCall;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.OutdatedTypes.Excuse;
 import dev.leasehold.internal.codec.Source;
+import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.key.WrittenTables;
 import dev.leasehold.internal.peer.Ask;
@@ -35,6 +36,7 @@ import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Sameness;
+import dev.leasehold.internal.value.ScratchCells;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Text;
 import dev.leasehold.store.Key;
@@ -308,7 +310,7 @@ final class TableCalls<V> {
     Terms terms =
         gate.hasNamesakeOf(procedure) ? null : Terms.of(procedure.argument(), tables.codecs());
     Signature signature = terms == null ? null : Signature.of(procedure, terms);
-    Value sent = PayloadType.withLegend(procedure.argument(), encoded);
+    Value sent = asPayload(procedure.argument(), argument, encoded);
     Logic logic =
         gate.settings.procedures().contains(procedure)
             ? Logic.ofRegistered(procedure, sent)
@@ -317,6 +319,15 @@ final class TableCalls<V> {
         Change.running(keys, codec, stamp, signature, sent, tables.settingNoHeldField(logic))
             .by(Cause.calling(Signature.of(procedure, Terms.NONE), sent)),
         arguments);
+  }
+
+  /**
+   * Returns an argument as it is sent. Its fingerprint is of {@code encoded}, as in every release.
+   */
+  private static <A> Value asPayload(Codec<A> codec, A argument, Value encoded) {
+    boolean isAlike = !(codec instanceof JsonCodec<A> json) || json.writesPayloadsAlike();
+    return PayloadType.withLegend(
+        codec, isAlike ? encoded : ScratchCells.encodePayload(codec, argument));
   }
 
   PreparedCall<Scan.Page, Page<Page.Item<V>>> scan(

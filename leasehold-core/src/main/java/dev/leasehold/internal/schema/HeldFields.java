@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps a member's writes from setting the fields that a table's entry {@linkplain Rollout holds}.
@@ -42,10 +45,48 @@ public final class HeldFields {
   public void requireUnset(ScratchCells cells, int index) {
     SchemaEntry known = entry;
     for (String path : known.rollout().held()) {
-      if (sets(known, path, cells.original(index), cells.value(index))) {
+      if (sets(known, path, cells.original(index), cells.value(index))
+          && !isMoved(known, path, cells)) {
         throw refusal(cells, index, path);
       }
     }
+  }
+
+  /** Whether a run has only moved among its keys what a returned field held before its removal. */
+  private static boolean isMoved(SchemaEntry entry, String path, ScratchCells cells) {
+    List<String> before = returnedIn(entry, path, all(cells, cells::original));
+    List<String> after = returnedIn(entry, path, all(cells, cells::value));
+    return !after.isEmpty() && after.stream().allMatch(before::remove);
+  }
+
+  /** Whether a payload only repeats what such a field holds in the run's keys. */
+  boolean isLeftOver(String path, Value payload, ScratchCells cells) {
+    List<String> sent = returnedIn(entry, path, Stream.of(payload));
+    return !sent.isEmpty()
+        && returnedIn(entry, path, all(cells, cells::original)).containsAll(sent);
+  }
+
+  private static Stream<Value> all(ScratchCells cells, IntFunction<Value> value) {
+    return IntStream.range(0, cells.size()).mapToObj(value);
+  }
+
+  /** It goes by the field's name, since the values may be of other tables. */
+  private static List<String> returnedIn(SchemaEntry entry, String path, Stream<Value> values) {
+    Line field = entry.field(path);
+    List<String> set = new ArrayList<>();
+    if (field != null && ReturnedFields.has(entry, path)) {
+      values
+          .flatMap(value -> Stream.ofNullable(value.bare().bytes()))
+          .forEach(
+              bytes ->
+                  Stream.ofNullable(StoredFields.parse(bytes))
+                      .flatMap(Span::all)
+                      .filter(part -> part.name().equals(field.name()))
+                      .map(part -> part.json(bytes))
+                      .filter(json -> !field.asGuest().isUnsetAs(json))
+                      .forEach(set::add));
+    }
+    return set;
   }
 
   boolean holds(String path) {

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.schema;
 
+import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.schema.Meanings.Meaning;
@@ -20,12 +21,14 @@ final class LegendCheck {
   }
 
   private final PayloadType type;
+  private final byte[] json;
   private final Meanings own;
   private final boolean isSameType;
   private final Map<About, Set<Integer>> written = new HashMap<>();
 
   LegendCheck(PayloadType type, byte[] json, Legend legend) {
     this.type = type;
+    this.json = json;
     own = new Meanings(type, json);
     isSameType = legend.type() == type.name;
     for (Legend.Fact fact : legend.facts()) {
@@ -49,15 +52,31 @@ final class LegendCheck {
           && !own.isMeantToChange(meaning)
           && !(meaning.isForm()
               && meant.stream().anyMatch(other -> accepted.alike(meaning.text(), other)))) {
-        throw EntryMerge.refusal(
-            "This build would read %s in another sense than the one that wrote it. Its %s is %s here."
-                + " Undo that change, or give the field a new name. If what is stored may be read so,"
-                + " list the field in its class's @Retired",
-            meaning.path(),
-            meaning.isForm() ? "form" : meaning.subject(),
-            meaning.isForm() ? "another" : meaning.text());
+        throw refusal(meaning);
       }
     }
+    // A name in the code may change freely, unless another field or subtype now has the old one.
+    for (Meanings.Naming naming : own.namings) {
+      Set<Integer> said = writtenAt(naming.own().offset(), naming.own().subject());
+      Set<Integer> meant = said.isEmpty() ? Set.of(Legend.meaningOf(naming.stored())) : said;
+      if (meant.stream().noneMatch(naming.own()::is)
+          && type.namesBeside(naming.line()).stream()
+              .map(Legend::meaningOf)
+              .anyMatch(meant::contains)
+          && !own.isMeantToChange(naming.own())) {
+        throw refusal(naming.own());
+      }
+    }
+  }
+
+  private static CodecException refusal(Meaning meaning) {
+    return EntryMerge.refusal(
+        "This build would read %s in another sense than the one that wrote it. Its %s is %s here."
+            + " Undo that change, or give the field a new name. If what is stored may be read so,"
+            + " list the field in its class's @Retired",
+        meaning.path(),
+        meaning.isForm() ? "form" : meaning.subject(),
+        meaning.isForm() ? "another" : meaning.text());
   }
 
   /** Another service's class may take as a plain text or number what the writer has converted. */
@@ -83,14 +102,13 @@ final class LegendCheck {
       }
     }
     IdentityHashMap<Outline, Map<String, Guest>> guests = new IdentityHashMap<>();
-    for (StoredFields.Field field : own.stored.fields) {
-      if (field.line() == null
-          && !type.build.retired(field.place()).contains(field.span().name())
+    for (Meanings.Stranger field : own.strangers) {
+      if (!type.build.retired(field.place()).contains(field.name())
           && isUnset(field.span())
           && !perhapsRenamed.contains(field.above())) {
         guests
             .computeIfAbsent(type.build.outline(field.place()), unused -> new HashMap<>())
-            .put(field.span().name(), new Guest(own.stored.json(field)));
+            .put(field.name(), new Guest(field.span().json(json)));
       }
     }
     return outline -> guests.getOrDefault(outline, Map.of());

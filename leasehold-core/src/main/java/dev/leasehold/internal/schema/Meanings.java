@@ -9,7 +9,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class Meanings {
   /** The subject that says whether a stored field is unset, unless its being null or 0 does. */
   static final String UNSET = "unset";
 
+  private static final Pattern PUNCTUATION = Pattern.compile("\\p{Punct}");
   private static final String FORM = "form of ";
 
   /**
@@ -50,6 +53,18 @@ final class Meanings {
     }
   }
 
+  /** The name in the code of a field or a subtype, without its case and punctuation. */
+  record Naming(Meaning own, String stored, Line line) {
+    boolean isAsStored() {
+      return own.text.equals(stored);
+    }
+  }
+
+  /** A field, or a place of an array, that this build lacks. */
+  record Stranger(int place, String above, String name, Span span) {}
+
+  final List<Naming> namings = new ArrayList<>();
+  final List<Stranger> strangers = new ArrayList<>();
   final List<Meaning> all = new ArrayList<>();
   final StoredFields stored;
 
@@ -63,7 +78,10 @@ final class Meanings {
     this.type = type;
     stored = new StoredFields(type.entry, json, this::see);
     for (StoredFields.Field field : stored.fields) {
-      if (field.line() != null) {
+      if (field.line() == null) {
+        strangers.add(
+            new Stranger(field.place(), field.above(), field.span().name(), field.span()));
+      } else {
         boolean isUnset = !stored.isSet(field);
         if (isUnset != isZero(field.span())) {
           all.add(new Meaning(field.span().start(), field.path(), UNSET, "" + isUnset, Set.of()));
@@ -90,6 +108,20 @@ final class Meanings {
 
   private void see(Line line, String path, Span part) {
     addForms(line, path, part, "");
+    String inCode = type.nameInCode(line);
+    if (inCode != null && seen.add(List.of(path, "name"))) {
+      Meaning own =
+          new Meaning(
+              part.start(), path, line.isField() ? "field's name" : "class", inCode, Set.of());
+      namings.add(new Naming(own, plainName(line.name()), line));
+    }
+    if (type.entry.find(line.holds(), Step.COLUMN, "0") != null) {
+      for (int i = 0; i < part.parts().size(); i++) {
+        if (type.entry.find(line.holds(), Step.COLUMN, "" + i) == null) {
+          strangers.add(new Stranger(line.holds(), path, "" + i, part.parts().get(i)));
+        }
+      }
+    }
     Stream<String> texts =
         part.token().isScalarValue()
             ? Stream.of(part.text())
@@ -155,6 +187,10 @@ final class Meanings {
     }
   }
 
+  static String plainName(String name) {
+    return PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+  }
+
   static String defaultOf(String field) {
     return "default of " + field;
   }
@@ -181,6 +217,10 @@ final class Meanings {
     return "null".equals(json) || "0".equals(json) || "false".equals(json) || "0.0".equals(json);
   }
 
+  private static boolean isEmpty(Span part) {
+    return isZero(part) || (part.parts().isEmpty() && part.text().isEmpty());
+  }
+
   private static String textOfDefault(String json) {
     try {
       return inAnyOrder(Span.of(json.getBytes(StandardCharsets.UTF_8)));
@@ -189,7 +229,7 @@ final class Meanings {
     }
   }
 
-  /** Returns the same text in every JVM, and after a class has gained a field that is null or 0. */
+  /** Returns the same text in every JVM, and after a class has gained an empty field. */
   private static String inAnyOrder(Span part) {
     if (part.token() == JsonToken.VALUE_NUMBER_FLOAT) {
       double number = Double.parseDouble(part.text());
@@ -198,7 +238,7 @@ final class Meanings {
       return part.token() == JsonToken.VALUE_STRING ? '"' + part.text() + '"' : part.text();
     }
     return part.parts().stream()
-        .filter(each -> part.token() == JsonToken.START_ARRAY || !isZero(each))
+        .filter(each -> part.token() == JsonToken.START_ARRAY || !isEmpty(each))
         .map(each -> each.name() + ":" + inAnyOrder(each))
         .sorted()
         .toList()

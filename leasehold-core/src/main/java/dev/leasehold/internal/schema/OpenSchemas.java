@@ -43,7 +43,12 @@ public final class OpenSchemas implements Payloads {
 
   @Override
   public Value seal(Codec<?> codec, Value encoded, ScratchCells cells) {
-    byte[] bytes = encoded.bytes();
+    requireNoHeldField(codec, encoded, cells);
+    return PayloadType.withLegend(codec, encoded);
+  }
+
+  private void requireNoHeldField(Codec<?> codec, Value payload, ScratchCells cells) {
+    byte[] bytes = payload.bytes();
     if (bytes != null && codec instanceof JsonCodec<?> json) {
       for (TableSchema schema : all) {
         schema
@@ -51,20 +56,23 @@ public final class OpenSchemas implements Payloads {
             .held()
             .forEach(
                 (field, path) -> {
-                  if (schema.held.holds(path) && PayloadType.of(json).sets(bytes, field)) {
+                  if (schema.held.holds(path)
+                      && PayloadType.of(json).sets(bytes, field)
+                      && !schema.held.isLeftOver(path, payload, cells)) {
                     throw schema.held.refusal(cells, 0, path);
                   }
                 });
       }
     }
-    return PayloadType.withLegend(codec, encoded);
   }
 
   @Override
-  public <A> @Nullable A open(Codec<A> codec, Value argument, @Nullable Source timer) {
+  public <A> @Nullable A open(
+      Codec<A> codec, Value argument, @Nullable Source timer, ScratchCells cells) {
     if (timer != null) {
       return read(codec, argument, timer);
     }
+    requireNoHeldField(codec, argument, cells);
     return codec instanceof JsonCodec<A> json && needsDecoding(argument)
         ? new Reading(json, argument).json.decodeWhole(json)
         : argument.decodeWhole(codec);

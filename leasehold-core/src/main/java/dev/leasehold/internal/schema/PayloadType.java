@@ -13,6 +13,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class PayloadType {
   final boolean spellsAllOut;
 
   private final IdentityHashMap<Line, Integer> places = new IdentityHashMap<>();
+  private final IdentityHashMap<Line, String> namesInCode = new IdentityHashMap<>();
   private final byte[] emptyLegend;
 
   private PayloadType(JsonCodec<?> codec) {
@@ -45,7 +47,8 @@ public final class PayloadType {
     }
     entry = new SchemaEntry(lines, Rollout.NONE);
     name = Legend.typeOf(codec.toString());
-    spellsAllOut = places.keySet().stream().allMatch(PayloadType::needsNoFact);
+    places.keySet().forEach(this::findNameInCode);
+    spellsAllOut = places.keySet().stream().allMatch(this::needsNoFact);
     emptyLegend = new Legend(name, List.of()).toBytes();
   }
 
@@ -67,18 +70,20 @@ public final class PayloadType {
     if (spellsAllOut) {
       return emptyLegend;
     }
+    Meanings own = new Meanings(this, json);
     List<Legend.Fact> facts =
-        new Meanings(this, json)
-            .all.stream()
-                .filter(each -> !each.isPlainForm())
-                .map(
-                    each ->
-                        new Legend.Fact(
-                            each.offset(),
-                            Legend.subjectOf(each.subject()),
-                            Legend.meaningOf(each.text())))
-                .sorted(Comparator.comparingInt(Legend.Fact::offset))
-                .toList();
+        Stream.concat(
+                own.all.stream(),
+                own.namings.stream().filter(each -> !each.isAsStored()).map(Meanings.Naming::own))
+            .filter(each -> !each.isPlainForm())
+            .map(
+                each ->
+                    new Legend.Fact(
+                        each.offset(),
+                        Legend.subjectOf(each.subject()),
+                        Legend.meaningOf(each.text())))
+            .sorted(Comparator.comparingInt(Legend.Fact::offset))
+            .toList();
     return new Legend(name, facts).toBytes();
   }
 
@@ -87,7 +92,33 @@ public final class PayloadType {
     return field == null ? line : line.withDefault(field.missing().constantIfAdded(), line.notes());
   }
 
-  private static boolean needsNoFact(Line line) {
+  /** Returns the plain name in the code of a field or a subtype, or null if it has none. */
+  @Nullable String nameInCode(Line line) {
+    return namesInCode.get(line);
+  }
+
+  private void findNameInCode(Line line) {
+    Line form = entry.find(placeOf(line), Step.FORM, line.name());
+    Line type = entry.find(placeOf(line), Step.CLASS, line.name());
+    if (line.step() == Step.FIELD && form != null && !form.aliases().isEmpty()) {
+      namesInCode.put(line, Meanings.plainName(String.join("", form.aliases())));
+    } else if (line.step() == Step.SUBTYPE && type != null) {
+      namesInCode.put(line, Meanings.plainName(String.join("", type.kinds())));
+    }
+  }
+
+  Set<String> namesBeside(Line line) {
+    return entry.at(placeOf(line)).stream()
+        .flatMap(other -> Stream.ofNullable(nameInCode(other)))
+        .filter(other -> !other.equals(nameInCode(line)))
+        .collect(Collectors.toSet());
+  }
+
+  private boolean needsNoFact(Line line) {
+    String inCode = nameInCode(line);
+    if (inCode != null && !inCode.equals(Meanings.plainName(line.name()))) {
+      return false;
+    }
     return switch (line.step()) {
       case FIELD -> Meanings.isZero(line.unset()) && !line.notes().contains(Note.LEFT_OUT);
       case COLUMN -> false;

@@ -80,7 +80,7 @@ public final class StoredFields {
     }
   }
 
-  private static @Nullable Span parse(byte[] bytes) {
+  static @Nullable Span parse(byte[] bytes) {
     try {
       return Span.of(bytes);
     } catch (IOException notJson) {

@@ -54,6 +54,7 @@ public final class TableSchema {
   private volatile SchemaEntry known;
   private Set<Line> lacked = Set.of();
   private Set<Line> lackedOrDropped = Set.of();
+  private SchemaEntry atStart = SchemaEntry.NONE;
   private int entriesLearnt;
   private volatile Set<String> lackedNames = Set.of();
   private volatile IdentityHashMap<Outline, Map<String, Guest>> guests = new IdentityHashMap<>();
@@ -153,13 +154,33 @@ public final class TableSchema {
     lacked = Guests.lacked(known, build);
     lackedOrDropped = Guests.lackedOrDropped(known, build);
     codec.assume(Guests.keepDefaults(known, build));
-    held.learn(known);
-    byClass = ClassFields.of(known, build, lacked);
+    SchemaEntry binding = withHoldsThatBind(known);
+    held.learn(binding);
+    byClass = ClassFields.of(binding, build, lacked);
     if (!lacked.isEmpty()) {
       OutdatedTypes.unset(key.name(), unsetGuests());
     }
     lackedNames = lacked.stream().map(Line::name).collect(Collectors.toSet());
     learnRetired(entry.rollout().retired());
+  }
+
+  /**
+   * A member that was running when a field was removed does not use it. What looks like the field's
+   * return may be a restart of its own build, so that hold is only for those that start later.
+   */
+  private SchemaEntry withHoldsThatBind(SchemaEntry entry) {
+    Rollout rollout = entry.rollout();
+    if (!verdict.isDone()) {
+      atStart = entry;
+    }
+    for (String path : entry.rollout().held()) {
+      if (!rollout.retired().contains(path)
+          && !ReturnedFields.has(atStart, path)
+          && ReturnedFields.has(entry, path)) {
+        rollout = rollout.allowing(path);
+      }
+    }
+    return entry.with(rollout);
   }
 
   /** A class may have several outlines, which must agree. */

@@ -15,7 +15,8 @@ public interface Payloads {
         }
 
         @Override
-        public <A> @Nullable A open(Codec<A> codec, Value argument, @Nullable Source timer) {
+        public <A> @Nullable A open(
+            Codec<A> codec, Value argument, @Nullable Source timer, ScratchCells cells) {
           return argument.decodeWhole(codec);
         }
       };
@@ -31,7 +32,8 @@ public interface Payloads {
    * Decodes an argument.
    *
    * @param timer null if a caller waits, who can run the procedure if this build cannot
-   * @throws dev.leasehold.CodecException if this build would lose or misread a part of it
+   * @throws dev.leasehold.CodecException if this build would lose or misread a part of it, or a
+   *     caller has set a held field in it
    */
-  <A> @Nullable A open(Codec<A> codec, Value argument, @Nullable Source timer);
+  <A> @Nullable A open(Codec<A> codec, Value argument, @Nullable Source timer, ScratchCells cells);
 }

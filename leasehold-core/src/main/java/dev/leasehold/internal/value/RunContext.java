@@ -1,5 +1,6 @@
 package dev.leasehold.internal.value;
 
+import dev.leasehold.Codec;
 import dev.leasehold.Command;
 import dev.leasehold.Limits;
 import dev.leasehold.Topic;
@@ -66,8 +67,8 @@ final class RunContext {
   }
 
   <E> void emit(int cell, Topic<E> topic, E event) {
-    byte[] bytes =
-        cells.seal(topic.codec(), ScratchCells.encodePayload(topic.codec(), event)).bytes();
+    Value encoded = ScratchCells.encodePayload(topic.codec(), event);
+    byte[] bytes = seal(topic.codec(), encoded).bytes();
     Objects.requireNonNull(bytes, "An event must not be null");
     add(new Intent.Emit(cell, topic.name(), bytes));
   }
@@ -82,9 +83,16 @@ final class RunContext {
               .formatted(Limits.MAX_TIMER_ARGUMENT_BYTES, encoded.size()));
     }
     Key sender = name.isEmpty() ? key(cell) : null;
-    Value sealed = cells.seal(command.argument(), encoded);
+    Value sealed = seal(command.argument(), encoded);
     byte[] body = new TimerBody(command.version(), dueMillis, sealed, sender, "").toBytes();
     add(new Intent.SetTimer(cell, target, name, dueMillis, 0, command.name(), body));
+  }
+
+  /** A legend counts only against the limit of the whole transaction. */
+  private Value seal(Codec<?> codec, Value encoded) {
+    Value sealed = cells.seal(codec, encoded);
+    bytes -= sealed.size() - encoded.size();
+    return sealed;
   }
 
   void add(Intent intent) {

@@ -96,9 +96,9 @@ public final class ScratchCells implements Cells {
     payloads = ofMember;
   }
 
-  /** Encodes an unset field as a table's entry has it, by which a build that lacks it knows it. */
-  static <T> Value encodePayload(Codec<T> codec, @Nullable T payload) {
-    return Value.encode(codec instanceof JsonCodec<T> json ? json.forResults() : codec, payload);
+  /** Encodes an argument, a result or an event. */
+  public static <T> Value encodePayload(Codec<T> codec, @Nullable T payload) {
+    return Value.encode(codec instanceof JsonCodec<T> json ? json.forPayloads() : codec, payload);
   }
 
   Value seal(Codec<?> codec, Value encoded) {
@@ -167,7 +167,7 @@ public final class ScratchCells implements Cells {
   /** Runs a procedure on these keys, and returns its encoded result. */
   @SuppressWarnings("NullAway") // An argument is null only if the caller passed null.
   public <A, R> Value call(Procedure<A, R> procedure, Value argument) {
-    A decoded = payloads.open(procedure.argument(), argument, timer);
+    A decoded = payloads.open(procedure.argument(), argument, timer, this);
 
     for (Scratch<?> cell : cells) {
       cell.mayStayUnset = true;

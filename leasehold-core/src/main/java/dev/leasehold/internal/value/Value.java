@@ -191,15 +191,11 @@ public final class Value {
         traits());
   }
 
-  /**
-   * Returns the same JSON with white space after it.
-   *
-   * @throws IllegalArgumentException if that is too large
-   */
+  /** Returns the same JSON with white space after it, which does not count against its limit. */
   public Value followedBy(byte[] space) {
     byte[] longer = Arrays.copyOf(Objects.requireNonNull(bytes), size() + space.length);
     System.arraycopy(space, 0, longer, size(), space.length);
-    return restore(withinLimit(longer), decoded, traits());
+    return restore(longer, decoded, traits());
   }
 
   /** Returns the same contents with no expiry time, so that its bytes are the codec's alone. */

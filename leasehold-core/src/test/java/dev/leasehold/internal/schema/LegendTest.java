@@ -10,6 +10,8 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
@@ -123,6 +125,44 @@ class LegendTest {
   @Test
   void swappedPlacesOfAnArrayAreRefused() {
     assertRefused(new Price(1, 2), SwappedPrice.class, "$[0]", "gems");
+  }
+
+  @JsonFormat(shape = Shape.ARRAY)
+  record LongerPrice(int gold, int gems, int tax) {}
+
+  @Test
+  void anAddedPlaceIsPassedOverOnlyWhileItIsUnset() {
+    assertThat(read(new LongerPrice(1, 2, 0), Price.class)).isEqualTo(new Price(1, 2));
+    assertRefused(new LongerPrice(1, 2, 3), Price.class, "[2]");
+  }
+
+  record Brief(@JsonProperty("a") int gold, @JsonProperty("b") int gems) {}
+
+  record Crossed(@JsonProperty("b") int gold, @JsonProperty("a") int gems) {}
+
+  record Letters(int a, int b) {}
+
+  sealed interface Coin {
+    @JsonTypeName("1")
+    record Gold(int count) implements Coin {}
+
+    @JsonTypeName("2")
+    record Gems(int count) implements Coin {}
+  }
+
+  sealed interface CrossedCoin {
+    @JsonTypeName("2")
+    record Gold(int count) implements CrossedCoin {}
+
+    @JsonTypeName("1")
+    record Gems(int count) implements CrossedCoin {}
+  }
+
+  @Test
+  void aStoredNameThatHasGoneToAnotherFieldOrSubtypeIsRefused() {
+    assertRefused(new Brief(1, 2), Crossed.class, "$.a", "gems");
+    assertThat(read(new Brief(1, 2), Letters.class)).isEqualTo(new Letters(1, 2));
+    assertRefused(new Coin[] {new Coin.Gold(1)}, CrossedCoin[].class, "$[]<1>", "gems");
   }
 
   record Order(String item) {}

@@ -107,6 +107,6 @@ class UnorderedDefaultsTest {
 
   private static <R> String asResult(Class<R> type, R result) {
     return new String(
-        Value.encode(((JsonCodec<R>) Codecs.json(type)).forResults(), result).bytes(), UTF_8);
+        Value.encode(((JsonCodec<R>) Codecs.json(type)).forPayloads(), result).bytes(), UTF_8);
   }
 }

@@ -9,6 +9,7 @@ import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.receipt.Finding;
 import dev.leasehold.internal.receipt.Receipts;
+import dev.leasehold.internal.schema.Legend;
 import dev.leasehold.internal.value.RefusalText;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -57,7 +58,13 @@ public final class RequestCommand extends InspectCommand {
       @JsonInclude(JsonInclude.Include.NON_EMPTY) String code)
       implements Report {
     Verdict(Key key, RequestId id, String outcome, String meaning, byte @Nullable [] result) {
-      this(Names.of(key), Names.of(id), outcome, meaning, Payload.of(result), "");
+      this(
+          Names.of(key),
+          Names.of(id),
+          outcome,
+          meaning,
+          Payload.of(Legend.strip(Value.of(result)).bytes()),
+          "");
     }
 
     static Verdict of(Key key, Receipt receipt) {

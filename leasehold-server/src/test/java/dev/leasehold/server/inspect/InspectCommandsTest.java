@@ -99,6 +99,18 @@ class InspectCommandsTest {
   }
 
   @Test
+  void aJsonResultIsShownWithoutItsLegend() {
+    RequestId id = RequestId.of("count", Instant.now());
+    here.apply(
+        "result",
+        new Command<>("count", 1, Codecs.none(), Codecs.json(Long.class), (cell, none) -> 5L),
+        null,
+        id);
+    assertThat(cluster.json("request", "t/result", id.toString()).at("/result/text").asText())
+        .isEqualTo("5");
+  }
+
+  @Test
   void questionsNeitherTakeAKeyNorMoveOne() {
     here.put("still", "x");
     JsonNode before = cluster.json("explain", "t/still");

@@ -38,7 +38,7 @@ public final class JsonCodec<V> implements Schema<V> {
   private final Type type;
   private final @Nullable TableView view;
   final Binding binding;
-  private volatile @Nullable JsonCodec<V> forResults;
+  private volatile @Nullable JsonCodec<V> forPayloads;
   private volatile @Nullable Object description;
 
   /** Gives a class's fields that must read back: all but those that annotations leave out. */
@@ -114,21 +114,30 @@ public final class JsonCodec<V> implements Schema<V> {
    * @param guests gives the fields that only other builds have, by name, for an object's outline
    */
   public JsonCodec<V> withGuests(Function<Outline, Map<String, Guest>> guests) {
-    return new JsonCodec<>(given, type, binding, new TableView(guests));
+    return new JsonCodec<>(given, type, binding, new TableView(guests, false));
   }
 
   /**
-   * Returns an equal codec that writes an unset field as a table's entry has it, which is how a
-   * caller that lacks the field knows it. It may run constructors.
+   * Returns an equal codec for arguments, results and events. It leaves out no default but an empty
+   * one. It writes an unset field as a table's entry has it, which is how a build that lacks the
+   * field knows it. It may run constructors.
    */
-  public JsonCodec<V> forResults() {
-    JsonCodec<V> known = forResults;
+  public JsonCodec<V> forPayloads() {
+    JsonCodec<V> known = forPayloads;
     if (known == null) {
       binding.defaults.forEach(FieldDefault::findForEntry);
-      known = binding.hasUnorderedDefaults ? withGuests(outline -> Map.of()) : this;
-      forResults = known;
+      known =
+          (binding.hasUnorderedDefaults || binding.omits)
+              ? new JsonCodec<>(given, type, binding, new TableView(outline -> Map.of(), true))
+              : this;
+      forPayloads = known;
     }
     return known;
+  }
+
+  /** Whether {@link #forPayloads} writes the same bytes as this codec. */
+  public boolean writesPayloadsAlike() {
+    return forPayloads().view == view;
   }
 
   /**

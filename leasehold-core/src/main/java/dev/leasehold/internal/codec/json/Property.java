@@ -172,6 +172,7 @@ final class Property extends Slot {
             ? sampled.mayStandFor(value)
             : missing.standsFor(value)
                 && !foundStored.contains(name)
+                && (out.view == null || !out.view.spellsOutDefaults || FieldDefault.isEmpty(value))
                 && (!out.isInLeaf || missing.isInEntry()));
   }
 

@@ -10,7 +10,11 @@ final class TableView {
   /** It is replaced whenever the table's entry changes. */
   volatile Map<Property, Assumption> assumptions = Map.of();
 
-  TableView(Function<Outline, Map<String, Guest>> guests) {
+  /** Whether a write leaves out no default but an empty one, since no entry would have it. */
+  final boolean spellsOutDefaults;
+
+  TableView(Function<Outline, Map<String, Guest>> guests, boolean spellsOutDefaults) {
+    this.spellsOutDefaults = spellsOutDefaults;
     this.guests = guests;
   }
 }
