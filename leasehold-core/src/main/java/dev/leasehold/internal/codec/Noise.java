@@ -10,8 +10,8 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Noise {
   /** The step to any element of a container that does not keep them in fixed places. */
   private static final Object ANY = new Object();
+
+  private static final int PAIRING_DEPTH = 3;
+  private static final int MOST_ELEMENTS_LOOKED_AT = 32;
 
   /** A place that has noise. One below a set stands for that place in all of its elements. */
   private static final class Place {
@@ -71,10 +74,10 @@ public final class Noise {
 
   /** Takes what the first decoding has in one place, and what each of the others has there. */
   private @Nullable Place find(List<@Nullable Object> ones, List<List<@Nullable Object>> others) {
-    if (others.stream().allMatch(each -> areSame(ones, each))) {
-      return null;
-    } else if (!ones.isEmpty() && ones.stream().allMatch(places::containsKey)) {
+    if (!ones.isEmpty() && ones.stream().allMatch(places::containsKey)) {
       return places.get(ones.get(0));
+    } else if (others.stream().allMatch(each -> areSame(ones, each))) {
+      return null;
     }
     Place place = new Place();
     place.variesInNumber = others.stream().anyMatch(each -> each.size() != ones.size());
@@ -100,7 +103,7 @@ public final class Noise {
   }
 
   private boolean areSame(List<@Nullable Object> ones, List<@Nullable Object> others) {
-    return pairUp(ones, others, (one, other) -> exactly(one, other) == null);
+    return pairUp(others, ones, null);
   }
 
   private @Nullable String compare(
@@ -132,7 +135,7 @@ public final class Noise {
               ? scalarsIn(at(step, parts)).keySet().stream()
                   .filter(inner.steady::contains)
                   .allMatch(scalarsIn(at(step, otherParts))::containsKey)
-              : pairUp(at(step, otherParts), at(step, parts), (a, b) -> areAlike(a, b, inner));
+              : pairUp(at(step, otherParts), at(step, parts), inner);
       if (!same) {
         return step instanceof Field field ? "." + field.getName() + " differs" : " differs";
       }
@@ -191,26 +194,58 @@ public final class Noise {
     return parts.getOrDefault(step, new ArrayList<>(0));
   }
 
-  /** Whether each has a partner of its own. That takes one pass if they are in the same order. */
-  private static boolean pairUp(
-      List<@Nullable Object> ones,
-      List<@Nullable Object> others,
-      BiPredicate<@Nullable Object, @Nullable Object> alike) {
-    if (ones.size() != others.size()) {
+  /** Whether each has a partner of its own that differs from it only in a place's noise. */
+  private boolean pairUp(
+      List<@Nullable Object> others, List<@Nullable Object> owns, @Nullable Place place) {
+    if (others.size() != owns.size()) {
       return false;
+    } else if (owns.size() == 1) {
+      return areAlike(others.get(0), owns.get(0), place);
     }
-    List<@Nullable Object> left = new ArrayList<>(others);
-    for (int i = 0; i < ones.size(); i++) {
-      int at = i;
-      while (at < left.size() && !alike.test(ones.get(i), left.get(at))) {
-        at++;
+    Map<Long, List<@Nullable Object>> unpaired = new HashMap<>();
+    for (int i = owns.size() - 1; i >= 0; i--) {
+      Object own = owns.get(i);
+      unpaired
+          .computeIfAbsent(look(own, place, PAIRING_DEPTH), unused -> new ArrayList<>(1))
+          .add(own);
+    }
+    for (Object other : others) {
+      List<@Nullable Object> left = unpaired.get(look(other, place, PAIRING_DEPTH));
+      int at = left == null ? -1 : left.size() - 1;
+      while (left != null && at >= 0 && !areAlike(other, left.get(at), place)) {
+        at--;
       }
-      if (at == left.size()) {
+      if (left == null || at < 0) {
         return false;
       }
-      Collections.swap(left, i, at);
+      left.remove(at);
     }
     return true;
+  }
+
+  /**
+   * Returns a digest that leaves a place's noise out. So it does a large collection, which may be
+   * the one that each of its own elements refers back to.
+   */
+  private long look(@Nullable Object value, @Nullable Place place, int levels) {
+    if (isScalar(value)) {
+      return (place == null || place.steady.contains(value)) ? Objects.hashCode(value) : 0;
+    } else if (levels == 0 || Snapshots.sizeOf(value) > MOST_ELEMENTS_LOOKED_AT) {
+      return 0;
+    } else if (isLeaf(value)) {
+      return place == null ? Digest.ofLevels(value, 0, fields) : 0;
+    }
+    long sum = 0;
+    boolean inAnyOrder = place == null || place.inAnyOrder;
+    for (var parts : partsOf(Collections.singletonList(value), inAnyOrder).entrySet()) {
+      Place inner = place == null ? null : place.inside.get(parts.getKey());
+      if (inner == null || !inner.variesInNumber) {
+        for (Object part : parts.getValue()) {
+          sum += Digest.mix(parts.getKey().hashCode(), look(part, inner, levels - 1));
+        }
+      }
+    }
+    return sum;
   }
 
   /** Returns how often each occurs. */
