@@ -38,7 +38,8 @@ public class LargeSetWithLoadTimesHangsCommand {
     Edition.check(
         args,
         (rig, control) -> {
-          var game = new Edition(GAME, control ? System.getenv("JARS_0_9_1") : Rig.CP).start("game");
+          var game =
+              new Edition(GAME, control ? System.getenv("JARS_0_9_1") : Rig.CP).start("game");
           game.ask("count");
           String got = game.ask("count");
           return Edition.verdict(!got.equals("ok 15000"), "ok 15000", got);

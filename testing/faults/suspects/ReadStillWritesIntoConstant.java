@@ -1,8 +1,8 @@
-// Each hero starts with a copy of a static map of stats, and stored ones are merged into it. Reading
-// Ada writes her 900 hit points into the static default, and a new player is stored with them. With
-// "back", a factory returns its constant for an empty slot, and decoding sets that constant's
-// @JsonBackReference: after a read of Bo, the slot of Ada belongs to Bo. With "control", nothing is
-// shared. 0.9.1 has both.
+// Each hero starts with a copy of a static map of stats, and stored ones are merged into it.
+// Reading Ada writes her 900 hit points into the static default, and a new player is stored with
+// them. With "back", a factory returns its constant for an empty slot, and decoding sets that
+// constant's @JsonBackReference: after a read of Bo, the slot of Ada belongs to Bo. With "control",
+// nothing is shared. 0.9.1 has both.
 //
 // Promise: docs/values.md, rule 5: "Decoding changes nothing that your program shares".
 // Cause: Ownership.separate looks only at the merged map itself, not at the values that Jackson

@@ -1,7 +1,8 @@
-// A hero's factory adopts the items that have no owner yet. Selling an item pays its owner. Decoding
-// runs the factory twice on the same items, which stay with the hero that is thrown away. So the
-// sale is confirmed, the sword is gone, and no gold is paid. With "party", a factory takes the leader
-// off its list, and a value that 0.9.1 stored cannot be read. With "control", all runs on 0.9.1.
+// A hero's factory adopts the items that have no owner yet. Selling an item pays its owner.
+// Decoding runs the factory twice on the same items, which stay with the hero that is thrown away.
+// So the sale is confirmed, the sword is gone, and no gold is paid. With "party", a factory takes
+// the leader off its list, and a value that 0.9.1 stored cannot be read. With "control", all runs
+// on 0.9.1.
 //
 // Promise: P8; a sound class that 0.9.1 took.
 // Cause: Ownership.make gives both runs of a creator the same mutable arguments.

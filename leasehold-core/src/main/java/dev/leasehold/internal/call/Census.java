@@ -69,6 +69,7 @@ final class Census extends Timer implements FleetList.Asker {
   private boolean wasSilent;
   private int wave;
   private String obstacle = "";
+  private boolean isLacked;
 
   Census(Router router, @Nullable TableSchema schema, DoYouLack question) {
     this.router = router;
@@ -92,6 +93,11 @@ final class Census extends Timer implements FleetList.Asker {
   /** Returns why the field was last found to be held. */
   String obstacle() {
     return obstacle;
+  }
+
+  /** Whether that was a member's answer, and not the want of one. */
+  boolean isLacked() {
+    return isLacked;
   }
 
   private void list() {
@@ -143,6 +149,7 @@ final class Census extends Timer implements FleetList.Asker {
     if (lacks) {
       suspect = from;
       wasSilent = false;
+      isLacked = true;
       hold("the member at " + from + " lacks it");
     } else if (stage == Stage.ASKING_SUSPECT) {
       list();
@@ -204,6 +211,7 @@ final class Census extends Timer implements FleetList.Asker {
 
   private void enter(Stage next, long patienceNanos) {
     stage = next;
+    isLacked = false;
     long nowNanos = context.now();
     context.timers.set(this, nowNanos + patienceNanos + router.peers.slownessNanos(nowNanos));
   }

@@ -5,13 +5,20 @@ import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.store.Key;
 import java.util.Optional;
 
-/** Finds out why a held field cannot be set yet, if there is a reason. The hold stays. */
+/**
+ * Finds out why a held field cannot be set yet, if there is a reason. The hold stays. It waits for
+ * a silent member to answer or to lose its lease.
+ */
 public final class CensusCall extends Inquiry<Optional<String>> {
   private final DoYouLack question;
 
   public CensusCall(
       Router router, String table, String path, Completion<Optional<String>> completion) {
-    super(router, new Key(SchemaEntry.TABLE, table), "the other members", completion);
+    super(
+        router,
+        new Key(SchemaEntry.TABLE, table),
+        "every member to say whether it has a held field, which needs 0.9.0 or later",
+        completion);
     question = new DoYouLack(table, path);
   }
 
@@ -24,11 +31,14 @@ public final class CensusCall extends Inquiry<Optional<String>> {
     Census census = router.censuses.onlyAsking(question);
     census.await(
         verdict -> {
-          if (!hasEnded()) {
-            succeed(
-                verdict == Census.Verdict.ALLOWED
-                    ? Optional.empty()
-                    : Optional.of(census.obstacle()));
+          if (hasEnded()) {
+            return;
+          } else if (verdict == Census.Verdict.ALLOWED) {
+            succeed(Optional.empty());
+          } else if (census.isLacked()) {
+            succeed(Optional.of(census.obstacle()));
+          } else {
+            router.backOff(this);
           }
         });
   }

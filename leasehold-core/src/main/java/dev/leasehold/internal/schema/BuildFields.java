@@ -44,7 +44,7 @@ final class BuildFields {
     Outline root = codec.outline();
     top.add(new Line(Step.VALUE, "", place(root), Set.of(root.kind()), Set.of(), null, Set.of()));
     top.addAll(Forms.linesOf("", codec.form()));
-    top.add(Line.remark(Step.TAKES, "", root.takes()));
+    top.add(takes("", root.takes(), Takes.reads(codec, "null")));
     entry = new SchemaEntry(places, Rollout.NONE);
   }
 
@@ -183,7 +183,11 @@ final class BuildFields {
   private static Line takes(String name, Outline holder, Outline.Member member) {
     String word =
         holder.retired().contains(member.name()) ? Takes.CONVERTS : member.value().takes();
-    Set<String> words = holder.takesNullAs(member) ? Set.of(word, Takes.NULL) : Set.of(word);
+    return takes(name, word, holder.takesNullAs(member));
+  }
+
+  private static Line takes(String name, String word, boolean takesNull) {
+    Set<String> words = takesNull ? Set.of(word, Takes.NULL) : Set.of(word);
     return new Line(Step.TAKES, name, SchemaEntry.NOTHING, words, Set.of(), null, Set.of());
   }
 

@@ -38,7 +38,7 @@ final class PartCheck {
     inside = entry.at(line.holds());
     Line takes = entry.find(place, Step.TAKES, line.name());
     words = new HashSet<>(takes == null ? Set.of(Takes.NULL) : takes.kinds());
-    takesNull = words.remove(Takes.NULL) && line.step() != Step.VALUE;
+    takesNull = words.remove(Takes.NULL);
     Line form = entry.find(place, Step.FORM, line.name());
     isPlain =
         form != null ? Forms.isPlain(form) : isOnlyInPlainFields(entry, place, new HashSet<>());
@@ -84,17 +84,27 @@ final class PartCheck {
     return null;
   }
 
+  /** False if an object here is a converted one, whose names the entry does not list. */
+  boolean listsFields() {
+    return line.kinds().contains("object") || has(Step.FIELD);
+  }
+
   private boolean fits(String kind, Span part, byte[] bytes) {
     JsonToken token = part.token();
     return switch (kind) {
       case "any", "converted", BuildFields.COMPUTED -> true;
-      case "list", "set" -> token == JsonToken.START_ARRAY || !isPlain || has(Step.ANY);
-      case "map", "unordered-map" -> token == JsonToken.START_OBJECT || !isPlain || has(Step.ANY);
+      case "list", "set" -> token == JsonToken.START_ARRAY || mayBeConverted();
+      case "map", "unordered-map" -> token == JsonToken.START_OBJECT || mayBeConverted();
       case "object" -> token == JsonToken.START_OBJECT || mayBeOtherThanWhole();
       case "row" -> token == JsonToken.START_ARRAY || mayBeOtherThanWhole();
       case "one-of" -> !takesOnly(Takes.WHOLE) || namesASubtype(part);
       default -> token.isScalarValue() ? fitsScalar(kind, part, bytes) : !isPlain;
     };
+  }
+
+  /** Jackson may write a container in another shape, such as a list of one as its element. */
+  private boolean mayBeConverted() {
+    return words.isEmpty() || words.contains(Takes.ALL);
   }
 
   /** An id may stand for any object but the whole value. */

@@ -2,10 +2,12 @@ package dev.leasehold.internal.schema;
 
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.schema.Line.Step;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -69,15 +71,22 @@ public final class ValueCheck {
 
   private void requireReadable(String table, byte[] value) {
     Set<String> misfits = new LinkedHashSet<>();
+    Set<String> unlisted = new HashSet<>();
     StoredFields.Visitor look =
         (line, path, part) -> {
           PartCheck check = parts.get(line);
           String misfit = check == null ? null : check.misfit(part, value);
+          if (check != null && part.token() == JsonToken.START_OBJECT && !check.listsFields()) {
+            unlisted.add(path + ".");
+          }
           if (misfit != null) {
             misfits.add(misfit + " in " + path);
           }
         };
-    misfits.addAll(new StoredFields(entry, value, look).strangers());
+    new StoredFields(entry, value, look)
+        .strangers().stream()
+            .filter(field -> unlisted.stream().noneMatch(field::startsWith))
+            .forEach(misfits::add);
     if (!misfits.isEmpty()) {
       throw new CodecException(
           "the value has %s, which no build of the table '%s' can read. `leasehold schema` lists its fields"

@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.core.type.TypeReference;
+import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
 import dev.leasehold.Retired;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -131,6 +137,42 @@ class ValueCheckTest {
     Builds players = Builds.of(Player.class);
     new ValueCheck(players.entry).require("t", Builds.json(value));
     assertThat(players.read(Player.class, value)).isNotNull();
+  }
+
+  @JsonFormat(shape = JsonFormat.Shape.OBJECT)
+  enum Rank {
+    KNIGHT;
+
+    public String getName() {
+      return name();
+    }
+
+    @JsonCreator
+    static Rank of(@JsonProperty("name") String name) {
+      return valueOf(name);
+    }
+  }
+
+  record Home(
+      Rank rank,
+      @JsonFormat(
+              with = {
+                JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY,
+                JsonFormat.Feature.WRITE_SINGLE_ELEM_ARRAYS_UNWRAPPED
+              })
+          List<Cat> cats) {}
+
+  private static <V> void assertPasses(Codec<V> codec, V value) {
+    Builds one = new Builds();
+    byte[] written = one.open(codec).encode(value);
+    assertThat(codec.decode(written)).isEqualTo(value);
+    new ValueCheck(one.entry).require("t", written);
+  }
+
+  @Test
+  void whatABuildWritesPassesInAnyShape() {
+    assertPasses(Codecs.json(new TypeReference<Optional<String>>() {}), Optional.empty());
+    assertPasses(Codecs.json(Home.class), new Home(Rank.KNIGHT, List.of(new Cat(9))));
   }
 
   record Purse(int gold) {}

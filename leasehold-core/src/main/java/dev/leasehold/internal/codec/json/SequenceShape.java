@@ -138,7 +138,7 @@ final class SequenceShape extends Shape {
             && !element.kind().equals("bytes")
             && empty() instanceof Set
         ? Takes.DISTINCT
-        : Takes.ALL;
+        : Takes.WHOLE;
   }
 
   @Override

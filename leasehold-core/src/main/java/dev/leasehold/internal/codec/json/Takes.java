@@ -37,7 +37,7 @@ public final class Takes {
 
   public static final String NULL = "null";
 
-  /** An object in full, with a listed subtype if it has one, and never an id in its place. */
+  /** An array, or an object with a listed subtype if it has one. Nothing stands in its place. */
   public static final String WHOLE = "whole";
 
   /** A collection with no element twice. */
@@ -88,12 +88,13 @@ public final class Takes {
   /** False if a word is a scalar's, and the library's own mapper cannot read some JSON as that. */
   public static boolean reads(String word, String json) {
     Class<?> type = SCALARS.get(word);
+    return type == null || reads((JsonCodec<?>) JsonCodec.of(null, type), json);
+  }
+
+  /** Whether a codec can read some JSON. */
+  public static boolean reads(JsonCodec<?> codec, String json) {
     try {
-      if (type != null) {
-        var unused =
-            ((JsonCodec<?>) JsonCodec.of(null, type))
-                .read(json.getBytes(StandardCharsets.UTF_8), false);
-      }
+      var unused = codec.read(json.getBytes(StandardCharsets.UTF_8), false);
       return true;
     } catch (CodecException unreadable) {
       return false;
