@@ -10,13 +10,14 @@ a record of 0.9.x must not pass for one that sent nothing, members of 0.9.1 must
 | Ask only if the cluster has ever had a timer | That fact can be lost with a coordinator, and a wrong "never" duplicates gold |
 | Receivers as plain partners, with the version 0 | The first draft. Reading the stores showed that the index for `erase` has one place for each partner and commit, so a send to bo would hide a trade with bo from bo's erasure |
 | Names at the end of the undo | 0.9.1 reads a delta, or a whole value, to its last byte |
-| **A mark for "left timers alone" in the undo, and receivers as partners under a prefixed table** | Chosen |
+| Receivers as partners under a prefixed table | Built, in 04cc0f3c, and taken out. A model-run test of the fix showed that members and commands of 0.9.1 took such a send for a transaction, and threw on following it (`OldReaderSeesFalsePartner`) |
+| **A mark for "left timers alone" in the undo** | Chosen. The operator hears the procedure and its record, but not the receiver |
 
-The mark is an empty piece at the start of the delta, which 0.9.1 reads and never writes. Safety rests on the mark alone: a procedure's record without it may have done anything. The names only help the operator, so they are capped at 16.
+The mark is an empty piece at the start of the delta, which 0.9.1 reads and never writes. Safety rests on the mark alone: a procedure's record without it may have done anything.
 A record that holds its whole value becomes a delta that copies nothing, with a second empty piece to say so.
 
-**Costs.** One byte in a procedure's record, and about five in one that holds its whole value. A receiver costs what a partner does. A procedure that deletes a value has no room for the mark, so undoing it always takes the second answer.
-A member of 0.9.1 shows receivers among `partners()`, and does not know the new whole records as such, so it reads further to rebuild an old value. Speed was not measured.
+**Costs.** One byte in a procedure's record, and about five in one that holds its whole value. A procedure that deletes a value has no room for the mark, so undoing it always takes the second answer.
+A member of 0.9.1 does not know the new whole records as such, so it reads further to rebuild an old value. Speed was not measured.
 
 **Not done: cancelling the undone writes' timers.** A timer that replaced another cannot be put back, since no record holds the old one, and a sent command may have run. So the restore refuses, and changes no timer.
 Events are left out as well. They say what happened, and a consumer of changes hears of the restore.

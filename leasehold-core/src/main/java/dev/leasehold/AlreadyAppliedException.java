@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The write <b>took effect</b>, once, and is durable, but its result cannot be returned. Treat it
- * as a success, and read the key if you need its value. There are five causes:
+ * as a success, and read the key if you need its value. There are four causes:
  *
  * <ul>
  *   <li>It is a retry of an {@link Table#update update} that returned more than {@link
@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  *       erased too, so if the id may have been used for another request, only that one took effect.
  *   <li>A deploy has changed the argument's class, so that this call cannot be compared with the
  *       one that ran. If the id may have been used for another request, only that one took effect.
- *   <li>The id is one of the library's, and comes from a {@link History} or a {@link Feed}. Only
- *       the write that is recorded there took effect.
  *   <li>This process cannot decode the result. That failure is the cause.
  * </ul>
  */

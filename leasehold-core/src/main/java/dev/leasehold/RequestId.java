@@ -17,16 +17,15 @@ import org.jspecify.annotations.Nullable;
  * time the name is free for a new request.
  *
  * <p>One of the library's ids that comes from a {@link History} or a {@link Feed} says by itself
- * that its write was applied. Its text ends with {@code -applied}, and a call under it throws
- * {@link AlreadyAppliedException}. It equals the same id from an {@link OutcomeUnknownException}.
+ * that its write was applied to that key. Its text ends with {@code -applied-} and a code. A call
+ * on that key under it throws {@link IllegalArgumentException}, and does not run. On other keys it
+ * is an id like any other. It equals the same id from an {@link OutcomeUnknownException}.
  *
- * @param name the caller's name for the request; empty in the library's own ids, or {@code applied}
+ * @param name the caller's name for the request; in the library's own ids, empty or that ending
  * @param member the member that made one of the library's ids; otherwise 0
  * @param sequence that member's number for it; otherwise 0
  */
 public record RequestId(String name, long member, long sequence, long issuedAtMillis) {
-  private static final String APPLIED = "-" + RecordedIds.NAME;
-
   /** Checks the parts. Callers use {@link #of} or {@link #parse}. */
   public RequestId {
     if (member == 0) {
@@ -50,17 +49,15 @@ public record RequestId(String name, long member, long sequence, long issuedAtMi
   public static RequestId parse(String text) {
     try {
       int at = text.lastIndexOf('@');
-      boolean applied = text.endsWith(APPLIED) && text.lastIndexOf('/') > at;
-      int end = text.length() - (applied ? APPLIED.length() : 0);
+      int mark = text.indexOf(RecordedIds.MARK, at);
+      int end =
+          mark >= 0 && text.substring(at + 1).matches(".*/.*[0-9a-f]{16}") ? mark : text.length();
       String[] tail = text.substring(at + 1, end).split("/", -1);
       long millis = Instant.parse(tail[0]).toEpochMilli();
       return tail.length == 1
           ? new RequestId(text.substring(0, at), 0, 0, millis)
           : new RequestId(
-              applied ? RecordedIds.NAME : "",
-              Long.parseLong(tail[1]),
-              Long.parseLong(tail[2]),
-              millis);
+              text.substring(end), Long.parseLong(tail[1]), Long.parseLong(tail[2]), millis);
     } catch (RuntimeException e) {
       throw new IllegalArgumentException(
           "'" + text + "' is not a request id; one looks like order-17@2027-01-05T12:00:00Z", e);
@@ -93,10 +90,7 @@ public record RequestId(String name, long member, long sequence, long issuedAtMi
 
   @Override
   public String toString() {
-    return name
-        + "@"
-        + Instant.ofEpochMilli(issuedAtMillis)
-        + (generated() ? "/" + member + "/" + sequence : "")
-        + (RecordedIds.isApplied(this) ? APPLIED : "");
+    String time = "@" + Instant.ofEpochMilli(issuedAtMillis);
+    return generated() ? time + "/" + member + "/" + sequence + name : name + time;
   }
 }

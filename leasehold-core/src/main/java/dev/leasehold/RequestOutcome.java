@@ -23,6 +23,9 @@ public enum RequestOutcome {
    */
   NOT_SO_FAR,
 
-  /** It may have taken effect. The id is older than the receipts that are kept. */
+  /**
+   * It may have taken effect. The id is older than the receipts that are kept, or is one of the
+   * library's that comes from a record of another key.
+   */
   UNKNOWN
 }

@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param request null for an expiry
  * @param procedure empty unless the kind is {@link History.Kind#PROCEDURE}
  * @param argument as its codec encoded it; null if there was none, or it is not kept
- * @param partners the other keys of its transaction, in its caller's order. Any with the version 0
- *     follow them, and name keys to which it sent commands.
+ * @param partners the other keys of its transaction, in its caller's order
  * @param undo makes the value before this write from the one after it. Only members read it.
  */
 public record HistoryRecord(

@@ -5,7 +5,6 @@ import static dev.leasehold.api.Game.PAY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.Feed;
@@ -245,7 +244,7 @@ class FeedTest extends ClusterTest {
 
     for (Feed.Item<?> item : List.of(all(purchases).get(0), all(changes).get(0))) {
       assertThatThrownBy(() -> a.banks().apply("ada", BUY, "sword", item.request().orElseThrow()))
-          .isInstanceOf(AlreadyAppliedException.class);
+          .isInstanceOf(IllegalArgumentException.class);
     }
     assertThat(all(purchases)).hasSize(2);
   }

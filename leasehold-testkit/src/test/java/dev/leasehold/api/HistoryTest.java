@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.Cell;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
@@ -124,11 +123,26 @@ class HistoryTest extends ClusterTest {
       assertThat(b.leasehold().outcomeOf(id, b.banks().key("ada")))
           .isEqualTo(RequestOutcome.APPLIED);
       assertThatThrownBy(() -> b.banks().apply("ada", ADD, 100L, id))
-          .isInstanceOf(AlreadyAppliedException.class);
-      assertThatThrownBy(b.banks().async().put("ada", 0L, id)::join)
-          .hasCauseInstanceOf(AlreadyAppliedException.class);
+          .isInstanceOf(IllegalArgumentException.class);
     }
     assertThat(a.banks().get("ada")).isEqualTo(101);
+  }
+
+  @Test
+  void theLibrarysIdFromARecordRunsOnceOnAnotherKey() {
+    history.keepFor(MONTH);
+    a.banks().apply("ada", ADD, 100L);
+    RequestId shown = writes(a.banks(), "ada").get(0).request().orElseThrow();
+    assertThat(b.leasehold().outcomeOf(shown, b.banks().key("guild")))
+        .isEqualTo(RequestOutcome.UNKNOWN);
+
+    b.banks().apply("guild", ADD, 10L, shown);
+    b.banks().apply("guild", ADD, 1L);
+    a.banks().apply("guild", ADD, 10L, RequestId.parse(shown.toString()));
+
+    assertThat(a.banks().get("guild")).isEqualTo(11);
+    assertThat(b.leasehold().outcomeOf(shown, b.banks().key("guild")))
+        .isEqualTo(RequestOutcome.APPLIED);
   }
 
   @Test
@@ -309,7 +323,7 @@ class HistoryTest extends ClusterTest {
 
     assertThatThrownBy(() -> undoLastWrite("ada"))
         .isInstanceOf(IllegalStateException.class)
-        .hasMessageContaining("commands sent to bank/bo");
+        .hasMessageContaining("'gift' sent or received");
     assertThatThrownBy(() -> undoLastWrite("bo")).hasMessageContaining("'add' sent or received");
     assertThat(a.banks().getAll(List.of("ada", "bo"))).isEqualTo(Map.of("ada", 40L, "bo", 60L));
 

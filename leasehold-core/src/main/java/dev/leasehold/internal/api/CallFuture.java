@@ -105,14 +105,10 @@ final class CallFuture<A, T> implements Completion<A>, Runnable, AnswerFuture.Wo
 
   /** Ends a call that the engine will never see. A retry leaves an unknown outcome unknown. */
   void refuse(String reason) {
-    refuse(
+    failure =
         stamp != null && stamp.retriesUnknown()
             ? new OutcomeUnknownException(reason, stamp.id())
-            : new NotAppliedException(reason));
-  }
-
-  void refuse(RuntimeException cause) {
-    failure = cause;
+            : new NotAppliedException(reason);
     step = Step.REFUSED;
     if (executor == AT_ONCE) {
       run();

@@ -91,7 +91,7 @@ interface FeedItems<T> {
 
     @Override
     public Optional<RequestId> request() {
-      return Optional.ofNullable(request).map(RecordedIds::shown);
+      return Optional.ofNullable(request).map(id -> RecordedIds.shown(id, source));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.leasehold.internal.api;
 
-import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.Codec;
 import dev.leasehold.Procedure;
 import dev.leasehold.RequestId;
@@ -152,7 +151,14 @@ public final class Gate {
       throw new IllegalArgumentException(
           "Request id " + id + " is dated more than an hour ahead of this machine's clock");
     }
-    return new Stamp(id, true, arguments.fingerprint(), null, arguments.proof());
+    if (RecordedIds.isAppliedTo(id, arguments.keys())) {
+      throw new IllegalArgumentException(
+          "Request id "
+              + id
+              + " is that of a recorded write to this key, which took effect. This call cannot be compared with it, and has not run");
+    }
+    return new Stamp(
+        RecordedIds.unmarked(id), true, arguments.fingerprint(), null, arguments.proof());
   }
 
   /** Whether this process has registered other code under a procedure's name and version. */
@@ -235,16 +241,6 @@ public final class Gate {
         new CallFuture<>(calls, call, startNanos + timeoutNanos, decode, executor);
     if (!calls.listeners.isEmpty()) {
       future.onEnd = failure -> calls.report(call, clock.nanos() - startNanos, failure);
-    }
-    Stamp stamp = call.stamp();
-    if (stamp != null && stamp.supplied() && RecordedIds.isApplied(stamp.id())) {
-      future.refuse(
-          new AlreadyAppliedException(
-              "Request "
-                  + stamp.id()
-                  + " took effect, once. Its id comes from a record of that write, which has no result",
-              null));
-      return future;
     }
     int room = roomFor(call);
     boolean limited = room != Router.UNLIMITED;

@@ -46,7 +46,7 @@ final class PastWrite<V> implements History.Entry<V> {
 
   @Override
   public Optional<RequestId> request() {
-    return Optional.ofNullable(record.request()).map(RecordedIds::shown);
+    return Optional.ofNullable(record.request()).map(id -> RecordedIds.shown(id, key));
   }
 
   @Override

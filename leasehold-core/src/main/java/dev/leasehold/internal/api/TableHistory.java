@@ -4,7 +4,6 @@ import dev.leasehold.History;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.history.KeyPast;
 import dev.leasehold.internal.history.OtherSides;
-import dev.leasehold.internal.history.TimerUse;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.Key;
@@ -60,10 +59,7 @@ public final class TableHistory<V> implements History<V> {
     Key key = calls.key(name);
     KeyPast.Writes found = past(key).list(before, limit);
     return new Listing<>(
-        found.writes().stream()
-            .map(TimerUse::withoutReceivers)
-            .<Entry<V>>map(write -> new PastWrite<>(calls, key, write))
-            .toList(),
+        found.writes().stream().<Entry<V>>map(write -> new PastWrite<>(calls, key, write)).toList(),
         found.version(),
         Instant.ofEpochMilli(found.sinceMillis()),
         found.next());

@@ -19,7 +19,7 @@ public final class OutcomeCall extends Inquiry<RequestOutcome> {
     super(router, keys.get(0), Waits.STORE, completion);
     this.id = id;
     this.keys = keys;
-    found = RecordedIds.isApplied(id) ? RequestOutcome.APPLIED : null;
+    found = RecordedIds.isAppliedTo(id, keys) ? RequestOutcome.APPLIED : null;
   }
 
   @Override
@@ -34,10 +34,13 @@ public final class OutcomeCall extends Inquiry<RequestOutcome> {
               router.context.store(),
               router.context.env.clock(),
               router.context.retentionMillis(),
-              id,
+              RecordedIds.unmarked(id),
               keys,
               result -> {
-                found = result.outcome();
+                // A recorded write may have been a transaction with these keys too.
+                boolean provesNothing =
+                    result.outcome() == RequestOutcome.NOT_SO_FAR && RecordedIds.isMarked(id);
+                found = provesNothing ? RequestOutcome.UNKNOWN : result.outcome();
                 if (hasEnded()) {
                   return;
                 } else if (result.waitNanos() > 0) {

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,6 @@ public final class OtherSides {
 
   // Each has the first record that names it.
   private final Map<Key, History.Id> partners = new LinkedHashMap<>();
-  private final Map<Key, History.Id> receivers = new LinkedHashMap<>();
   private final Map<String, History.Id> timedProcedures = new LinkedHashMap<>();
 
   private boolean lacksRecords;
@@ -60,18 +58,16 @@ public final class OtherSides {
   }
 
   private void add(HistoryRecord record) {
-    TimerUse.partnersIn(record).forEach(other -> partners.put(other.key(), record.id()));
-    TimerUse.receiversIn(record).forEach(other -> receivers.put(other, record.id()));
-    if (TimerUse.isPossibleIn(record)) {
+    record.partners().forEach(other -> partners.put(other.key(), record.id()));
+    // No record of a release before 0.10.0 rules that out.
+    if (record.kind() == History.Kind.PROCEDURE && !Undo.leftTimersAlone(record.undo())) {
       timedProcedures.put(record.procedure(), record.id());
     }
   }
 
-  /** Returns the keys with which those writes had transactions, or to which they sent. */
+  /** Returns the keys with which those writes had transactions. */
   public List<Key> keys() {
-    return Stream.concat(partners.keySet().stream(), receivers.keySet().stream())
-        .distinct()
-        .toList();
+    return List.copyOf(partners.keySet());
   }
 
   /**
@@ -81,8 +77,6 @@ public final class OtherSides {
     List<String> lines = new ArrayList<>();
     partners.forEach(
         (key, first) -> lines.add(from(first, "transactions with " + naming.apply(key))));
-    receivers.forEach(
-        (key, first) -> lines.add(from(first, "commands sent to " + naming.apply(key))));
     timedProcedures.forEach(
         (name, first) ->
             lines.add(

@@ -79,12 +79,22 @@ public final class Recorder {
     if (receipt.effect() != Receipt.Outcome.APPLIED || cause.kind() == History.Kind.EXPIRE) {
       // A write that is refused still removes a value that is due.
       boolean expired = before.bytes() != null && after.bytes() == null;
-      return expired ? add(open, Cause.EXPIRE, null, List.of(), null, before, after) : 0;
+      return expired ? add(open, Cause.EXPIRE, null, List.of(), false, before, after) : 0;
     } else if (cause.kind() == History.Kind.ERASE) {
-      return add(open, cause, receipt.id(), List.of(), null, Value.ABSENT, after);
+      return add(open, cause, receipt.id(), List.of(), false, Value.ABSENT, after);
     }
-    TimerUse timers = TimerUse.of(ranTimer, intents, all.indexOf(open));
-    return add(open, cause, receipt.id(), partners(open, all), timers, before, after);
+    boolean usedTimers = ranTimer || usesTimers(intents, all.indexOf(open));
+    return add(open, cause, receipt.id(), partners(open, all), usedTimers, before, after);
+  }
+
+  /** Whether a write sends a command from one of its keys, or sets or cancels a timer of it. */
+  private static boolean usesTimers(List<Intent> intents, int cell) {
+    for (Intent intent : intents) {
+      if (intent.cell() == cell && !(intent instanceof Intent.Emit)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static List<Partner> partners(OpenRecords open, List<OpenRecords> all) {
@@ -102,7 +112,7 @@ public final class Recorder {
       Cause cause,
       @Nullable RequestId request,
       List<Partner> partners,
-      @Nullable TimerUse timers,
+      boolean usedTimers,
       Value before,
       Value after) {
     long timeMillis = context.env.clock().historyMillis();
@@ -130,8 +140,8 @@ public final class Recorder {
             cause.procedure().version(),
             fits ? ArgumentStatus.KEPT : ArgumentStatus.TOO_LARGE,
             fits ? cause.argument().bytes() : null,
-            timers == null ? partners : timers.after(partners),
-            timers == null && cause.kind() == History.Kind.PROCEDURE
+            partners,
+            !usedTimers && cause.kind() == History.Kind.PROCEDURE
                 ? Undo.withoutTimers(before.bytes(), after.bytes(), whole)
                 : Undo.of(before.bytes(), after.bytes(), whole));
     open.add(record);

@@ -121,7 +121,8 @@ public final class RequestCommand extends InspectCommand {
     return found;
   }
 
-  private static Verdict verdict(Inquiry inquiry, Key key, RequestId id) throws IOException {
+  private static Verdict verdict(Inquiry inquiry, Key key, RequestId given) throws IOException {
+    RequestId id = RecordedIds.unmarked(given);
     // A receipt moves from the row to the archive and never back, so this order cannot miss it.
     Row row = inquiry.read(key);
     Receipt inRow = Receipts.inRow(row, id);
@@ -134,7 +135,7 @@ public final class RequestCommand extends InspectCommand {
     if (finding.receipt() != null) {
       return Verdict.of(key, finding.receipt());
     }
-    if (RecordedIds.isApplied(id)) {
+    if (RecordedIds.isAppliedTo(given, List.of(key))) {
       return new Verdict(
           key,
           id,

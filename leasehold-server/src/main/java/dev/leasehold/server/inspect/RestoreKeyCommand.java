@@ -62,7 +62,7 @@ public final class RestoreKeyCommand extends PastCommand {
    * What was done.
    *
    * @param version of the key, before this command
-   * @param partners the other keys of the transactions and sends that it undoes
+   * @param partners the other keys of the transactions that it undoes
    * @param notUndone all that those writes did, or may have done, besides changing this value
    */
   record Restored(

@@ -156,7 +156,7 @@ class HistoryCommandsTest {
   }
 
   @Test
-  void undoingASendNamesItsReceiverAndTakesTheSecondAnswer() throws IOException {
+  void undoingASendTakesTheSecondAnswer() throws IOException {
     cluster.run("keep-history", "gift", "1d");
     Table<String> hands = game.table("gift", Codecs.string());
     Command<String, String, Void> deliver =
@@ -178,11 +178,11 @@ class HistoryCommandsTest {
     String armed = record("gift/ada", 0);
 
     assertThat(cluster.run("restore-key", "gift/ada", "--to", armed, "--yes").err())
-        .contains("commands sent to gift/bo", "--one-sided");
+        .contains("'give' sent or received", "--one-sided");
     assertThat(hands.get("ada")).isNull();
 
     JsonNode done = cluster.json("restore-key", "gift/ada", "--to", armed, "--yes", "--one-sided");
-    assertThat(done.get("partners")).extracting(JsonNode::asText).containsExactly("gift/bo");
+    assertThat(done.get("notUndone").get(0).asText()).contains("'give' sent");
     assertThat(hands.get("ada")).isEqualTo("sword");
   }
 
