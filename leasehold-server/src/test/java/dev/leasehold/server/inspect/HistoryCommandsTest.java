@@ -182,7 +182,7 @@ class HistoryCommandsTest {
     assertThat(hands.get("ada")).isNull();
 
     JsonNode done = cluster.json("restore-key", "gift/ada", "--to", armed, "--yes", "--one-sided");
-    assertThat(done.get("notUndone").get(0).asText()).contains("'give' sent");
+    assertThat(done.get("not_undone").get(0).asText()).contains("'give' sent");
     assertThat(hands.get("ada")).isEqualTo("sword");
   }
 
