@@ -1,9 +1,11 @@
 package dev.leasehold.server.disk;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.jspecify.annotations.Nullable;
 
 /** Whole reads and writes, and files whose names survive a power cut. */
@@ -43,7 +46,13 @@ public final class DiskFiles {
     if (Files.isRegularFile(next)) {
       Files.delete(next); // One that a crash has left may be read-only.
     }
-    try (FileChannel file = FileChannel.open(next, CREATE_NEW, WRITE)) {
+    if (model != null) {
+      // Only a copy brings the model's access control list.
+      Files.copy(model, next, COPY_ATTRIBUTES);
+      Files.setPosixFilePermissions(next, PosixFilePermissions.fromString("rw-------"));
+    }
+    try (FileChannel file =
+        FileChannel.open(next, model == null ? CREATE_NEW : TRUNCATE_EXISTING, WRITE)) {
       if (model != null) {
         copyAccess(model, next);
       }
@@ -63,7 +72,8 @@ public final class DiskFiles {
       view.setPermissions(wanted.permissions());
     }
     try {
-      if (!present.group().equals(wanted.group())) {
+      if (!present.group().equals(wanted.group())
+          && wanted.permissions().contains(PosixFilePermission.GROUP_READ)) {
         view.setGroup(wanted.group());
       }
       if (!present.owner().equals(wanted.owner())) {
