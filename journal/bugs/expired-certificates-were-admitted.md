@@ -26,3 +26,6 @@ and would miss an expired authority that the peer does not show. Turning off the
 replaces the one at a connection's first sweep. Messages pay nothing.
 
 **Test.** `TlsTrustTest`: four of its tests are of this, and each failed before the fix.
+
+**The first fix refused a sound chain.** Its trust manager was a plain one, which the JDK wraps in a check of every certificate's algorithm, even of a root that is not needed. A model-run test of the fix found that (`NeedlessChainTailIsRefused`, which is its test).
+It now extends `X509ExtendedTrustManager`.

@@ -2,13 +2,16 @@ package dev.leasehold.postgres;
 
 import dev.leasehold.internal.log.Logs;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 
 /**
  * The part of a migration that may have to wait for a report or a vacuum: the function {@code
- * alter_rows}, and the indexes that find receipts by key and by name, and rows by name. What cannot
- * be done at the start is tried again on a connection of its own, while writes go on.
+ * alter_rows}, and the indexes that a database lacks. What cannot be done at the start is tried
+ * again on a connection of its own, while writes go on.
  */
 final class Alterations {
   private static final Logger LOG = Logs.of(Alterations.class);
@@ -30,26 +33,51 @@ final class Alterations {
       new Index(
           "leasehold.receipts",
           "receipts_key",
-          "(key || '')",
+          "((key || ''))",
           "key. Until that is done, erase is refused");
   private static final Index BY_NAME =
       new Index(
           "leasehold.receipts",
           "receipts_name",
-          "(substring(request FROM position('\\x00'::bytea IN request)) || key), (issued_millis + 0)",
+          "((substring(request FROM position('\\x00'::bytea IN request)) || key), (issued_millis + 0))",
           "name. Until that is done, a write under a new id of its caller's may have to wait");
-  private static final Index ROWS_BY_NAME =
-      new Index(
-          "leasehold.rows",
-          "rows_by_name",
-          "leasehold.as_text(substring(key FROM position('\\xff'::bytea IN key) + 1)) text_pattern_ops",
-          "name. Until that is done, a look-up in leasehold.entries reads them all");
+
+  /**
+   * These only save time. All but the first are made with their tables, but a restore may lack
+   * them.
+   */
+  private static final List<Index> FOR_SPEED =
+      List.of(
+          new Index(
+              "leasehold.rows",
+              "rows_by_name",
+              "(leasehold.as_text(substring(key FROM position('\\xff'::bytea IN key) + 1)) text_pattern_ops)",
+              "name. Until that is done, a look-up in leasehold.entries reads them all"),
+          new Index(
+              "leasehold.timer_queue",
+              "timer_queue_due",
+              "((failures > 0), due_millis, key_position, (key || ''), (name || ''))",
+              "time"),
+          new Index("leasehold.timer_queue", "timer_queue_writer", "(writer)", "transaction"),
+          new Index("leasehold.feed_entries", "feed_entries_key", "(key)", "key"),
+          new Index(
+              "leasehold.records", "records_filed", "((table_id + 0), era, filed_millis)", "age"),
+          new Index(
+              "leasehold.records",
+              "records_partners",
+              "USING gin (partners) WITH (fastupdate = off) WHERE argument IS NOT NULL AND partners IS NOT NULL",
+              "partner"),
+          new Index(
+              "leasehold.records",
+              "records_by_name",
+              "(leasehold.as_text(decode(substr(key, 3), 'hex')) COLLATE \"C\") WHERE ascii(key) = 92",
+              "name"));
 
   private final Database database;
   private final Thread thread = new Thread(this::run, "leasehold-postgres-migration");
+  private final Deque<Index> missing = new ArrayDeque<>();
   private boolean rowsAreAltered;
   private boolean hasNameIndex;
-  private boolean hasRowIndex;
   private volatile boolean hasIndex;
 
   Alterations(Database database, Session session) throws SQLException {
@@ -57,7 +85,11 @@ final class Alterations {
     rowsAreAltered = session.query(Boolean.class, ALTER_ROWS);
     hasIndex = BY_KEY.isReady(session);
     hasNameIndex = BY_NAME.isReady(session);
-    hasRowIndex = ROWS_BY_NAME.isReady(session);
+    for (Index index : FOR_SPEED) {
+      if (!index.isReady(session)) {
+        missing.add(index);
+      }
+    }
     if (!rowsAreAltered) {
       LOG.info("The tables of the schema leasehold will be altered, each once it is free");
     }
@@ -76,7 +108,7 @@ final class Alterations {
   }
 
   private boolean isDone() {
-    return rowsAreAltered && hasIndex && hasNameIndex && hasRowIndex;
+    return rowsAreAltered && hasIndex && hasNameIndex && missing.isEmpty();
   }
 
   private void run() {
@@ -93,8 +125,10 @@ final class Alterations {
           rowsAreAltered = rowsAreAltered || ask(Boolean.class, ALTER_ROWS);
           hasNameIndex = hasNameIndex || build(BY_NAME);
           hasIndex = hasIndex || build(BY_KEY);
-          // This one may take long, and erasures are refused until the last has been seen ready.
-          hasRowIndex = hasRowIndex || (hasIndex && build(ROWS_BY_NAME));
+          // These may take long, and erasures are refused until the last has been seen ready.
+          while (hasIndex && !missing.isEmpty() && build(missing.getFirst())) {
+            missing.removeFirst();
+          }
         } catch (SQLException e) {
           LOG.warn("Could not finish the migration, and will try again: {}", Link.reason(e));
         } catch (RuntimeException | Error e) {
@@ -115,9 +149,9 @@ final class Alterations {
           .run();
     } else if (state.equals("missing")) {
       LOG.info("Indexing {} by {}", index.table, index.note);
-      String create = "CREATE INDEX CONCURRENTLY %s ON %s (%s)";
+      String create = "CREATE INDEX CONCURRENTLY %s ON %s %s";
       new IndexStatement(
-              database, index.table, create.formatted(index.name, index.table, index.columns))
+              database, index.table, create.formatted(index.name, index.table, index.definition))
           .run();
     }
     return state.equals("ready");
@@ -129,7 +163,7 @@ final class Alterations {
     }
   }
 
-  private record Index(String table, String name, String columns, String note) {
+  private record Index(String table, String name, String definition, String note) {
     boolean isReady(Session session) throws SQLException {
       return session.query(String.class, INDEX_STATE, table, name).equals("ready");
     }

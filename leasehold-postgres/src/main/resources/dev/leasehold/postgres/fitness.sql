@@ -58,13 +58,9 @@ BEGIN
       WHERE i.indrelid = 'leasehold.lanes'::regclass AND age(l.xmin) < age(i.xmin)
         AND (SELECT count(DISTINCT xmin::text) > 1 FROM leasehold.lanes));
   END IF;
-  -- A restore makes the other indexes after that, and a parallel one in any order. No process builds these.
-  IF broken IS NULL AND is_unused_dump THEN
-    SELECT name INTO broken
-      FROM (VALUES ('rows', 'empty'), ('records', 'filed'), ('records', 'partners'), ('records', 'by_name'),
-                   ('feed_entries', 'key'), ('timer_queue', 'due'), ('timer_queue', 'writer')) i(name, suffix)
-      WHERE (revision >= 10 OR name <> ALL (later_tables))
-        AND to_regclass(format('leasehold.%s_%s', name, suffix)) IS NULL;
+  -- A restore makes this index after those of receipts. A process builds any other that is missing.
+  IF broken IS NULL AND is_unused_dump AND to_regclass('leasehold.rows_empty') IS NULL THEN
+    broken := 'rows';
   END IF;
   IF broken IS NOT NULL THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = format(

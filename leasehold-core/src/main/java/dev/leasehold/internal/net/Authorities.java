@@ -1,6 +1,7 @@
 package dev.leasehold.internal.net;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
@@ -15,16 +16,17 @@ import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509TrustManager;
+import javax.net.ssl.X509ExtendedTrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Whom a TLS context that was read from files trusts. The JDK ignores the dates of a certificate
  * that it is told to trust, so it is told only of those that are valid at the time.
  */
-final class Authorities implements X509TrustManager {
+final class Authorities extends X509ExtendedTrustManager {
   private static final Map<SSLContext, Authorities> BY_CONTEXT =
       Collections.synchronizedMap(new WeakHashMap<>());
 
@@ -35,7 +37,7 @@ final class Authorities implements X509TrustManager {
     }
   }
 
-  private record Trust(List<X509Certificate> valid, X509TrustManager manager) {}
+  private record Trust(List<X509Certificate> valid, X509ExtendedTrustManager manager) {}
 
   private final List<Listed> listed;
   private volatile @Nullable Trust trust;
@@ -127,11 +129,35 @@ final class Authorities implements X509TrustManager {
   }
 
   @Override
+  public void checkClientTrusted(X509Certificate[] chain, String kind, SSLEngine engine)
+      throws CertificateException {
+    manager().checkClientTrusted(chain, kind, engine);
+  }
+
+  @Override
+  public void checkClientTrusted(X509Certificate[] chain, String kind, Socket socket)
+      throws CertificateException {
+    manager().checkClientTrusted(chain, kind, socket);
+  }
+
+  @Override
+  public void checkServerTrusted(X509Certificate[] chain, String kind, SSLEngine engine)
+      throws CertificateException {
+    manager().checkServerTrusted(chain, kind, engine);
+  }
+
+  @Override
+  public void checkServerTrusted(X509Certificate[] chain, String kind, Socket socket)
+      throws CertificateException {
+    manager().checkServerTrusted(chain, kind, socket);
+  }
+
+  @Override
   public X509Certificate[] getAcceptedIssuers() {
     return listed.stream().map(Listed::certificate).toArray(X509Certificate[]::new);
   }
 
-  private X509TrustManager manager() throws CertificateException {
+  private X509ExtendedTrustManager manager() throws CertificateException {
     Instant now = Instant.now();
     List<X509Certificate> valid =
         listed.stream().filter(each -> each.isValidAt(now)).map(Listed::certificate).toList();
@@ -146,7 +172,7 @@ final class Authorities implements X509TrustManager {
     return known.manager;
   }
 
-  private static X509TrustManager managerOf(List<X509Certificate> authorities)
+  private static X509ExtendedTrustManager managerOf(List<X509Certificate> authorities)
       throws CertificateException {
     try {
       KeyStore store = PemFiles.emptyStore();
@@ -156,7 +182,7 @@ final class Authorities implements X509TrustManager {
       TrustManagerFactory factory =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       factory.init(store);
-      return (X509TrustManager) factory.getTrustManagers()[0];
+      return (X509ExtendedTrustManager) factory.getTrustManagers()[0];
     } catch (GeneralSecurityException | IOException e) {
       throw new CertificateException(e);
     }

@@ -93,21 +93,23 @@ class WholeDatabaseTest {
   }
 
   @Test
-  void aRestoreThatLacksAnyIndexOfHistoryFeedsOrTimersIsRefused() throws Exception {
-    loadFormat4();
-    List<String> indexes =
-        SERVER.sql(
-            "select indexname from pg_indexes where schemaname = 'leasehold'"
-                + " and tablename not in ('rows', 'receipts') and indexname not like '%pkey'");
+  void eachIndexOfHistoryFeedsOrTimersThatARestoreLacksIsBuiltAsItWas() throws Exception {
+    SERVER.member("first").client().store().close();
+    String indexes =
+        " from pg_indexes where schemaname = 'leasehold'"
+            + " and tablename not in ('rows', 'receipts') and indexname not like '%pkey' order by 1";
+    List<String> definitions = SERVER.sql("select indexdef" + indexes);
+    assertThat(definitions).hasSize(6);
 
-    assertThat(indexes).hasSize(6);
-    for (String index : indexes) {
-      SERVER.dropSchema();
-      loadFormat4();
+    for (String index : SERVER.sql("select indexname" + indexes)) {
       SERVER.sql("drop index leasehold." + index);
-
-      assertThatThrownBy(() -> SERVER.member("member")).hasMessageContaining("is not whole");
+      SERVER.member("member");
+      String isValid =
+          "select indisvalid from pg_index where indexrelid = to_regclass('leasehold.%s')";
+      TestServer.await(() -> SERVER.sql(isValid.formatted(index)).contains("t"));
     }
+
+    assertThat(SERVER.sql("select indexdef" + indexes)).isEqualTo(definitions);
   }
 
   @Test
