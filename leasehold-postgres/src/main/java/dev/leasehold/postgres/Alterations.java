@@ -16,6 +16,7 @@ import org.slf4j.Logger;
 final class Alterations {
   private static final Logger LOG = Logs.of(Alterations.class);
   private static final String ALTER_ROWS = "SELECT leasehold.alter_rows()";
+  private static final String TABLES_DUE = "SELECT cardinality(leasehold.unaltered_tables())";
   private static final String INDEX_STATE =
       """
       SELECT CASE
@@ -122,7 +123,7 @@ final class Alterations {
             LOG.warn("The migration failed, and goes on", failure);
             failure = null;
           }
-          rowsAreAltered = rowsAreAltered || ask(Boolean.class, ALTER_ROWS);
+          rowsAreAltered = rowsAreAltered || alterFreeTables();
           hasNameIndex = hasNameIndex || build(BY_NAME);
           hasIndex = hasIndex || build(BY_KEY);
           // These may take long, and erasures are refused until the last has been seen ready.
@@ -138,6 +139,20 @@ final class Alterations {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Goes on until a table is in use, and returns whether all are done. */
+  private boolean alterFreeTables() throws SQLException {
+    try (Session session = new Session(database)) {
+      int due;
+      do {
+        due = session.query(Integer.class, TABLES_DUE);
+        if (session.query(Boolean.class, ALTER_ROWS)) {
+          return true;
+        }
+      } while (session.query(Integer.class, TABLES_DUE) < due);
+      return false;
     }
   }
 

@@ -74,7 +74,8 @@ BEGIN
       IF has_rows THEN
         RAISE object_not_in_prerequisite_state USING MESSAGE = format(
           'The table leasehold.%s is from a later time than the values, as after an old dump was restored over '
-          'a newer database. Drop the schema leasehold, and restore the dump again.', later);
+          'a newer database. Restore the dump into an empty database. If this one has been in use since, run: '
+          'SET leasehold.entered = ''yes''; TRUNCATE leasehold.%s', later, array_to_string(later_tables, ', leasehold.'));
       END IF;
     END LOOP;
   END IF;
