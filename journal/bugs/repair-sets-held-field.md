@@ -10,6 +10,6 @@ An import reads the entry again every second. `put` and a restore also replace n
 Always refusing was simpler, but a field that no write has set is held for ever, so the import that fills a new field would have failed after every deploy. The census alone is too little: after a rollback no instance may be running at that moment.
 A service's write shows that a build with the field runs, and a command's does not. So a command cannot set a retired field until such a build has started again.
 
-**Cost.** `History.restore` reads the table's entry, and so needs its shard or its owner. An import compares no line with its key's value, so it refuses a held field even for a key that has it.
+**Cost.** On a table that is opened with `Codecs.bytes()`, `History.restore` reads the entry, and so needs its shard or its owner. At first it did so on every table, which `RestoreNeedsEntrysShard` showed to spread one shard's outage; a service now uses the entry that it has. An import compares no line with its key's value, so it refuses a held field even for a key that has it.
 
 **Test.** `SchemaCommandsTest.noRepairSetsAFieldThatARollbackHasGivenUp` and `putReplacesNoEntryThatCanBeRead`.

@@ -89,10 +89,24 @@ public final class RepairCheck {
 
   private Known known() {
     if (known == null || gate.clock.nanos() - known.readNanos > ENTRY_LIFE_NANOS) {
-      SchemaEntry entry = SchemaEntry.of(gate.await(entries.get(table)));
+      SchemaEntry entry = entry();
       known = new Known(entry, new ValueCheck(entry), new HashMap<>(), gate.clock.nanos());
     }
     return known;
+  }
+
+  /**
+   * A service goes by the entry that its other writes go by, and so needs no further shard. Only a
+   * table of bytes may be a tool's view of one that has an entry.
+   */
+  private SchemaEntry entry() {
+    TableSchema own = calls.table.schema;
+    if (own != null && own.isAdmitted()) {
+      return own.held.entry();
+    }
+    return (own == null && !calls.codec.equals(entries.codec))
+        ? SchemaEntry.NONE
+        : SchemaEntry.of(gate.await(entries.get(table)));
   }
 
   /** A tool has no build, so its write does not show that a retired field is wanted again. */

@@ -30,6 +30,11 @@ public final class HeldFields {
     entry = newest;
   }
 
+  /** Returns the entry to which this member holds its writes. */
+  public SchemaEntry entry() {
+    return entry;
+  }
+
   /** Hears that this member has had the entry allow a field. */
   public void allowed(String path) {
     entry = entry.with(entry.rollout().allowing(path));
