@@ -8,8 +8,11 @@
 | Option | Verdict |
 |---|---|
 | A small fixed margin | Not built. A busy group on a long link always has more than that under way, so the change would never end |
-| A margin in bytes | Not built, for the same reason at a high rate of writes |
+| A margin in bytes alone | Not built, for the same reason at a high rate of writes |
 | **The entries of the last 250 to 500 ms** | Chosen, as `CatchUpMargin`. A replica that has come so near takes entries faster than they come, so it needs no longer than that for the rest |
+
+That alone was wrong. A model-run test of the fix found that `replace` never ended under 90 small writes a second if the new server's syncs took 400 ms or more, since its answers are always that far behind (`ReplaceNeverTakesSlowServer`).
+So the margin is now also at least the last 4 MiB, up to 1,024 entries. `CatchUpMarginTest` has both sides.
 
 JRaft reads the margin from its options again every 600 ms (`NodeImpl.onCaughtUp`), so `RaftSetup` only overrides the getter. The program's longest wait is now 346 ms.
 

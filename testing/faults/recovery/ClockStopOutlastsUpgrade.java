@@ -30,6 +30,8 @@ public class ClockStopOutlastsUpgrade {
     e.kill(SHARD);
     startOld(e, offset);
     Camp.need(e.ready(SHARD), "the shard serves");
+    // Long enough for its leader to log the time.
+    Rig.sleep(3000);
   }
 
   public static void main(String[] args) {
@@ -44,6 +46,7 @@ public class ClockStopOutlastsUpgrade {
           startOld(e, e.control ? "+0" : "+365d");
           e.start(7400);
           Camp.need(e.ready(7400) && e.ready(SHARD), "the cluster serves");
+          Rig.sleep(3000);
           restartOld(e, "+0");
           var shop = e.instance("shop", Shop.class);
           shop.must("put ada 50");

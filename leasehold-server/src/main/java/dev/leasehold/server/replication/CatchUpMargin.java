@@ -1,17 +1,26 @@
 package dev.leasehold.server.replication;
 
+import com.alipay.sofa.jraft.entity.Task;
 import dev.leasehold.internal.protocol.Timing;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
  * How many entries a new replica may lack when it joins the quorum: those that the leader has
- * proposed in the last half second at most. Commits may wait while it copies them, so a fixed
- * number would be too many of large entries, and too few for a busy group. Any thread may call it.
+ * proposed in the last half second at most, or its last few megabytes if those are more. Commits
+ * may wait while it copies them, so a fixed number would be too many of large entries, and too few
+ * for a busy group or a replica with slow syncs. Any thread may call it.
  */
 final class CatchUpMargin {
   private static final long PERIOD_NANOS = 250 * Timing.MILLISECOND_NANOS;
 
+  private static final long FEW_BYTES = 4 << 20;
+
+  /** The sizes of the last entries, as a ring. */
+  private final int[] sizes = new int[1024];
+
   private final LongSupplier nanos;
+  private long count;
   private long period;
   private int inPeriod;
   private int inPeriodBefore;
@@ -20,14 +29,21 @@ final class CatchUpMargin {
     this.nanos = nanos;
   }
 
-  synchronized void proposed(int entries) {
+  synchronized void proposed(List<Task> entries) {
     advance();
-    inPeriod += entries;
+    inPeriod += entries.size();
+    for (Task entry : entries) {
+      sizes[(int) (count++ % sizes.length)] = entry.getData().remaining();
+    }
   }
 
   synchronized int entries() {
     advance();
-    return inPeriod + inPeriodBefore;
+    int small = 0;
+    for (long bytes = 0; bytes < FEW_BYTES && small < Math.min(count, sizes.length); small++) {
+      bytes += sizes[(int) ((count - 1 - small) % sizes.length)];
+    }
+    return Math.max(small, inPeriod + inPeriodBefore);
   }
 
   private void advance() {

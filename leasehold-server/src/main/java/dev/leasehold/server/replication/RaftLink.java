@@ -124,7 +124,7 @@ final class RaftLink implements Actor {
   }
 
   void propose(List<Task> entries) {
-    margin.proposed(entries.size());
+    margin.proposed(entries);
     Objects.requireNonNull(pipeline).propose(entries);
   }
 

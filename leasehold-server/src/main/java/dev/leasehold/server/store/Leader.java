@@ -184,8 +184,12 @@ final class Leader implements Leadership {
     } else if (request instanceof FindReceipt find && mayMissNamesake(find)) {
       caller.busy();
     } else if (request instanceof FindReceipt find) {
-      time.asked(find.id());
-      query(caller, find.key(), () -> new ReceiptFound(time.findReceipt(find.key(), find.id())));
+      query(
+          caller,
+          find.key(),
+          () ->
+              new ReceiptFound(
+                  state.rows.findReceipt(find.key(), find.id(), time.horizonMillis())));
     } else if (request instanceof ScanKeys scan) {
       queries.add(caller, () -> scans.add(caller, scan));
     } else if (request instanceof ReadHistory read) {

@@ -1,10 +1,8 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
-import dev.leasehold.internal.protocol.IssueTimes;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.replication.GroupClock;
@@ -12,14 +10,9 @@ import dev.leasehold.server.replication.GroupClock.Reading;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.store.Steps.SetBack;
 import dev.leasehold.server.store.Steps.Tick;
-import dev.leasehold.store.Key;
-import dev.leasehold.store.Store;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * How a leader moves its shard's time, and with it the horizon. It goes by the {@link GroupClock},
@@ -27,11 +20,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ShardTime {
   static final long LONGEST_TICK_MILLIS = 10_000;
-
-  private static final Logger LOG = LoggerFactory.getLogger(ShardTime.class);
-
-  /** How far a request's date may be ahead of the group's clock while both are right. */
-  private static final long SKEW_MILLIS = 2000;
 
   private final ShardState state;
   private final ReplicatedLog<?> log;
@@ -118,54 +106,17 @@ final class ShardTime {
   }
 
   /**
-   * Returns the horizon that members are told. In a young shard, and after a {@link SetBack}, it
-   * may be ahead of the stored one, and then goes back with the clocks.
+   * Returns the horizon that members are told. In a young shard it may be ahead of the stored one,
+   * and then goes back with the clocks.
    */
   long horizonMillis() {
     Summary summary = state.summary;
-    long mostMillis =
-        isYoung() ? summary.timeMillis - retentionMillis : summary.formerHorizonMillis;
+    long mostMillis = isYoung() ? summary.timeMillis - retentionMillis : 0;
     if (mostMillis <= summary.horizonMillis) {
       return summary.horizonMillis;
     }
     long nowMillis = Math.min(env.clock().wallMillis(), monotonicMillis() + clocksAheadMillis);
     return Math.max(summary.horizonMillis, Math.min(mostMillis, nowMillis - retentionMillis));
-  }
-
-  /**
-   * Looks for a receipt. A request that is dated ahead may have run before the horizon was set
-   * back, and have lost its receipt, unless its key has had none as late.
-   */
-  Store.Lookup findReceipt(Key key, RequestId id) {
-    Store.Lookup found = state.rows.findReceipt(key, id, horizonMillis());
-    long earliestMillis = IssueTimes.earliest(id);
-    long formerMillis = state.summary.formerHorizonMillis;
-    boolean mayBeLost =
-        found.receipt() == null
-            && earliestMillis <= formerMillis
-            && earliestMillis > found.horizonMillis()
-            && earliestMillis > monotonicMillis() + clocksAheadMillis + SKEW_MILLIS
-            && earliestMillis <= state.rows.read(key).row().newestRequestMillis();
-    return mayBeLost ? new Store.Lookup(null, formerMillis) : found;
-  }
-
-  /**
-   * Hears of a look-up. A horizon in the future refuses every request, but by the servers' clocks
-   * alone it cannot be told from a sound one, should they be behind. So it is set back only once a
-   * caller's clock agrees with them, and only as far as the present.
-   */
-  void asked(RequestId id) {
-    long horizonMillis = state.summary.horizonMillis;
-    Reading time = id.issuedAtMillis() > horizonMillis || settingBack ? null : time();
-    if (time != null
-        && log.level().has(Level.V0_10)
-        && horizonMillis > time.latestMillis() + 2 * SKEW_MILLIS
-        && Math.abs(id.issuedAtMillis() - time.latestMillis()) <= IssueTimes.FRESH_MILLIS) {
-      LOG.warn(
-          "A wrong clock had put this shard's horizon at {}. It goes back to the present, and no earlier request can be retried",
-          Instant.ofEpochMilli(horizonMillis));
-      setBack(new SetBack(time.latestMillis(), time.latestMillis() + SKEW_MILLIS));
-    }
   }
 
   private void setBack(SetBack step) {

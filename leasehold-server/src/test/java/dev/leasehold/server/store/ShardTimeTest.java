@@ -4,18 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.IssueTimes;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -86,45 +82,15 @@ class ShardTimeTest {
     assertThat(shard.summary().timeMillis).isLessThan(idIn(1).issuedAtMillis());
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {0, 3_600_000})
-  void aHorizonInTheFutureComesBackAndLetsNoRetryRun(long requestAheadMillis, @TempDir Path folder)
-      throws IOException {
-    RequestId dropped = putHorizonAhead(requestAheadMillis);
-
-    assertThat(wouldRun(idIn(0))).isFalse();
-    cluster.pass(4000);
-    cluster.shards.get(0).changeLeaderBySnapshot(folder);
-
-    assertThat(wouldRun(dropped)).isFalse();
-    assertTakesANewRequestOnce();
-  }
-
   @Test
-  void soDoesOneThatABackupBrings(@TempDir Path folder) throws IOException {
-    RequestId dropped = putHorizonAhead(0);
-    cluster.backups("old").write(folder.resolve("backup"));
-    long nowMillis = cluster.env().clock().nanos() / 1_000_000;
-    cluster = new TestShards(1);
-    cluster.pass(nowMillis);
-    cluster.backups("new").restore(folder.resolve("backup"));
+  void aRequestWhoseReceiptAWrongHorizonDroppedNeverRunsAgain() {
+    RequestId dropped = putHorizonAhead(30_000);
 
-    assertThat(wouldRun(dropped)).isFalse();
-    cluster.pass(4000);
-
-    assertThat(wouldRun(dropped)).isFalse();
-    assertThat(wouldRun(idIn(0))).isTrue();
-  }
-
-  @Test
-  void itWaitsForTheLastReplicasUpgrade() {
-    putHorizonAhead(0);
-    cluster.shards.get(0).level = Level.V0_9;
-
-    assertThat(wouldRun(idIn(0))).isFalse();
-    cluster.pass(4000);
-
-    assertThat(wouldRun(idIn(0))).isFalse();
+    for (int second = 0; second < 40; second++) {
+      cluster.findReceipt(KEY, idIn(0)).join();
+      cluster.pass(1000);
+      assertThat(wouldRun(dropped)).isFalse();
+    }
   }
 
   @Test
@@ -136,7 +102,7 @@ class ShardTimeTest {
     cluster.pass(2000);
     assertThat(wouldRun(idIn(-YEAR_MILLIS))).isFalse();
     cluster.pass(4000);
-    assertThat(wouldRun(idIn(-YEAR_MILLIS))).isTrue();
+    assertThat(wouldRun(idIn(-YEAR_MILLIS))).isFalse();
     assertThat(wouldRun(old)).isFalse();
 
     cluster.wallSkewMillis = 0;
