@@ -41,3 +41,4 @@ Only if the previous jump has left no trace does a clock that is behind it lower
 ## Tests
 
 `RepairsTest` repairs real servers in a seeded order, and interrupts the commands. `-Drepairs.seeds=N` runs more seeds. The recovery simulation checks that no version comes again, with clocks that are up to an hour wrong.
+Ten seeds of the first passed. Its first seed fails if the shard does not take the settings back, or if the keys that are left do not jump. The latter also fails 5 of the first 22 seeds of the simulation.

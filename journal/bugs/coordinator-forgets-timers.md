@@ -10,12 +10,13 @@ Both facts were only in the lease group's log. Members put them there, and asked
 ## Fix
 
 Each shard says in its answers to the coordinator whether it has had history, events or timers, and the coordinator logs that. An older member that has joined by then is renewed no more. See [the design](../facts-after-repairs.md).
-On PostgreSQL the coordinator cannot ask the store, so there the members still do.
+On PostgreSQL the coordinator cannot ask the store, so there the members still do. One that has no command now asks too, or no metric would show overdue timers.
 
 ## Cost
 
-None in a cluster that has no member older than 0.9.0.
+On PostgreSQL, two reads when a member with no command joins.
 
 ## Tests
 
 `RepairsTest.aMemberThatWasUpBeforeARestoreRunsItsTimers` and `FactsCopyTest.anOldMemberThatJoinedBeforeTimersWereRestoredIsTurnedAway`.
+`OneCoordinatorTest.aMemberWithNoCommandShowsOverdueTimersAfterARebuild` is the one for PostgreSQL.

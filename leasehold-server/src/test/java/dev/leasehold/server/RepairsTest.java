@@ -1,6 +1,5 @@
 package dev.leasehold.server;
 
-import static dev.leasehold.server.inspect.TestCluster.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +31,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -291,6 +292,14 @@ class RepairsTest extends ServersOnFolders {
 
   private List<List<Address>> liveShards() {
     return cluster.shards().stream().filter(each -> !each.isEmpty()).toList();
+  }
+
+  private void until(BooleanSupplier condition) {
+    long endNanos = System.nanoTime() + Duration.ofSeconds(90).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(endNanos - System.nanoTime()).as("time left, after %s", output).isPositive();
+      LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+    }
   }
 
   private static <T> T pick(Random random, List<T> among) {

@@ -50,6 +50,7 @@ public final class TimerRunner extends Timer {
 
   private @Nullable Call offer;
   private int held;
+  private boolean hasFoundTimers;
 
   public TimerRunner(Context context, Router router) {
     this.context = context;
@@ -69,7 +70,9 @@ public final class TimerRunner extends Timer {
   /** Hears that the member has a new lease. */
   public void joined() {
     writes.joinedAs(context.self().id());
-    if (!permit.isLogged() && !commands.isEmpty() && context.store().keepsTimers()) {
+    // The coordinator asks the bundled store itself, once both run 0.10.0.
+    boolean asks = !commands.isEmpty() || !context.shards.areBundled();
+    if (!permit.isLogged() && asks && context.store().keepsTimers()) {
       probe(false, null);
       probe(true, null);
     }
@@ -84,12 +87,21 @@ public final class TimerRunner extends Timer {
           if (context.isAbandoned()) {
             return;
           } else if (!page.timers().isEmpty()) {
-            permit.wantTimers();
+            foundTimers();
           } else if (page.next() != null) {
             probe(failing, page.next());
           }
         };
     probes.add(context.store().readTimers(first, heard));
+  }
+
+  private void foundTimers() {
+    hasFoundTimers = true;
+    if (!commands.isEmpty()) {
+      permit.wantTimers();
+    } else {
+      reconsider();
+    }
   }
 
   /** Hears that the member's lease has ended. */
@@ -109,7 +121,7 @@ public final class TimerRunner extends Timer {
   /** Starts to offer, if it is time to. */
   public void reconsider() {
     boolean offers = permit.hasTimersToOffer() || (permit.isLogged() && !commands.isEmpty());
-    gauge.setOn(!offers && permit.isLogged() && context.store().keepsTimers());
+    gauge.setOn(!offers && (permit.isLogged() || hasFoundTimers) && context.store().keepsTimers());
     if (offers && context.joined() && offer == null && !isSet()) {
       context.timers.set(this, context.now());
     }

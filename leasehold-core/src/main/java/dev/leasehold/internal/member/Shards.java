@@ -17,6 +17,10 @@ public final class Shards {
     source = newest;
   }
 
+  public boolean areBundled() {
+    return source != null;
+  }
+
   /** Returns the number of the shard that is believed to have a key. */
   public int of(Key key) {
     count();

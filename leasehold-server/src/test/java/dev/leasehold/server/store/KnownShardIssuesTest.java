@@ -10,7 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** An open bug of the README's known issues. It says what should hold, and is expected to fail. */
+/** Open bugs of the README's known issues. Each says what should hold, and is expected to fail. */
 class KnownShardIssuesTest {
   @Test
   void aFirstLeaderWhoseClockIsFarBehind() {
@@ -19,6 +19,32 @@ class KnownShardIssuesTest {
     assertThat(dropsAReceiptAfterItsRetention(-Duration.ofDays(365).toMillis()))
         .as("This now holds, so take it off the known issues: receipts are dropped in time")
         .isFalse();
+  }
+
+  @Test
+  void aDroppedRecordThatWasDatedInTheFuture() {
+    assertThat(horizonIsInThePastAfterDropping(0)).isTrue();
+
+    assertThat(horizonIsInThePastAfterDropping(Duration.ofDays(365).toMillis()))
+        .as("This now holds, so take it off the known issues: history reaches up to the present")
+        .isFalse();
+  }
+
+  private static boolean horizonIsInThePastAfterDropping(long aheadMillis) {
+    try (TestShards shards = new TestShards(1)) {
+      var key = shards.claimed(0, "key");
+      HistoryCluster history = new HistoryCluster(shards);
+      history.set(HistoryCluster.setting(1, 1, 1000)).join();
+      shards
+          .commit(
+              HistoryCluster.tradeAt(TestShards.START_MILLIS + aheadMillis, 1, "word", false, key))
+          .join();
+
+      shards.pass(3000);
+
+      assertThat(history.words(key)).isEmpty();
+      return history.page(key).horizonMillis() < shards.env().clock().wallMillis();
+    }
   }
 
   private static boolean dropsAReceiptAfterItsRetention(long firstSkewMillis) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.Codecs;
+import dev.leasehold.Command;
+import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
 import dev.leasehold.store.Commit;
 import java.nio.file.Path;
@@ -38,6 +40,35 @@ class OneCoordinatorTest {
       SERVER.sql("call leasehold.adopt(2)");
 
       assertThat(gold.update("ada", coins -> coins + 1)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aMemberWithNoCommandShowsOverdueTimersAfterARebuild(@TempDir Path folder) throws Exception {
+    Command<Long, Void, Void> pay =
+        new Command<>("pay", 1, Codecs.none(), Codecs.none(), (cell, none) -> null);
+    Command<Long, Void, Void> invest =
+        new Command<>(
+            "invest",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (cell, none) -> {
+              cell.set(1L);
+              cell.schedule("pay", cell.now(), pay, null);
+              return null;
+            });
+    try (TestGateways servers = new TestGateways(folder, TestServer.RETENTION)) {
+      servers.gateway(PostgresStore.at(SERVER.postgres.url()));
+      try (Leasehold game = servers.start(servers.builder().register(invest))) {
+        game.table("gold", Codecs.int64()).apply("ada", invest, null);
+      }
+      servers.rebuildCoordinator();
+      SERVER.sql("call leasehold.adopt(2)");
+
+      Leasehold watcher = servers.start(servers.builder());
+
+      TestServer.await(() -> watcher.stats().timersLateMillis() > 0);
     }
   }
 
