@@ -16,3 +16,8 @@ A script must run `keep-history` after `restore`. A backup that holds such a los
 ## Tests
 
 `ResumedShardTest.onlyTheLostKeysHistoriesBeginAtTheLossAfterAMoveOrARestore` and `RestoredVersionsTest.aStoreWithASettingOfItsOwnIsRefusedUntouched`.
+
+## A third way
+
+A model-run test of these fixes found `RestoreAfterTrustDiskCutsHistory`, which 0.9.1 shows too. A shard lost its disk just after a restore, and got `trust-disk` and the backup again. It kept the time of its loss, though the records were back.
+A shard now forgets its losses when it begins to load a backup (`ResumedShardTest.aBackupThatIsLoadedAfterTheLossBringsItsWholeHistory`).

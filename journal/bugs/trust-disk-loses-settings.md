@@ -20,3 +20,9 @@ The lease group has a new entry and file, `store-facts`.
 ## Tests
 
 `RepairsTest`, `FactsCopyTest` and `ResumedShardTest.nothingIsServedOrMovedUntilThisHistoryIsResumed`.
+
+## What the fix broke
+
+A model-run test of the fix found `TrustDiskInUpgradeStopsRecording`. A shard of 0.9.1 tells the coordinator nothing, so an only shard that loses its folder during the upgrade leaves no copy. 0.9.1 told the operator to set them again,
+and the new command did so only after a rebuild. It now asks the repaired shard, and says so whenever that has no setting (`RepairsTest.everyRunSaysSoIfNoSettingHasComeBack`).
+The settings are still lost in that case. The coordinator could fetch them from an older shard with `ListHistory`, which has not been built.

@@ -84,7 +84,7 @@ final class TrustDiskCommand implements Callable<Integer> {
               .give(acceptLoss);
     }
     if (acceptLoss) {
-      LostData.stillAwaitedFacts(cluster, cluster.groupsOf(server).get(0)).ifPresent(out::println);
+      LostData.afterRepair(cluster, cluster.groupsOf(server).get(0)).forEach(out::println);
       out.println(needed ? "Done." : "Nothing was changed.");
     } else {
       out.println("Nothing was changed." + (needed ? " Add --accept-loss to go ahead." : ""));

@@ -103,6 +103,17 @@ class RepairsTest extends ServersOnFolders {
     }
   }
 
+  @Test
+  void everyRunSaysSoIfNoSettingHasComeBack() throws Exception {
+    startCluster(1, 0);
+    wipe(shard);
+    interruptTrustDisk(shard.get(0), "Waiting for");
+    assertThat(get()).isNull();
+
+    assertThat(run("trust-disk", "--server=" + shard.get(0), "--accept-loss")).isZero();
+    assertThat(output.toString()).contains("run keep-history");
+  }
+
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("repairs.seeds", 1));
   }

@@ -11,6 +11,7 @@ import dev.leasehold.server.fence.FenceMessages.AskShard;
 import dev.leasehold.server.fence.FenceMessages.ShardIs;
 import dev.leasehold.server.replication.ReplicaStatus;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
@@ -95,25 +96,37 @@ public final class LostData {
 
   /** Returns the sentence for an operator, if a shard's leader says that it waits for its facts. */
   static Optional<String> awaitedFacts(Calls calls, Group shard) {
-    Calls.Pending asked = calls.leader(shard, new AskShard(0));
-    return asked.isAnswered()
-            && asked.answer().join() instanceof ShardIs answer
-            && answer.waitingIn() != 0
-        ? Optional.of(shard.name() + " " + FenceMessages.AWAITS_RESUME)
-        : Optional.empty();
+    return describe(calls, shard)
+        .filter(answer -> answer.waitingIn() != 0)
+        .map(answer -> shard.name() + " " + FenceMessages.AWAITS_RESUME);
   }
 
-  /** Does the same, once the coordinator has had time to give them. */
-  public static Optional<String> stillAwaitedFacts(ClusterFile cluster, Group shard) {
+  /** Gives the coordinator time to resume a shard, and returns what the operator must then know. */
+  public static List<String> afterRepair(ClusterFile cluster, Group shard) {
     try (Calls calls = new Calls(cluster)) {
       long endNanos = Clock.SYSTEM.nanos() + Calls.PATIENCE.toNanos();
-      Optional<String> awaited = awaitedFacts(calls, shard);
-      while (awaited.isPresent() && Clock.SYSTEM.nanos() < endNanos) {
+      while (awaitedFacts(calls, shard).isPresent() && Clock.SYSTEM.nanos() < endNanos) {
         LockSupport.parkNanos(100 * Timing.MILLISECOND_NANOS);
-        awaited = awaitedFacts(calls, shard);
       }
-      return awaited;
+      List<String> sentences = new ArrayList<>();
+      awaitedFacts(calls, shard).ifPresent(sentences::add);
+      if (describe(calls, shard)
+          .map(ShardIs::facts)
+          .filter(facts -> !facts.settings().isEmpty())
+          .isEmpty()) {
+        sentences.add(
+            shard.name()
+                + " has shown no setting of history or feeds. If the cluster had any, run keep-history, keep-changes and each topic's keepFor again before any member writes.");
+      }
+      return sentences;
     }
+  }
+
+  private static Optional<ShardIs> describe(Calls calls, Group shard) {
+    Calls.Pending asked = calls.leader(shard, new AskShard(0));
+    return asked.isAnswered() && asked.answer().join() instanceof ShardIs answer
+        ? Optional.of(answer)
+        : Optional.empty();
   }
 
   private static boolean isCatchingUp(ReplicaStatus status) {

@@ -58,6 +58,11 @@ final class HistoryTables {
     return tables.values().stream().anyMatch(table -> !table.lostUntil.isEmpty());
   }
 
+  /** Hears that a backup takes the place of all that this shard has lost. */
+  void forgetLosses() {
+    tables.values().forEach(table -> table.lostUntil = RangeFloors.NONE);
+  }
+
   /** Returns the settings that members have made. */
   List<HistorySetting> settings() {
     return tables.values().stream()

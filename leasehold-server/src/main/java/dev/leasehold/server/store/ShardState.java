@@ -392,6 +392,9 @@ final class ShardState {
       // The check carries the time. A horizon past that would drop every receipt that is loaded.
       return summary.horizonMillis < load.horizonMillis() ? Outcome.ACCEPTED : Outcome.REFUSED;
     }
+    if (summary.backup == 0) {
+      summary.history.forgetLosses();
+    }
     heads.bypassed();
     summary.backup = load.backup();
     summary.loading = !last;

@@ -126,6 +126,20 @@ class ResumedShardTest {
   }
 
   @Test
+  void aBackupThatIsLoadedAfterTheLossBringsItsWholeHistory() throws IOException {
+    history.set(HistoryCluster.setting(1, 1, KEPT.keepMillis())).join();
+    history.set(KEPT).join();
+    cluster.backups("old").write(folder.resolve("backup"));
+
+    try (TestShards restored = new TestShards(1)) {
+      restored.shards.get(0).trustDisk(7);
+      restored.call(0, new Resume(7, FLOOR, LOSS_MILLIS, List.of(KEPT))).join();
+      restored.backups("new").restore(folder.resolve("backup"));
+      assertThat(new HistoryCluster(restored).page(repaired).horizonMillis()).isZero();
+    }
+  }
+
+  @Test
   void aReaderIsToldOfAGapThoughAsManyPeriodsWereDroppedBeforeTheLoss() {
     HistorySetting brief = new HistorySetting(ShardFeedTest.EVENTS, 1, 1, 1000, START_MILLIS);
     history.set(brief).join();
