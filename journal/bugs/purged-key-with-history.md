@@ -5,8 +5,9 @@
 **Cause.** A row without a value is purged with its receipts, while history, feeds and timers stay. `erase` went by the row alone. And a key with no row has the store's floor for its version, which rises whenever another key is purged.
 
 **Fix.** `erase` looks for records and timers, and has the outcome `past-erased`. Feeds cannot be searched by key, so it never claims that they held nothing.
-A restore accepts a higher version if the key has no value, no request has run since its row was made, and the history has no later record.
 
-**Cost.** Two more reads for `erase` of such a key. An owner of 0.9.1 still refuses that restore.
+**`F98` is open.** Letting a purged key pass for any lower version [brought erased data back](stale-restore-of-purged-key.md), and was taken out. The refusal changes nothing, and a new look at the key gets past it.
 
-**Test.** Two of `PurgedKeyTest`'s three failed without the fix. The third guards the later record.
+**Cost.** Two more reads for `erase` of such a key.
+
+**Test.** `PurgedKeyTest.eraseSaysThatItErasedTheHistory` failed without the fix. `thePurgeOfAnotherKeyIsNoWriteOfThisOne` shows `F98`, and is expected to fail.

@@ -322,9 +322,7 @@ public final class KeyState extends Timer {
 
   /** Whether the store has this version of the key, and no write has run since. */
   public boolean isAt(long version) {
-    // A key whose row was purged has its store's floor for a version, which other purges raise.
-    boolean purged = draft().value.bytes() == null && draft().ledger.isBlank();
-    return newest() == null && (purged ? entry.version >= version : entry.version == version);
+    return newest() == null && entry.version == version;
   }
 
   /**

@@ -116,11 +116,6 @@ public final class Ledger {
     return new Row(row.version(), row.newestRequestMillis(), ledger.encode(value), row.value());
   }
 
-  /** Whether no request has run on the key since its row was made. */
-  public boolean isBlank() {
-    return newestMillis == 0;
-  }
-
   /** Returns a receipt that is in the row. None of a caller's id ever is. */
   @Nullable Receipt inRow(RequestId id) {
     return inRow.get(id);

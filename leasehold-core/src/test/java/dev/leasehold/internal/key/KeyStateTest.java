@@ -143,6 +143,16 @@ class KeyStateTest {
   }
 
   @Test
+  void aPurgedKeyIsAtNoLowerVersion() {
+    KeyState state = after("grant");
+    keys.load(state, new Row(9, 0, Ledger.blank(0), null));
+    state.loaded();
+
+    assertThat(state.isAt(9)).isTrue();
+    assertThat(state.isAt(2)).isFalse();
+  }
+
+  @Test
   void aMemberThatStandsInShowsNothingThatItCommits() {
     KeyState state = after("standIn load open send");
     state.entry.showBriefly(context.env.clock());

@@ -102,14 +102,12 @@ public final class RestoreKeyCommand extends PastCommand {
   @Override
   Report read(Past past) throws IOException {
     long seen = past.newest().version();
-    List<History.Entry<byte[]>> newest = past.newest().entries();
-    // The version of a key with no value can rise without a write, so the restore judges that.
-    boolean absent = !newest.isEmpty() && newest.get(0).after().bytes() == null;
-    if (version != null && (absent ? version > seen : version != seen)) {
+    if (version != null && version != seen) {
       throw new IOException(
           "Nothing was changed: the key is at version " + seen + ", not " + version);
     }
     History.State<byte[]> target = target(past);
+    List<History.Entry<byte[]>> newest = past.newest().entries();
     List<String> changes =
         newest.isEmpty() ? List.of() : PastWrite.changes(newest.get(0).after(), target);
     String key = Names.of(past.key());
@@ -124,8 +122,7 @@ public final class RestoreKeyCommand extends PastCommand {
     show(key, changes, notUndone);
     if (!dryRun) {
       confirm(!notUndone.isEmpty());
-      if (!history.restoreOneSided(
-          past.key().name(), target, version != null ? version : seen, null)) {
+      if (!history.restoreOneSided(past.key().name(), target, seen, null)) {
         throw new IOException(
             "Nothing was changed: the key has been written since it was shown. Stop its writes, and run this again");
       }
