@@ -14,10 +14,18 @@ a record of 0.9.x must not pass for one that sent nothing, members of 0.9.1 must
 | **A mark for "left timers alone" in the undo** | Chosen. The operator hears the procedure and its record, but not the receiver |
 
 The mark is an empty piece at the start of the delta, which 0.9.1 reads and never writes. Safety rests on the mark alone: a procedure's record without it may have done anything.
-A record that holds its whole value becomes a delta that copies nothing, with a second empty piece to say so.
 
-**Costs.** One byte in a procedure's record, and about five in one that holds its whole value. A procedure that deletes a value has no room for the mark, so undoing it always takes the second answer.
-A member of 0.9.1 does not know the new whole records as such, so it reads further to rebuild an old value. Speed was not measured.
+A record that holds its whole value has no room for that piece:
+
+| Option | Verdict |
+|---|---|
+| A delta that copies nothing, with a second empty piece | Built, in 04cc0f3c, and taken out. The guess was that 0.9.1 would read a little further. It [read all newer records for each page](bugs/old-reader-rereads-history.md) |
+| Leave it unmarked | A restore over any 64 plain commands would be refused |
+| Put its mark into the next record | The newest record has none |
+| Mark it by its place, one after a multiple of 64 | A put and a command that take turns could both miss their places for ever |
+| **Mark it by its place, a multiple of 65 and not of 64** | Chosen. Deletions apart, 0.9.x writes a whole value only where 64 divides version plus index. Larger values have larger gaps, likewise one apart. The price is that records can never be renumbered |
+
+**Costs.** One byte in a procedure's record. A procedure that deletes a value has no room for the mark, so undoing it always takes the second answer.
 
 **Not done: cancelling the undone writes' timers.** A timer that replaced another cannot be put back, since no record holds the old one, and a sent command may have run. So the restore refuses, and changes no timer.
 Events are left out as well. They say what happened, and a consumer of changes hears of the restore.

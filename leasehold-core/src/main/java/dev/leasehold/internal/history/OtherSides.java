@@ -60,7 +60,8 @@ public final class OtherSides {
   private void add(HistoryRecord record) {
     record.partners().forEach(other -> partners.put(other.key(), record.id()));
     // No record of a release before 0.10.0 rules that out.
-    if (record.kind() == History.Kind.PROCEDURE && !Undo.leftTimersAlone(record.undo())) {
+    if (record.kind() == History.Kind.PROCEDURE
+        && !Undo.leftTimersAlone(record.id(), record.undo())) {
       timedProcedures.put(record.procedure(), record.id());
     }
   }

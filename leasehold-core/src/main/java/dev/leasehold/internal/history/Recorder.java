@@ -26,14 +26,6 @@ import org.jspecify.annotations.Nullable;
  * their commits.
  */
 public final class Recorder {
-  /**
-   * Now and then a record holds its whole value, so that a reader need not come all the way from
-   * the present. Larger values do so less often, which keeps the cost near this much a record.
-   */
-  private static final int WHOLE_BYTES_PER_RECORD = 8;
-
-  private static final int LEAST_WHOLE_GAP = 64;
-  private static final int MOST_WHOLE_GAP = 1024;
 
   private static final byte[] NO_CHANGE = {};
 
@@ -129,7 +121,8 @@ public final class Recorder {
     History.Id id = new History.Id(open.version, open.records.size());
     // Each key's record has the argument, and all must fit into one message.
     boolean fits = cause.argument().size() * (partners.size() + 1L) <= Limits.MAX_VALUE_BYTES;
-    boolean whole = holdsWholeValue(id, before.size());
+    boolean withoutTimers = !usedTimers && cause.kind() == History.Kind.PROCEDURE;
+    boolean whole = WholeValues.isDue(id, before.size(), withoutTimers);
     HistoryRecord record =
         new HistoryRecord(
             id,
@@ -141,7 +134,7 @@ public final class Recorder {
             fits ? ArgumentStatus.KEPT : ArgumentStatus.TOO_LARGE,
             fits ? cause.argument().bytes() : null,
             partners,
-            !usedTimers && cause.kind() == History.Kind.PROCEDURE
+            withoutTimers
                 ? Undo.withoutTimers(before.bytes(), after.bytes(), whole)
                 : Undo.of(before.bytes(), after.bytes(), whole));
     open.add(record);
@@ -152,12 +145,6 @@ public final class Recorder {
   public void emit(OpenRecords open, RequestId request, String topic, byte[] event) {
     open.events = open.events != null ? open.events : new OpenEvents(open.key);
     open.events.add(topic, context.env.clock().historyMillis(), request, event);
-  }
-
-  private static boolean holdsWholeValue(History.Id id, int valueBytes) {
-    int gap = Integer.highestOneBit(valueBytes / WHOLE_BYTES_PER_RECORD);
-    return (id.version() + id.index()) % Math.max(LEAST_WHOLE_GAP, Math.min(MOST_WHOLE_GAP, gap))
-        == 0;
   }
 
   /**

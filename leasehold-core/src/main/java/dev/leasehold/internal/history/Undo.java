@@ -1,5 +1,6 @@
 package dev.leasehold.internal.history;
 
+import dev.leasehold.History;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Form}, four bytes that check the value after, and what the form says.
  *
  * <p>A procedure's record also says here that it {@linkplain #leftTimersAlone left timers alone}:
- * what the form says then starts with a zero byte. A second one marks a delta that copies nothing.
- * To a reader of 0.9 these are empty pieces. The whole form has no room for them.
+ * what the form says then starts with a zero byte, which is an empty piece to a reader of 0.9. The
+ * whole form has no room for it, and says so by its record's place: see {@link WholeValues}.
  */
 public final class Undo {
   /** The ordinals are stored. Another encoding would be a further form. */
@@ -29,7 +30,6 @@ public final class Undo {
   private static final List<Form> FORMS = List.of(Form.values());
 
   private static final int HEAD_BYTES = 1 + Integer.BYTES;
-  private static final byte[] NOTHING = {};
 
   private Undo() {}
 
@@ -48,13 +48,13 @@ public final class Undo {
 
   /** As {@link #of}, for a write that {@link #leftTimersAlone}. A deletion cannot say so. */
   static byte[] withoutTimers(byte @Nullable [] before, byte @Nullable [] after, boolean whole) {
-    if (before != null && after == null) {
-      return of(before, null, whole);
+    if (before != null && (whole || after == null)) {
+      return of(before, after, true);
     }
     Buffer out =
         start(new Buffer(64), before == null ? Form.ABSENT : Form.DELTA, after).writeByte(0);
     if (before != null && after != null) {
-      Delta.write(whole ? out.writeByte(0) : out, whole ? NOTHING : after, before);
+      Delta.write(out, after, before);
     }
     return out.toArray();
   }
@@ -62,16 +62,16 @@ public final class Undo {
   /**
    * Whether its write is known to have sent nothing, and to have set, cancelled and run no timer.
    */
-  static boolean leftTimersAlone(byte[] undo) {
-    return formOf(undo) != Form.WHOLE && isZero(undo, HEAD_BYTES);
+  static boolean leftTimersAlone(History.Id id, byte[] undo) {
+    if (formOf(undo) == Form.WHOLE) {
+      // A deletion holds the whole value wherever it is.
+      return !left(undo, null) && WholeValues.rulesOutTimers(id);
+    }
+    return undo.length > HEAD_BYTES && undo[HEAD_BYTES] == 0;
   }
 
   private static Form formOf(byte[] undo) {
     return Wire.getEnum(new Buffer(undo), FORMS);
-  }
-
-  private static boolean isZero(byte[] undo, int at) {
-    return at < undo.length && undo[at] == 0;
   }
 
   private static Buffer start(Buffer out, Form form, byte @Nullable [] after) {
@@ -80,7 +80,7 @@ public final class Undo {
 
   /** Whether it gives the value before without the value after. */
   public static boolean standsAlone(byte[] undo) {
-    return formOf(undo) != Form.DELTA || (leftTimersAlone(undo) && isZero(undo, HEAD_BYTES + 1));
+    return formOf(undo) != Form.DELTA;
   }
 
   /** Whether its write left this value. If not, a record between the two is missing. */
@@ -95,10 +95,10 @@ public final class Undo {
     in.skipBytes(Integer.BYTES);
     if (form != Form.DELTA) {
       return form == Form.ABSENT ? null : in.readBytes(in.readableBytes());
-    } else if (after == null && !standsAlone(undo)) {
+    } else if (after == null) {
       throw new MalformedException("a delta from no value");
     }
-    return Delta.read(in, after == null ? NOTHING : after);
+    return Delta.read(in, after);
   }
 
   /** That of no bytes is 0, so an absent key differs from an empty value. */

@@ -3,6 +3,7 @@ package dev.leasehold.internal.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.History;
 import dev.leasehold.Limits;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
@@ -89,14 +90,14 @@ class UndoTest {
     byte[] after = "123456789".getBytes(UTF_8);
     byte[] before = "ab23456789".getBytes(UTF_8);
     byte[] delta = HexFormat.of().parseHex("02e3069283" + "00" + "0461621101");
-    byte[] whole = HexFormat.of().parseHex("02e3069283" + "0000" + "1461623233343536373839");
+    byte[] whole = HexFormat.of().parseHex("01e3069283" + "61623233343536373839");
     byte[] absent = HexFormat.of().parseHex("00e3069283" + "00");
 
     assertThat(Undo.withoutTimers(before, after, false)).isEqualTo(delta);
     assertThat(Undo.withoutTimers(before, after, true)).isEqualTo(whole);
     assertThat(Undo.withoutTimers(null, after, false)).isEqualTo(absent);
     assertThat(List.of(delta, whole, absent))
-        .allMatch(Undo::leftTimersAlone)
+        .allMatch(undo -> Undo.leftTimersAlone(new History.Id(64, 1), undo))
         .map(Undo::standsAlone)
         .containsExactly(false, true, true);
     assertThat(Undo.apply(delta, after)).isEqualTo(before);
@@ -105,9 +106,28 @@ class UndoTest {
     assertThat(
             List.of(
                 Undo.of(before, after, false),
-                Undo.of(new byte[3], after, true),
+                Undo.of(new byte[3], null, false),
                 Undo.of(new byte[0], after, false),
                 Undo.of(null, after, false)))
-        .noneMatch(Undo::leftTimersAlone);
+        .noneMatch(undo -> Undo.leftTimersAlone(new History.Id(64, 1), undo));
+    assertThat(List.of(whole, Undo.of(new byte[3], after, true)))
+        .noneMatch(undo -> Undo.leftTimersAlone(new History.Id(63, 1), undo));
+  }
+
+  @Test
+  void aRecordTellsTheTruthOfTimersAtEveryPlaceAndSomeAreWhole() {
+    for (int size : new int[] {8, 1500, 9000}) {
+      byte[] value = new byte[size];
+      int wholeValues = 0;
+      for (int version = 1; version <= 64 * 65; version++) {
+        History.Id id = new History.Id(version, 0);
+        byte[] plain = Undo.withoutTimers(value, value, WholeValues.isDue(id, size, true));
+        byte[] timed = Undo.of(value, value, WholeValues.isDue(id, size, false));
+        assertThat(Undo.leftTimersAlone(id, plain)).isTrue();
+        assertThat(Undo.leftTimersAlone(id, timed)).isFalse();
+        wholeValues += Undo.standsAlone(plain) ? 1 : 0;
+      }
+      assertThat(wholeValues).isGreaterThanOrEqualTo(4);
+    }
   }
 }
