@@ -376,6 +376,33 @@ class HistoryTest extends ClusterTest {
   }
 
   @Test
+  void noRecordOfATimerPassesForAPlainCommandByItsPlace() {
+    history.keepFor(MONTH);
+    a.banks().put("ada", 10_000L);
+    var craft = paying("craft", bank -> bank.schedule("done", bank.now().plus(MONTH), ADD, 70L));
+    for (int i = 0; i < 70; i++) {
+      a.banks().apply("ada", craft, null);
+      assertThatThrownBy(() -> undoLastWrite("ada")).hasMessageContaining("'craft'");
+    }
+  }
+
+  @Test
+  void theRetryOfARestoreHasItsOutcomeOnceTheHistoryIsGone() {
+    history.keepFor(MONTH);
+    a.banks().put("ada", 100L);
+    a.banks().put("ada", 0L);
+    History.Listing<Long> shown = history.list("ada", null, 1);
+    History.State<Long> target = shown.entries().get(0).before();
+    RequestId id = RequestId.of("ticket-4", Instant.now());
+    assertThat(history.restore("ada", target, shown.version(), id)).isTrue();
+    long newest = history.list("ada", null, 1).version();
+    history.discard();
+
+    assertThat(history.restore("ada", target, shown.version(), id)).isTrue();
+    assertThat(history.restore("ada", target, newest, id)).isTrue();
+  }
+
+  @Test
   void thePastShowsAValueAsExpiredOnlyOnceItIsRemoved() {
     history.keepFor(MONTH);
     // With it goes the table's sweeper.

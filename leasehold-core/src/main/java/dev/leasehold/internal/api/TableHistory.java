@@ -2,6 +2,8 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.History;
 import dev.leasehold.RequestId;
+import dev.leasehold.RequestOutcome;
+import dev.leasehold.internal.call.OutcomeCall;
 import dev.leasehold.internal.history.KeyPast;
 import dev.leasehold.internal.history.OtherSides;
 import dev.leasehold.internal.value.Value;
@@ -109,13 +111,9 @@ public final class TableHistory<V> implements History<V> {
   private boolean restore(
       PastState<V> state, long version, @Nullable RequestId id, boolean oneSided) {
     HistoryQuery.Page newest = newestPage(state.key());
-    // A call that is out of date still goes to the owner, since it may be the retry of one that
-    // ran.
-    boolean outOfDate =
-        version < 0
-            || version > row(newest).version()
-            || hasRecordFrom(new Id(version + 1, 0), newest);
-    if (!outOfDate && !oneSided) {
+    // A call that must not run still goes to the owner, which gives a retry its first outcome.
+    boolean mayRun = version == row(newest).version() && !hasRun(state.key(), id);
+    if (mayRun && !oneSided) {
       List<String> staying = otherSides(state, newest).describe(Key::toString);
       if (!staying.isEmpty()) {
         throw new IllegalStateException(
@@ -126,12 +124,23 @@ public final class TableHistory<V> implements History<V> {
                     staying.size() > MOST_LISTED ? "; and more" : ""));
       }
     }
-    if (!outOfDate) {
+    if (mayRun) {
       new RepairCheck(gate, calls).require(state.stored(), Value.of(row(newest).value()), false);
     }
     return gate.await(
         calls.restore(
-            state.key(), state.stored(), state.name(), outOfDate ? NO_VERSION : version, id));
+            state.key(), state.stored(), state.name(), mayRun ? version : NO_VERSION, id));
+  }
+
+  private boolean hasRun(Key key, @Nullable RequestId id) {
+    return id != null
+        && gate.await(
+            new PreparedCall<RequestOutcome, Boolean>(
+                key.table(),
+                "outcomeOf",
+                (router, done) -> new OutcomeCall(router, id, List.of(key), done),
+                outcome ->
+                    outcome != RequestOutcome.NOT_SO_FAR && outcome != RequestOutcome.UNKNOWN));
   }
 
   /** Whether a key has any record. A table that keeps no history has none. */
