@@ -16,6 +16,7 @@ The owner's cache of receipts did the same with no look-up.
 | Another, and the id is behind the horizon or past the retention | None, and the id is too old |
 | Any other | The name's first outcome |
 
+The command [still shows a later namesake](early-guess-hides-receipt.md), under its own time.
 An owner whose cache has a later request under the name asks the store for its horizon first.
 
 The horizon alone would not do. While it lags, the store has both receipts, and gives the newer to an id whose time was rounded. Taking that for "not found" would run the old request twice.

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Fingerprints;
+import dev.leasehold.internal.protocol.IssueTimes;
 import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.receipt.Finding;
 import dev.leasehold.internal.receipt.Receipts;
@@ -92,6 +93,10 @@ public final class RequestCommand extends InspectCommand {
       return new Verdict(key, receipt.id(), outcome, meaning + why, null);
     }
 
+    Verdict adding(String remark) {
+      return new Verdict(key, request, outcome, meaning + " " + remark, result, code);
+    }
+
     @Override
     public void print(Terminal terminal) {
       List<List<?>> rows =
@@ -142,6 +147,13 @@ public final class RequestCommand extends InspectCommand {
           "applied",
           "It happened, once: this id comes from a record of its write. Its result is not kept.",
           null);
+    }
+    Receipt namesake = lookup.receipt();
+    // An operator who lacks the time gives an early one, and is shown the true one.
+    if (namesake != null && IssueTimes.succeeds(namesake.id(), id)) {
+      return Verdict.of(key, namesake)
+          .adding(
+              "That is the request of the time shown. Whether an earlier request had this name, and what became of it, is unknown.");
     }
     if (finding.mayBeForgotten()) {
       return new Verdict(

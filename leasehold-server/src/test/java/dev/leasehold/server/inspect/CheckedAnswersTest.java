@@ -19,6 +19,7 @@ import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -180,6 +181,20 @@ class CheckedAnswersTest {
 
     assertThat(outcome.status()).isOne();
     assertThat(outcome.err()).contains("output");
+  }
+
+  @Test
+  void aRequestIsFoundByItsNameFromATimeBeyondTheRetention() {
+    Instant now = Instant.now();
+    RequestId id = RequestId.of("order-19", now);
+    game.table("orders", Codecs.int64()).put("bo", 1L, id);
+    RequestId guess = RequestId.of("order-19", now.minus(Duration.ofDays(400)));
+
+    var verdict = cluster.json("request", "orders/bo", guess.toString());
+
+    assertThat(verdict.get("outcome").asText()).isEqualTo("applied");
+    assertThat(verdict.get("request").asText()).isEqualTo(id.toString());
+    assertThat(verdict.get("meaning").asText()).contains("earlier request", "unknown");
   }
 
   @Test
