@@ -1,6 +1,7 @@
 package dev.leasehold.internal.api;
 
 import dev.leasehold.Feed;
+import dev.leasehold.internal.feed.FeedCalls;
 import dev.leasehold.internal.feed.Worker;
 import dev.leasehold.internal.log.Logs;
 import java.time.Duration;
@@ -92,16 +93,17 @@ final class FeedSubscription implements Feed.Subscription {
     }
   }
 
-  /** Workers save one after another, so the timeout begins anew whenever another came first. */
+  /** Workers save one after another, so the wait begins anew whenever another came first. */
   void awaitSave() {
     if (handler.isCurrentThread()) {
       return;
     }
     // What the worker does shows here only at its next tick.
     long slackNanos = 2 * Worker.TICK_NANOS;
+    long saveNanos = Math.max(timeoutNanos, FeedCalls.PATIENCE_NANOS);
     long leftNanos;
     do {
-      leftNanos = leftOf(Math.max(timeoutNanos, racedAfterNanos) + timeoutNanos + slackNanos);
+      leftNanos = leftOf(Math.max(timeoutNanos, racedAfterNanos) + saveNanos + slackNanos);
     } while (leftNanos > 0 && !endsWithin(leftNanos));
   }
 

@@ -87,10 +87,11 @@ final class Replicas {
   private boolean isBound() {
     List<Address> newest = book.binding(id);
     if (!Objects.equals(newest, entry)) {
-      entry = newest;
       kept = newest == null ? given : withAliases(newest);
       addresses.clear();
       addresses.addAll(kept);
+      // This comes last, so that the next call begins again if a full heap has cut this one short.
+      entry = newest;
     }
     return newest != null;
   }

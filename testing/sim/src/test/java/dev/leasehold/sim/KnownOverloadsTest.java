@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs under load. Each test first shows that all is well without its trigger. */
@@ -43,7 +44,9 @@ class KnownOverloadsTest {
   void aMarketThatIsOfferedTooMuch() {
     assertThat(marketDone(300)).isEqualTo(3000);
 
-    expectedToFail("it completes no fewer", marketDone(2000) >= 3000);
+    expectedToFail(
+        "it completes no fewer",
+        IntStream.of(2000, 4000, 8000).allMatch(rate -> marketDone(rate) >= 3000));
   }
 
   private static int marketDone(int rate) {
