@@ -42,6 +42,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [How a shard keeps history](history-in-the-shard.md)
 - [History on PostgreSQL](history-on-postgres.md)
 - [Each key's history: the members' half](key-history.md)
+- [What a record says of sends and timers](restore-and-other-sides.md)
 
 ## Values
 
@@ -53,6 +54,8 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [No guess about copies, and a hold on new fields](held-fields.md)
 - [Values that read back, in every build](json-codec.md)
 - [Code on large values](large-values.md)
+- [Arguments, results and events carry their own legend](legends.md)
+- [Objects that decoding has not made](shared-objects.md)
 - [Reading back with the same behaviour](read-back.md)
 - [A codec that stores state](stored-state.md)
 - [The cluster keeps each table's fields](table-entries.md)
@@ -75,6 +78,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 ## Replication and recovery
 
 - [Only an order begins a group](beginning.md)
+- [What servers get back after a repair](facts-after-repairs.md)
 - [Naming groups, and following `replace`](following-replace.md)
 - [Which coordinator is the cluster's](generations.md)
 - [Growing a group to six while it serves](growing.md)
@@ -179,3 +183,6 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [Trying to break the five rules of identity](identity-test-0.9.1.md)
 - [Is 0.9.1 slower than 0.9.0?](figures-0.9.1.md)
 - [The last check of 0.9.1](final-check-0.9.1.md)
+- [Verdicts on the suspects of 0.9.1](verdicts.md)
+- [What the tests of 0.10.0 found](testers-0.10.0.md)
+- [What 0.10.0's fixes cost](figures-0.10.0.md)
