@@ -17,6 +17,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [How a shard keeps feeds and timers](feeds-and-timers-in-the-shard.md)
 - [The first touch of a key](first-touch.md)
 - [Refusing every change that is not known to be safe](forms.md)
+- [Five changes of meaning that have a plain fact (not released)](plain-facts.md)
 - [Six stops in a deploy, and the codec's goals checked again](values-0.9.1.md)
 - [Forward or move](forward-or-move.md)
 - [What was built after 0.9.0's candidate, and held back](held-back.md)
