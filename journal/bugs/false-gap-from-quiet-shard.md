@@ -14,7 +14,7 @@ the quiet range's cursor lay before all that the other had dropped, and a consum
 A backup has no arrivals, so after a restore their absence proves nothing. The mark is therefore the fence's random number, and counts only under that fence.
 It takes the place of a count of drops that is 0, and is negative. 0.9.0 only compares that count for equality, and a shard whose count is 0 has dropped nothing, so it answers as before.
 
-Where the fact is lacking, the alarm is raised as before: on a shard where no key was ever used, for a cursor from before a rebuilt coordinator,
+The mark was lacking, [until the store kept the fact](false-gap-from-unused-shard.md), on a shard where no key was ever used, for a cursor from before a rebuilt coordinator,
 and once 1,024 ever newer members have filed in the range since the cursor.
 
 A shard that had filed changes, which were then discarded, had stopped ageing too. It now goes on.

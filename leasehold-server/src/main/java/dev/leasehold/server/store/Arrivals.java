@@ -6,6 +6,7 @@ import dev.leasehold.internal.wire.Wire;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /**
  * The serials at which ever newer members first filed an entry of each range of keys. A shard loses
@@ -13,10 +14,16 @@ import java.util.TreeMap;
  * than a cursor has filed before that cursor, the range has gone back, and this says to where,
  * whatever the clocks did.
  *
+ * <p>A range may also know its beginning, below which it has never had an entry. A shard with no
+ * feed has no reason to raise its serials, so its cursors lie before all that others have dropped.
+ *
  * <p>Serials of two shards cannot be compared, so a range that moves keeps its own arrivals.
  */
 final class Arrivals {
   private static final int MOST_KEPT_OF_RANGE = 1024;
+
+  /** Stands in a member's place. No cursor is older, so releases before 0.11.0 pass over it. */
+  private static final long BEGINNING = 0;
 
   /** By each range's first position, and then by member. A range lasts up to the next. */
   private final NavigableMap<Long, NavigableMap<Long, Long>> ranges = new TreeMap<>();
@@ -30,9 +37,41 @@ final class Arrivals {
     if (member > newestIn(firstSerials)) {
       firstSerials.put(member, serial);
       if (firstSerials.size() > MOST_KEPT_OF_RANGE) {
-        firstSerials.pollFirstEntry();
+        firstSerials.remove(firstSerials.higherKey(BEGINNING));
       }
     }
+  }
+
+  boolean hasNoneAt(long position) {
+    return newestIn(at(position)) == BEGINNING;
+  }
+
+  /** Notes that no range has had an entry below this serial. */
+  void beginAt(long serial) {
+    ranges.values().forEach(firstSerials -> firstSerials.put(BEGINNING, serial));
+  }
+
+  /** Returns a serial below which no key at these positions has had an entry. */
+  long beginningOf(long from, long to) {
+    long first = Long.MAX_VALUE;
+    for (long position = from; position < to; position = endAt(position)) {
+      first = Math.min(first, at(position).getOrDefault(BEGINNING, 0L));
+    }
+    return first;
+  }
+
+  /** Returns only the beginnings of all shards. Unlike members' ids, they hold in a new cluster. */
+  static Arrivals beginnings(RangeMap map, IntFunction<Arrivals> ofShard) {
+    Arrivals all = new Arrivals();
+    for (long position = 0; position < RangeMap.SPACE; ) {
+      Arrivals holder = ofShard.apply(map.groupAt(position));
+      NavigableMap<Long, Long> beginning = holder.at(position).headMap(BEGINNING, true);
+      if (!beginning.equals(all.at(position))) {
+        all.ranges.put(position, new TreeMap<>(beginning));
+      }
+      position = Math.min(holder.endAt(position), map.endAt(position));
+    }
+    return all;
   }
 
   private NavigableMap<Long, Long> at(long position) {
@@ -92,6 +131,10 @@ final class Arrivals {
           Math.min(holder.endAt(position), Math.min(before.endAt(position), after.endAt(position)));
     }
     return joined;
+  }
+
+  boolean isEmpty() {
+    return !isSplit() && at(0).isEmpty();
   }
 
   boolean isSplit() {

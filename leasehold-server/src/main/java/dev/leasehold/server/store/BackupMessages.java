@@ -75,7 +75,7 @@ final class BackupMessages {
   @Tag(198)
   record LoadHistory(@Fixed long backup, HistoryTables tables) implements Message {
     Level neededLevel() {
-      return tables.hasLosses() ? Level.V0_10 : Level.V0_9;
+      return tables.hasLosses() || tables.arrivals().isSplit() ? Level.V0_10 : Level.V0_9;
     }
 
     @Override

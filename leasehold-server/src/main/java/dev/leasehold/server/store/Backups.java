@@ -81,6 +81,9 @@ public final class Backups {
           copy(cut, shard, Records.HISTORY, file);
         }
       }
+      cut.map().owners().forEach(shard -> cut.summary(shard).history.joining(floors.history));
+      floors.history.setArrivals(
+          Arrivals.beginnings(cut.map(), shard -> cut.summary(shard).history.arrivals()));
       file.end(floors);
       return rows;
     }

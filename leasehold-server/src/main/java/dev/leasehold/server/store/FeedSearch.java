@@ -99,10 +99,14 @@ final class FeedSearch {
       start = furthestFor(cursor, tables);
       missed = true;
     } else {
-      // A marked cursor's own serial may lie before all that other shards have dropped.
+      // A move that a release before 0.11.0 applied has left no beginning, but only the mark.
       boolean precedesArrivals =
           cursor.drops == quietMark(summary) && tables.arrivals().areAllKept(query.from(), to);
-      start = precedesArrivals ? furthestFor(cursor, tables) : cursor.next;
+      Place least =
+          precedesArrivals
+              ? furthestFor(cursor, tables)
+              : new Place(tables.arrivals().beginningOf(query.from(), to), 0);
+      start = least.compareTo(cursor.next) > 0 ? least : cursor.next;
       missed = cursor.drops != drops && feed.hasDroppedFrom(part, start.serial());
     }
     this.periods = feed.periodsFrom(part, start.serial());

@@ -152,8 +152,25 @@ final class HistoryTables {
    */
   long nextSerial(long position, long member, long timeMillis) {
     lastSerial = Math.max(lastSerial + 1, firstSerialAt(timeMillis));
+    if (arrivals.hasNoneAt(position)) {
+      beginIfQuiet(lastSerial);
+    }
     arrivals.filed(position, member, lastSerial);
     return lastSerial;
+  }
+
+  /** If no feed has had an entry here in its present era, notes the least serial of the first. */
+  private void beginIfQuiet(long serial) {
+    if (tables.values().stream().noneMatch(TableHistory::hasHadEntries)) {
+      arrivals.beginAt(serial);
+    }
+  }
+
+  /** Hears that this shard's keys are about to share their serials with the other's. */
+  void joining(HistoryTables other) {
+    if (other.lastSerial > lastSerial) {
+      beginIfQuiet(other.lastSerial + 1);
+    }
   }
 
   private static long firstSerialAt(long timeMillis) {
@@ -168,7 +185,7 @@ final class HistoryTables {
   }
 
   static void put(Buffer out, HistoryTables history) {
-    boolean hasArrivals = history.arrivals.newestMember() != 0 || history.arrivals.isSplit();
+    boolean hasArrivals = !history.arrivals.isEmpty();
     boolean hasLosses = history.hasLosses();
     out.writeLong(history.lastSerial);
     out.writeByte(

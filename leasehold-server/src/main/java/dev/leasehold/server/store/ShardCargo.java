@@ -65,6 +65,8 @@ final class ShardCargo implements Cargo {
       // A new shard's first leader had nothing to check its clock against.
       state.summary.timeMillis = 0;
     }
+    source.history.joining(state.summary.history);
+    state.summary.history.joining(source.history);
     raise(state.summary, source);
     Arrivals own = state.summary.history.arrivals();
     state.summary.history.setArrivals(

@@ -415,6 +415,8 @@ final class ShardState {
     }
     if (summary.loading) {
       summary.history.merge(load.tables());
+      summary.history.setArrivals(
+          Arrivals.beginnings(holdings.map(), shard -> load.tables().arrivals()));
     }
     return Outcome.ACCEPTED;
   }

@@ -82,9 +82,16 @@ final class TableHistory {
 
   /** Whether it has ever been given a setting, or an event. */
   boolean hasBeenUsed() {
-    return setting.revision() > 0
-        || !dropped.isEmpty()
-        || !periods.values().stream().allMatch(Period::isEmpty);
+    return setting.revision() > 0 || hasFiled();
+  }
+
+  /** Whether it is a feed that holds an entry of this era, or has dropped one. */
+  boolean hasHadEntries() {
+    return Feeds.isFeed(setting.table()) && hasFiled();
+  }
+
+  private boolean hasFiled() {
+    return !dropped.isEmpty() || !periods.values().stream().allMatch(Period::isEmpty);
   }
 
   private boolean follow(HistorySetting other) {

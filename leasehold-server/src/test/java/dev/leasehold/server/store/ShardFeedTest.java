@@ -52,14 +52,17 @@ class ShardFeedTest extends ThreeShards {
 
   /** Returns a claimed key of this shard, in the part of a feed that shards 0 and 1 share. */
   private Key inSharedPart(int shard) {
-    Key key =
-        IntStream.range(0, 10_000)
-            .mapToObj(i -> new Key("table", "k" + i))
-            .filter(k -> k.slot(3) == shard && k.slot(Feeds.PARTS) == Feeds.PARTS / 3)
-            .findFirst()
-            .orElseThrow();
+    Key key = unusedInSharedPart(shard);
     cluster.claim(key, 1).join();
     return key;
+  }
+
+  private static Key unusedInSharedPart(int shard) {
+    return IntStream.range(0, 10_000)
+        .mapToObj(i -> new Key("table", "k" + i))
+        .filter(k -> k.slot(3) == shard && k.slot(Feeds.PARTS) == Feeds.PARTS / 3)
+        .findFirst()
+        .orElseThrow();
   }
 
   private void moveAll(int from, int to) {
@@ -283,6 +286,54 @@ class ShardFeedTest extends ThreeShards {
     }
     assertThat(current.drain(cluster).wordsOf(quiet)).containsExactly("first");
     assertThat(current.misses).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aQuietShardsCursorFromBeforeARebuildCausesNoAlarmInAMove(int busy) {
+    fence(cluster, 77);
+    publishAndDrop(busy, inSharedPart(busy));
+    Reader current = new Reader(unusedInSharedPart(1 - busy)).drain(cluster);
+    for (int shard = 0; shard < 3; shard++) {
+      cluster.call(shard, new Fence(2, 78)).join();
+    }
+    moveAll(0, 1);
+    assertThat(current.drain(cluster).misses).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aQuietShardsCursorCausesNoAlarmAfterOverAThousandMembers(boolean movesFirst) {
+    fence(cluster, 77);
+    Key quiet = inSharedPart(0);
+    publishAndDrop(1, inSharedPart(1));
+    Reader current = new Reader(quiet).drain(cluster);
+    if (movesFirst) {
+      moveAll(0, 1);
+    }
+    for (int version = 1; version <= 1100; version++) {
+      Commit next = publishing(cluster.env().clock().wallMillis(), version, "w", false, quiet);
+      cluster.commit(new Commit(version, next.sequence(), 0, next.writes())).join();
+    }
+    if (!movesFirst) {
+      moveAll(0, 1);
+    }
+    assertThat(current.drain(cluster).wordsOf(quiet)).hasSize(1100);
+    assertThat(current.misses).isZero();
+  }
+
+  @Test
+  void aQuietShardsCursorCausesNoAlarmAfterARestore(@TempDir Path folder) throws IOException {
+    Key quiet = inSharedPart(0);
+    publishAndDrop(1, inSharedPart(1));
+    Reader current = new Reader(quiet).drain(cluster);
+    cluster.backups("old").write(folder.resolve("backup"));
+    try (TestShards restored = new TestShards(2)) {
+      restored.backups("new").restore(folder.resolve("backup"));
+      publish(restored, restored.claim(quiet, 1).join().row().version() + 1, "first", quiet);
+      assertThat(current.drain(restored).wordsOf(quiet)).containsExactly("first");
+      assertThat(current.misses).isZero();
+    }
   }
 
   @Test
