@@ -8,6 +8,6 @@
 
 Passing over whatever cannot be compared would bring back the stale swap that deleted data. To find out whether a field is stored, one could change it and encode again, but the object that holds it may be shared by the whole program.
 
-**Left.** With a codec of the application's, or with object ids, nothing can be sorted, so such a cache can still make a swap of a value built with `Map.of` return false. What `get` returned matches.
+With a codec of the application's, or with object ids, nothing can be sorted. [That case](cache-fails-swap-with-own-codec.md) was mended later.
 
 **Test.** `ExcusedStateTest.aHelperThatJacksonCannotDescribeNeitherFailsASwapNorHidesAChange` and `aCacheOfAnOrderThatIsPassedOverIsPassedOverToo`, which both failed before.

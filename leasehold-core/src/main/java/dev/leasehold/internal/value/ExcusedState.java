@@ -91,9 +91,26 @@ final class ExcusedState<V> {
       List<V> more = Stream.generate(anew).limit(DECODINGS_AGAINST_CHANCE).toList();
       difference = new Noise(first, more, this::allIn, inOrder).differenceOf(compared);
     }
-    return difference == null && isEncodedOtherwise(compared, first, second)
-        ? " differs in what is stored of it"
+    if (difference == null) {
+      return isEncodedOtherwise(compared, first, second)
+          ? " differs in what is stored of it"
+          : null;
+    }
+    return !inOrder && ours != null && differsOnlyInCaches(ours, compared, first)
+        ? null
         : difference;
+  }
+
+  /**
+   * Where the bytes cannot be sorted, a cache may follow an order that does not count. It is known
+   * for a cache if the value encodes as before with the other's in its place.
+   */
+  private boolean differsOnlyInCaches(byte[] bytes, V decoded, V other) {
+    V trial = decode(bytes);
+    byte[] before = encode(trial, false);
+    return new Transplant(this::keptOrAll).giveExcused(trial, decoded, other)
+        && Comparison.differenceInAnyOrder(trial, other, this::allIn) == null
+        && Arrays.equals(before, encode(trial, false));
   }
 
   /**

@@ -167,6 +167,32 @@ class ExcusedStateTest {
     assertThat(Sameness.matches(codec, stored, expected, true)).isFalse();
   }
 
+  @Test
+  void soItIsWhereTheBytesCannotBeSortedUnlessTheCodecStoresThatOrder() {
+    Codec<Shelf> plain = Codecs.json(Shelf.class);
+    for (boolean storesNames : List.of(false, true)) {
+      Codec<Shelf> own =
+          new Codec<>() {
+            @Override
+            public byte[] encode(Shelf shelf) {
+              Shelf stored = new Shelf();
+              stored.stock = new LinkedHashMap<>();
+              (storesNames ? shelf.names : shelf.stock.keySet())
+                  .forEach(name -> stored.stock.put(name, shelf.stock.get(name)));
+              return plain.encode(stored);
+            }
+
+            @Override
+            public Shelf decode(byte[] bytes) {
+              return plain.decode(bytes);
+            }
+          };
+      Value stored = json("{'stock':{'b':1,'a':2}}");
+      assertThat(Sameness.matches(own, stored, json("{'stock':{'a':2,'b':1}}"), false))
+          .isEqualTo(!storesNames);
+    }
+  }
+
   static final class Charm {
     public String name;
     public int uses;
