@@ -118,7 +118,9 @@ final class Settling {
     boolean unordered =
         property.backing.stream().anyMatch(f -> LeafCheck.holdsUnordered(Structure.read(f, made)));
     if ((snapshot instanceof String before && held instanceof String after)
-        ? Spellings.sameText(before, after) || (unordered && Spellings.sameLetters(before, after))
+        ? Spellings.sameText(before, after)
+            || (formatsNumbers(property) && Spellings.sameInAnotherLocale(before, after))
+            || (unordered && Spellings.sameLetters(before, after))
         : unordered && change == Change.REORDERED) {
       return Change.NONE;
     }
@@ -126,6 +128,13 @@ final class Settling {
     return in.snapshots().compare(held, property.valueIn(made)) == Change.OTHER
         ? Change.NONE
         : change;
+  }
+
+  /** In a text that the object keeps as such, each mark counts. */
+  private static boolean formatsNumbers(Property property) {
+    return !property.backing.isEmpty()
+        && property.backing.stream()
+            .allMatch(field -> Number.class.isAssignableFrom(ScalarShape.boxed(field.getType())));
   }
 
   private boolean putBack(Object made, Property property) throws IOException {

@@ -29,6 +29,10 @@ final class Spellings {
 
   private static final Pattern WITH_EXPONENT = Pattern.compile("-?\\d\\.\\d{1,20}E-?\\d{1,3}");
 
+  /** What the JDK's locales put before a fraction, or between groups of digits. */
+  private static final Pattern NUMBER_MARK =
+      Pattern.compile("(?<=\\p{Nd})[.,\\x{a0}\\x{202f}\\x{2019}\\x{66b}\\x{66c}](?=\\p{Nd})");
+
   private Spellings() {}
 
   static boolean same(Node stored, Node seen) {
@@ -102,6 +106,24 @@ final class Spellings {
     } catch (DateTimeParseException noTime) {
       return false;
     }
+  }
+
+  /**
+   * Whether two texts differ only as {@code String.format} does between default locales: in the
+   * script of their digits, and in the marks between them.
+   */
+  static boolean sameInAnotherLocale(String stored, String seen) {
+    return withoutLocale(stored).equals(withoutLocale(seen));
+  }
+
+  private static String withoutLocale(String text) {
+    StringBuilder plain = new StringBuilder(NUMBER_MARK.matcher(text).replaceAll("."));
+    for (int i = 0; i < plain.length(); i++) {
+      if (Character.isDigit(plain.charAt(i))) {
+        plain.setCharAt(i, Character.forDigit(Character.digit(plain.charAt(i), 10), 10));
+      }
+    }
+    return plain.toString();
   }
 
   /** Whether two texts could be the elements of one set, joined in two orders. */
