@@ -80,6 +80,11 @@ final class MessageCodec<M extends Message> implements Schema<M> {
   }
 
   @Override
+  public Map<String, String> encodings() {
+    return FieldEncodings.of(prototype.getDescriptorForType());
+  }
+
+  @Override
   public List<Setting> settings(byte[] bytes, Collection<String> fields) {
     // A message's name is not stored. One that this build lacks may be that of any of its messages.
     Set<String> inAny = new HashSet<>();

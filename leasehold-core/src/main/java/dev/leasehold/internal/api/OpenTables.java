@@ -3,9 +3,14 @@ package dev.leasehold.internal.api;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
+import dev.leasehold.LeaseholdException;
+import dev.leasehold.Table;
+import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.OwnedTable;
+import dev.leasehold.internal.log.Logs;
+import dev.leasehold.internal.schema.Encodings;
 import dev.leasehold.internal.schema.OpenSchemas;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.schema.TableSchema;
@@ -14,9 +19,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
 
 /** Opens a member's tables, and checks each JSON codec against its table's entry first. */
 final class OpenTables {
+  private static final Logger LOG = Logs.of(OpenTables.class);
+
   private record Opening(String table, Codec<?> codec) {}
 
   private final OwnedKeys owned;
@@ -32,6 +40,9 @@ final class OpenTables {
    */
   OwnedTable open(Gate gate, String name, Codec<?> codec) {
     OwnedTable table = owned.table(name);
+    if (table.codec() == null && codec instanceof Schema<?> schema && mayWait(gate)) {
+      addEncodings(gate, name, schema.encodings());
+    }
     if (table.codec() != null || !(codec instanceof JsonCodec<?> json)) {
       return owned.open(name, codec);
     }
@@ -53,6 +64,32 @@ final class OpenTables {
     }
     table.open(check.schema);
     return table;
+  }
+
+  /** A table of messages needs nothing from its entry, so it opens unchecked while that is away. */
+  private void addEncodings(Gate gate, String table, Map<String, String> encodings) {
+    if (encodings.isEmpty()) {
+      return;
+    }
+    Table<byte[]> entries = new BlockingTable<>(gate, entries(gate, owned));
+    String key = Encodings.keyOf(table);
+    try {
+      boolean isAdded;
+      do {
+        byte[] stored = entries.get(key);
+        SchemaEntry entry = SchemaEntry.of(stored);
+        SchemaEntry grown = Encodings.addedTo(entry, table, encodings);
+        isAdded = grown.equals(entry) || entries.compareAndSet(key, stored, grown.toBytes());
+      } while (!isAdded);
+    } catch (CodecException e) {
+      throw new CodecException(
+          "This build cannot use the table '" + table + "'. " + e.getMessage(), null);
+    } catch (LeaseholdException e) {
+      LOG.warn(
+          "The types of the fields in the table '{}' have not been compared with those of earlier builds",
+          table,
+          e);
+    }
   }
 
   /** Whether this thread may wait for an entry. */

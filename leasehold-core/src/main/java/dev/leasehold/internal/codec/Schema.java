@@ -33,6 +33,11 @@ public interface Schema<V> extends Codec<V> {
     return DeclaredTypes.fieldsOfClasses(this);
   }
 
+  /** Returns how each field is encoded, by its path, unless the bytes show that themselves. */
+  default Map<String, String> encodings() {
+    return Map.of();
+  }
+
   /**
    * Returns what a value has set in some fields, once for each object. A codec that cannot look for
    * them returns all of the value.

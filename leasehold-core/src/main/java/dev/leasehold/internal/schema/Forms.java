@@ -35,6 +35,9 @@ public final class Forms {
   /** The one fact of a field that is stored as the library's own mapper stores its type. */
   static final String PLAIN = IS + Form.PLAIN;
 
+  /** The detail of a field that holds no value class's bits. */
+  static final String UNPACKED = Form.PACKING + PLAIN;
+
   private static final int CHANGES_NAMED = 5;
 
   private final Set<String> changes = new TreeSet<>();
@@ -49,7 +52,11 @@ public final class Forms {
         lineOf(name, form.facts(), form.source().isEmpty() ? Set.of() : Set.of(form.source()));
     return form.details().isEmpty()
         ? List.of(main)
-        : List.of(main, lineOf(nameOfDetails(name), form.details(), Set.of()));
+        : List.of(main, lineOfDetails(name, form.details()));
+  }
+
+  static Line lineOfDetails(String name, Map<String, String> details) {
+    return lineOf(nameOfDetails(name), details, Set.of());
   }
 
   static String nameOfDetails(String name) {
@@ -163,15 +170,22 @@ public final class Forms {
    * @throws CodecException if there are differences, unless just these have been accepted
    */
   void requireAccepted(SchemaEntry entry) {
+    requireAccepted(entry, "name", "TABLE");
+  }
+
+  /** The same, with the word for what a field is stored under, and the entry's key. */
+  void requireAccepted(SchemaEntry entry, String label, String key) {
     String code = "%016x".formatted(Digest.ofText(String.join("\n", changedFacts)));
     if (!changes.isEmpty() && entry.find(SchemaEntry.TOP, Step.ACCEPTED, code) == null) {
       throw EntryMerge.refusal(
           "%s%s. So stored values may read in another sense. Undo that, or give the field a new"
-              + " name. If every stored value keeps its meaning, run: leasehold schema TABLE --accept %s",
+              + " %s. If every stored value keeps its meaning, run: leasehold schema %s --accept %s",
           changes.stream().limit(CHANGES_NAMED).collect(Collectors.joining(". ")),
           changes.size() > CHANGES_NAMED
               ? ". There are " + (changes.size() - CHANGES_NAMED) + " more changes"
               : "",
+          label,
+          key,
           code);
     }
   }

@@ -44,6 +44,16 @@ public record Legend(int type, List<Fact> facts) {
   /** These meanings are their own digests, and take two bits. */
   private static final List<String> COMMON = List.of("null", "0", "false", "true");
 
+  /**
+   * Says that a field with no fact on its packing has none. Release 0.10.0 named no packings. Only
+   * a type that holds a Kotlin class spends bytes on this.
+   */
+  static final Fact NAMES_PACKINGS = new Fact(0, subjectOf("packings"), meaningOf("true"));
+
+  boolean saysNothing() {
+    return facts.isEmpty() || facts.equals(List.of(NAMES_PACKINGS));
+  }
+
   static int typeOf(String name) {
     return digest(name, TYPE_BITS);
   }

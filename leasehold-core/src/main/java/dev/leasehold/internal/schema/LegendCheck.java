@@ -24,6 +24,7 @@ final class LegendCheck {
   private final byte[] json;
   private final Meanings own;
   private final boolean isSameType;
+  private final boolean namesPackings;
   private final Map<About, Set<Integer>> written = new HashMap<>();
 
   LegendCheck(PayloadType type, byte[] json, Legend legend) {
@@ -31,6 +32,7 @@ final class LegendCheck {
     this.json = json;
     own = new Meanings(type, json);
     isSameType = legend.type() == type.name;
+    namesPackings = legend.facts().contains(Legend.NAMES_PACKINGS);
     for (Legend.Fact fact : legend.facts()) {
       written
           .computeIfAbsent(new About(fact.offset(), fact.subject()), unused -> new HashSet<>())
@@ -85,9 +87,12 @@ final class LegendCheck {
       return Set.of();
     }
     Set<Integer> meant = writtenAt(meaning.offset(), meaning.subject());
-    return meant.isEmpty() && meaning.isWholeForm() && isSameType
-        ? Set.of(Legend.meaningOf(Forms.PLAIN))
-        : meant;
+    if (!meant.isEmpty() || !isSameType) {
+      return meant;
+    } else if (meaning.isWholeForm()) {
+      return Set.of(Legend.meaningOf(Forms.PLAIN));
+    }
+    return namesPackings && meaning.isPacking() ? Set.of(Legend.meaningOf(Forms.UNPACKED)) : meant;
   }
 
   /** Returns the fields that this build lacks and that the writer had unset, for each outline. */

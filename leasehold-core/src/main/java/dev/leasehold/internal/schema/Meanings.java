@@ -1,6 +1,7 @@
 package dev.leasehold.internal.schema;
 
 import com.fasterxml.jackson.core.JsonToken;
+import dev.leasehold.internal.codec.json.Form;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
@@ -44,7 +45,13 @@ final class Meanings {
     }
 
     boolean isPlainForm() {
-      return isWholeForm() && text.equals(Forms.PLAIN);
+      return isForm() && (text.equals(Forms.PLAIN) || text.equals(Forms.UNPACKED));
+    }
+
+    /** Whether it is the packing of a field that the payload is known to have. */
+    boolean isPacking() {
+      return subject.equals(FORM + Step.FIELD + Form.PACKING)
+          || subject.equals(FORM + Step.COLUMN + Form.PACKING);
     }
 
     boolean is(int meaning) {

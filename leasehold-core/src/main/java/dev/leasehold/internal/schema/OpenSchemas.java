@@ -109,7 +109,7 @@ public final class OpenSchemas implements Payloads {
       split = Legend.split(Objects.requireNonNull(payload.bytes()));
       json = Value.restore(split.json(), null, payload.traits());
       Legend legend = split.legend();
-      if (legend != null && !(legend.facts().isEmpty() && PayloadType.of(codec).spellsAllOut)) {
+      if (legend != null && !(legend.saysNothing() && PayloadType.of(codec).spellsAllOut)) {
         check(legend)
             .requireSameSense(
                 (fact, other) -> all.stream().anyMatch(schema -> schema.admitsBoth(fact, other)));

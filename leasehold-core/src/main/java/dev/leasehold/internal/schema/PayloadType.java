@@ -3,6 +3,7 @@ package dev.leasehold.internal.schema;
 import dev.leasehold.Codec;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.codec.json.KotlinClasses;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
@@ -13,6 +14,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,12 @@ import org.jspecify.annotations.Nullable;
  * entry covers those, so each carries a {@link Legend}.
  */
 public final class PayloadType {
+  private static final Pattern CREATORS_ORDINAL =
+      Pattern.compile("(.*\\(creator's.* ordinal )(\\d+)\\)");
+
+  /** A legend has only so many of these for one enum. Any insertion or removal moves the last. */
+  private static final int LAST_ORDINALS = 16;
+
   /** As the entry of a table to which each field had been added. */
   final SchemaEntry entry;
 
@@ -35,6 +44,8 @@ public final class PayloadType {
 
   private final IdentityHashMap<Line, Integer> places = new IdentityHashMap<>();
   private final IdentityHashMap<Line, String> namesInCode = new IdentityHashMap<>();
+  private final IdentityHashMap<Line, List<String>> forms = new IdentityHashMap<>();
+  private final List<Legend.Fact> leastFacts;
   private final byte[] emptyLegend;
 
   private PayloadType(JsonCodec<?> codec) {
@@ -49,7 +60,13 @@ public final class PayloadType {
     name = Legend.typeOf(codec.toString());
     places.keySet().forEach(this::findNameInCode);
     spellsAllOut = places.keySet().stream().allMatch(this::needsNoFact);
-    emptyLegend = new Legend(name, List.of()).toBytes();
+    places.keySet().forEach(line -> forms.put(line, findForm(line)));
+    boolean hasKotlin =
+        build.outlines().stream()
+            .flatMap(each -> Stream.ofNullable(each.type()))
+            .anyMatch(KotlinClasses::isKotlin);
+    leastFacts = hasKotlin ? List.of(Legend.NAMES_PACKINGS) : List.of();
+    emptyLegend = new Legend(name, leastFacts).toBytes();
   }
 
   /** Its first use may run the constructors of the codec's classes. */
@@ -84,7 +101,7 @@ public final class PayloadType {
                         Legend.meaningOf(each.text())))
             .sorted(Comparator.comparingInt(Legend.Fact::offset))
             .toList();
-    return new Legend(name, facts).toBytes();
+    return new Legend(name, Stream.concat(leastFacts.stream(), facts.stream()).toList()).toBytes();
   }
 
   private Line asAdded(int place, Line line) {
@@ -122,7 +139,7 @@ public final class PayloadType {
     return switch (line.step()) {
       case FIELD -> Meanings.isZero(line.unset()) && !line.notes().contains(Note.LEFT_OUT);
       case COLUMN -> false;
-      case FORM -> line.kinds().equals(Set.of(Forms.PLAIN));
+      case FORM -> Set.of(Forms.PLAIN, Forms.UNPACKED).containsAll(line.kinds());
       default -> !line.isCode();
     };
   }
@@ -133,11 +150,25 @@ public final class PayloadType {
 
   /** Returns the facts of a line's form, with their details. */
   List<String> formOf(Line line) {
-    return Stream.of(line.name(), Forms.nameOfDetails(line.name()))
-        .flatMap(each -> Stream.ofNullable(entry.find(placeOf(line), Step.FORM, each)))
-        .flatMap(form -> form.kinds().stream())
-        .sorted()
-        .toList();
+    return Objects.requireNonNull(forms.get(line));
+  }
+
+  private List<String> findForm(Line line) {
+    List<String> facts =
+        Stream.of(line.name(), Forms.nameOfDetails(line.name()))
+            .flatMap(each -> Stream.ofNullable(entry.find(placeOf(line), Step.FORM, each)))
+            .flatMap(form -> form.kinds().stream())
+            .sorted()
+            .toList();
+    Set<String> parts = facts.stream().map(Forms::partOf).collect(Collectors.toSet());
+    return facts.stream().filter(fact -> !isEarlyOrdinal(Forms.partOf(fact), parts)).toList();
+  }
+
+  private static boolean isEarlyOrdinal(String part, Set<String> all) {
+    Matcher ordinal = CREATORS_ORDINAL.matcher(part);
+    return ordinal.matches()
+        && all.contains(
+            ordinal.group(1) + (Integer.parseInt(ordinal.group(2)) + LAST_ORDINALS) + ")");
   }
 
   /** Returns what a missing field reads as, or null if it is never read. */

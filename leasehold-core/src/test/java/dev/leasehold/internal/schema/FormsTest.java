@@ -10,7 +10,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.value.Value;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
@@ -22,6 +24,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Named;
@@ -168,10 +172,40 @@ class FormsTest {
         """;
     builds.open(compile(source));
     assertThat(builds.entry.find(1, Line.Step.FORM, "(details) item").kinds())
+        .filteredOn(fact -> !fact.equals(Forms.UNPACKED))
         .singleElement()
         .asString()
         .matches(" .creator. is [0-9a-f]{16}");
     assertThat(System.clearProperty("FormsTest.initialised")).isNull();
+  }
+
+  @Test
+  void aShortLegendShowsThatTheOrdinalsBehindACreatorHaveMoved() throws Exception {
+    String source =
+        """
+        enum Kind { %s }
+        record Item(@JsonValue int code, Kind kind) {
+          @JsonCreator(mode = JsonCreator.Mode.DELEGATING) static Item of(int code) {
+            return new Item(code, Kind.values()[code]);
+          }
+        }
+        record V(Item item) {}
+        """;
+    String kinds = IntStream.range(0, 500).mapToObj(i -> "K" + i).collect(Collectors.joining(","));
+    Value event =
+        PayloadType.withLegend(
+            compile(source.formatted(kinds)), Value.of(Builds.json("{'item':0}")));
+    assertThat(event.size()).isLessThan(1500);
+
+    OpenSchemas schemas = new OpenSchemas();
+    assertThat(
+            (Object)
+                schemas.read(compile(source.formatted(kinds + ",BOW")), event, Source.ONLY_COPY))
+        .asString()
+        .contains("K0");
+    Codec<?> moved = compile(source.formatted("BOW," + kinds));
+    assertThatThrownBy(() -> schemas.read(moved, event, Source.ONLY_COPY))
+        .hasMessageContaining("$.item in another sense");
   }
 
   /** If this fails, the release would refuse builds that have not changed. */

@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -317,9 +318,17 @@ class SchemaEntryTest {
   }
 
   private SchemaEntry withoutLinesOf010() {
+    return without(withoutLinesOf011(), line -> line.step() == Line.Step.TAKES);
+  }
+
+  private SchemaEntry withoutLinesOf011() {
+    return without(entry, line -> List.copyOf(line.kinds()).equals(List.of(" (packing) is plain")));
+  }
+
+  private static SchemaEntry without(SchemaEntry entry, Predicate<Line> isLater) {
     return new SchemaEntry(
         entry.places().stream()
-            .map(lines -> lines.stream().filter(line -> line.step() != Line.Step.TAKES).toList())
+            .map(lines -> lines.stream().filter(isLater.negate()).toList())
             .toList(),
         entry.rollout());
   }
@@ -337,8 +346,8 @@ class SchemaEntryTest {
             + "{'step':'IGNORED','name':'TAKES:level','kinds':['Integer','null']},"
             + "{'step':'IGNORED','name':'FORM:level','kinds':[' is plain'],'aliases':['level']}]]}";
     openAll(Level.class);
-    assertThat(SchemaEntry.of(json(sample))).isEqualTo(entry);
-    assertThat(text(entry.toBytes())).isEqualTo(sample);
+    assertThat(SchemaEntry.of(json(sample))).isEqualTo(withoutLinesOf011());
+    assertThat(text(withoutLinesOf011().toBytes())).isEqualTo(sample);
   }
 
   @ParameterizedTest

@@ -38,7 +38,11 @@ class KotlinTest {
   private static URLClassLoader loader;
 
   @BeforeAll
-  static void compile(@TempDir Path classes) throws Exception {
+  static void compileModels(@TempDir Path classes) throws Exception {
+    loader = compile(Path.of(KotlinTest.class.getResource("/models.kt").toURI()), classes);
+  }
+
+  static URLClassLoader compile(Path source, Path classes) throws Exception {
     ByteArrayOutputStream messages = new ByteArrayOutputStream();
     ExitCode exit =
         new K2JVMCompiler()
@@ -56,10 +60,10 @@ class KotlinTest {
                     + jarOf(Codec.class),
                 "-d",
                 classes.toString(),
-                Path.of(KotlinTest.class.getResource("/models.kt").toURI()).toString());
+                source.toString());
     assertThat(exit).as(messages.toString(UTF_8)).isEqualTo(ExitCode.OK);
-    loader =
-        new URLClassLoader(new URL[] {classes.toUri().toURL()}, KotlinTest.class.getClassLoader());
+    return new URLClassLoader(
+        new URL[] {classes.toUri().toURL()}, KotlinTest.class.getClassLoader());
   }
 
   @AfterAll

@@ -76,6 +76,33 @@ record ReleasedCodec(ClassLoader library, Object codec) {
     return (byte[]) call(library, "schema.SchemaEntry", "toBytes", after);
   }
 
+  /** Returns a value as an event's bytes, with a legend if the release has them. */
+  byte[] seal(Object value) {
+    Object sealed =
+        hasLegends()
+            ? call(library, "schema.PayloadType", "withLegend", null, codec, encode(value))
+            : encode(value);
+    return (byte[]) call(library, "value.Value", "bytes", sealed);
+  }
+
+  Object unseal(byte[] event) throws ReflectiveOperationException {
+    if (!hasLegends()) {
+      return read(event).value();
+    }
+    Object schemas =
+        library
+            .loadClass("dev.leasehold.internal.schema.OpenSchemas")
+            .getConstructor()
+            .newInstance();
+    Object payload = call(library, "value.Value", "of", null, (Object) event);
+    return call(library, "schema.OpenSchemas", "read", schemas, codec, payload, null);
+  }
+
+  private boolean hasLegends() {
+    return !(library instanceof URLClassLoader release)
+        || release.findResource("dev/leasehold/internal/schema/Legend.class") != null;
+  }
+
   private Object encode(Object value) {
     return call(library, "value.Value", "encode", null, codec, value);
   }

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table's entry has a digest of what a serializer holds, which 0.9.0 and this build share. */
 class ReleasedSettingsTest {
@@ -46,6 +47,8 @@ class ReleasedSettingsTest {
         }
 
         public record Price(long cents) {}
+
+        public static Purse sample() { return new Purse(new Price(5), Item.of(1)); }
 
         public static ObjectMapper mapper(Object setting) {
           return new ObjectMapper().registerModule(new SimpleModule()
@@ -107,6 +110,24 @@ class ReleasedSettingsTest {
     for (ReleasedCodec first : List.of(older, newer)) {
       byte[] shared = older.open(newer.open(older.open(first.open(null))));
       assertThat(older.open(newer.open(shared))).as("the entry comes to rest").isEqualTo(shared);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.9.1", "0.10.0"})
+  void soItDoesFromLaterReleasesWhoseEventsItShares(String release) throws Exception {
+    try (URLClassLoader library = ReleasedCodec.load(Releases.classPath(release))) {
+      for (Object setting : settings().toList()) {
+        List<ReleasedCodec> both = List.of(codec(library, setting), codec(OWN, setting));
+        Object purse = game.loadClass("Purse").getMethod("sample").invoke(null);
+        for (int i = 0; i < 2; i++) {
+          ReleasedCodec first = both.get(i);
+          ReleasedCodec next = both.get(1 - i);
+          byte[] shared = first.open(next.open(first.open(null)));
+          assertThat(first.open(next.open(shared))).as("%s", setting).isEqualTo(shared);
+          assertThat(next.unseal(first.seal(purse))).as("%s", setting).isEqualTo(purse);
+        }
+      }
     }
   }
 

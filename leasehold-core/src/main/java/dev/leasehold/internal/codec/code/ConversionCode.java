@@ -2,6 +2,7 @@ package dev.leasehold.internal.codec.code;
 
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.PerClass;
+import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.code.ClassFiles.Body;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
@@ -194,7 +195,9 @@ public final class ConversionCode {
     } while (made.size() > known);
     held = found.objects().stream().filter(each -> !(each instanceof Class)).toList();
     long settings = found.digest().getAsLong();
-    if (settings != 0 && !encrypts) { // A cipher's key may be rotated.
+    if (encrypts) { // A cipher's key may be rotated.
+      details.forgetTrees();
+    } else if (settings != 0) {
       add("settings " + settings);
     }
   }
@@ -282,6 +285,19 @@ public final class ConversionCode {
   /** Returns the facts about its settings that the digest lacks, by their subjects. */
   public Map<String, Set<String>> details() {
     return details.bySubject;
+  }
+
+  /**
+   * Adds the plain settings of a handler that decrypts to its details, since its digest has none.
+   * Those of one that encrypts may only say which key it uses.
+   */
+  public void addSettingsBesideCipher(Object reader) {
+    for (Field field : encrypts ? Structure.of(reader.getClass()).readable() : List.<Field>of()) {
+      Object setting = Structure.read(field, reader);
+      if (setting != null && fields.contains(field) && !working.isAssigned(field)) {
+        details.addBesideCipher(field.getName(), setting);
+      }
+    }
   }
 
   /** Whether it may hand an object to Jackson, or ask for one of the mapper's settings. */

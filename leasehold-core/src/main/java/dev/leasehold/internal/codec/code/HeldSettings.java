@@ -1,5 +1,6 @@
 package dev.leasehold.internal.codec.code;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.PerClass;
 import dev.leasehold.internal.codec.Structure;
@@ -99,6 +100,7 @@ final class HeldSettings {
     if (text != null) {
       node.label = Digest.ofText(text);
       details.addWeeksOf(value);
+      details.addCalendarOf(value);
       node.object = value instanceof Class<?> named && named.isEnum() ? value : null;
     } else if (value instanceof ThreadLocal<?> local && local.get() instanceof Format format) {
       describe(format, node);
@@ -154,6 +156,9 @@ final class HeldSettings {
       if (held != null && isSetting(field, held)) {
         parts.add(field.getName());
         parts.add(held);
+        if (held instanceof JsonNode tree && !working.fillsTreeIn(field)) {
+          details.addTree(field.getName(), tree);
+        }
         if (working.givesPlaces(field)
             && held instanceof List<?> list
             && ConversionCode.isLibrary(held.getClass())
@@ -164,6 +169,7 @@ final class HeldSettings {
           && isReadAndKept(field)
           && !working.appliesPatterns()) {
         parts.add(format.toPattern());
+        details.addCalendarOf(format);
       }
     }
     return parts;

@@ -35,6 +35,11 @@ final class WorkingFields {
   private final Set<Field> filled = new HashSet<>();
   private final Set<Field> passedOn = new HashSet<>();
   private final Set<Field> searched = new HashSet<>();
+
+  /** Apart from {@link #filled}, on which stored digests depend. */
+  private final Set<Field> filledTrees = new HashSet<>();
+
+  private boolean fillsAGivenTree;
   private boolean fillsAParameter;
   private boolean appliesPatterns;
 
@@ -53,6 +58,13 @@ final class WorkingFields {
         || new Initialisers(files, field).makeABuffer();
   }
 
+  /** Whether the code may change a {@code JsonNode} that a field holds. */
+  boolean fillsTreeIn(Field field) {
+    boolean isCaptured = field.getDeclaringClass().isHidden();
+    return filledTrees.contains(field)
+        || (fillsAGivenTree && (isCaptured || passedOn.contains(field)));
+  }
+
   /** Whether the code can change a format's pattern, and not only its zone or the like. */
   boolean appliesPatterns() {
     return appliesPatterns;
@@ -68,6 +80,7 @@ final class WorkingFields {
     appliesPatterns = false;
     assigned.clear();
     filled.clear();
+    filledTrees.clear();
     passedOn.clear();
   }
 
@@ -135,6 +148,9 @@ final class WorkingFields {
             passedOn.addAll(fieldsBehind(values.get(i)));
           } else if (fills(call, i)) {
             fill(values.get(i));
+          } else if (i == 0 && changesTree(call)) {
+            filledTrees.addAll(fieldsBehind(values.get(0)));
+            fillsAGivenTree |= values.get(0).insns.isEmpty();
           }
         }
         if (isKnown
@@ -186,6 +202,11 @@ final class WorkingFields {
                 "java/(util|nio|text|lang/(System|ThreadLocal)).*|(kotlin|com/google)/.*")
             && !call.name.matches("setLenient|setParseBigDecimal")
             && KnownCalls.changes(call, argument));
+  }
+
+  private static boolean changesTree(MethodInsnNode call) {
+    return call.owner.matches("com/fasterxml/jackson/databind/(JsonNode|node/.*)")
+        && (KnownCalls.changes(call, 0) || call.name.startsWith("with"));
   }
 
   /** A lambda or a method reference counts as a call with what it captures. */

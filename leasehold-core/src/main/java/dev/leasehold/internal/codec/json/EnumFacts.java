@@ -30,14 +30,35 @@ final class EnumFacts {
 
   /** Returns what some code may store in the place of the constants that it is given or names. */
   static Map<String, String> behind(ConversionCode code, List<JavaType> given, TypeFactory types) {
+    Map<String, String> facts = new TreeMap<>();
+    enumsBehind(code, given, types).forEach((type, part) -> describe(code, type, part, facts));
+    return facts;
+  }
+
+  /** Returns the constant that a creator may take each number for. It initialises no enum. */
+  static Map<String, String> ordinalsBehind(ConversionCode code, JavaType made, TypeFactory types) {
+    Map<String, String> facts = new TreeMap<>();
+    if (code.usesPositions()) {
+      for (Map.Entry<Class<?>, String> each : enumsBehind(code, List.of(made), types).entrySet()) {
+        int ordinal = 0;
+        for (Field field : each.getKey().getDeclaredFields()) {
+          if (field.isEnumConstant()) {
+            facts.put(each.getValue() + " ordinal " + ordinal++, field.getName());
+          }
+        }
+      }
+    }
+    return facts;
+  }
+
+  private static Map<Class<?>, String> enumsBehind(
+      ConversionCode code, List<JavaType> given, TypeFactory types) {
     EnumFacts found = new EnumFacts(types);
     given.forEach(type -> found.search(type, ""));
     code.classes().stream()
         .filter(type -> type.isEnum() && !ConversionCode.isLibrary(type))
         .forEach(type -> found.enums.putIfAbsent(type, " (enum " + (found.enums.size() + 1) + ")"));
-    Map<String, String> facts = new TreeMap<>();
-    found.enums.forEach((type, part) -> describe(code, type, part, facts));
-    return facts;
+    return found.enums;
   }
 
   private static void describe(

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.codec.json;
 
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * All that gives one field's JSON its meaning, apart from what its {@link Outline} says: formats,
@@ -14,6 +15,15 @@ import java.util.Map;
 public record Form(Map<String, String> facts, Map<String, String> details, String source) {
   /** The fact about anything that is stored as the library's own mapper stores its type. */
   public static final String PLAIN = "plain";
+
+  /** The subject of the detail that each field has for its {@link Packing}, since 0.11.0. */
+  public static final String PACKING = " (packing)";
+
+  Form packedAs(String packing) {
+    Map<String, String> more = new TreeMap<>(details);
+    more.put(PACKING, packing);
+    return new Form(facts, more, source);
+  }
 
   static Form plain(String source) {
     return new Form(Map.of("", PLAIN), Map.of(), source);

@@ -91,17 +91,20 @@ final class FormSurvey {
             .flatMap(each -> each.backing.stream())
             .map(Field::getName)
             .collect(Collectors.joining("."));
+    String packing = Packing.of(path.stream().flatMap(each -> each.backing.stream()));
     if (!(binding instanceof MapperBinding mapped)) {
-      return Form.plain(source);
+      return Form.plain(source).packedAs(packing);
     }
     FormSurvey survey = new FormSurvey(mapped, outline);
-    return survey.after(
-        () -> {
-          for (Property each : path) {
-            survey.property(each, new At("", false, false));
-          }
-        },
-        source);
+    return survey
+        .after(
+            () -> {
+              for (Property each : path) {
+                survey.property(each, new At("", false, false));
+              }
+            },
+            source)
+        .packedAs(packing);
   }
 
   private Form after(MapperShapes.Later search, String source) {
@@ -282,6 +285,9 @@ final class FormSurvey {
     for (Object handler : handlers.own()) {
       boolean writes = handlers.writing().contains(handler);
       ConversionCode code = ConversionCode.ofHandler(files, handler, writes ? reading : List.of());
+      if (!writes) {
+        code.addSettingsBesideCipher(handler);
+      }
       code(writes ? "serializer" : "deserializer", code, at);
       if (writes) {
         enums(code, List.of(type), at);
@@ -410,7 +416,10 @@ final class FormSurvey {
     try {
       for (Executable creator : Handlers.preferredCreatorsOf(shapes(at), type, stored)) {
         if (creator instanceof Method || !unrun.flowOf(type.getRawClass(), creator).onlyAssigns()) {
-          digests.add(ConversionCode.of(unrun, type.getRawClass(), creator).digest());
+          ConversionCode code = ConversionCode.of(unrun, type.getRawClass(), creator);
+          digests.add(code.digest());
+          EnumFacts.ordinalsBehind(code, type, binding.mapper.getTypeFactory())
+              .forEach((part, name) -> detail(at, "creator's" + part).add(name));
         }
       }
     } catch (RuntimeException | LinkageError needsAnAbsentClass) {

@@ -1,0 +1,62 @@
+package dev.leasehold.protobuf;
+
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Lists how a message's fields are encoded, by their paths of numbers. The words are stored. */
+final class FieldEncodings {
+  /** Beyond so many paths, a type is listed only where it first occurs. */
+  private static final int MOST_PATHS_WITH_REPEATS = 1000;
+
+  private record Place(Descriptor type, String path, List<Descriptor> above) {}
+
+  private FieldEncodings() {}
+
+  static Map<String, String> of(Descriptor root) {
+    Map<String, String> byPath = new HashMap<>();
+    Set<Descriptor> listed = new HashSet<>();
+    Queue<Place> places = new ArrayDeque<>(List.of(new Place(root, "", List.of())));
+    while (!places.isEmpty()) {
+      Place at = places.remove();
+      if (listed.add(at.type)
+          || (byPath.size() < MOST_PATHS_WITH_REPEATS && !at.above.contains(at.type))) {
+        List<Descriptor> above = Stream.concat(at.above.stream(), Stream.of(at.type)).toList();
+        for (FieldDescriptor field : at.type.getFields()) {
+          String path = at.path + "." + field.getNumber();
+          // A number of another wire type fails its read, unless it is in a packed list.
+          byPath.put(
+              path + " (wire type " + field.getLiteType().getWireType() + ")", wordFor(field));
+          if (field.isPackable()) {
+            byPath.put(path + "[]", wordFor(field));
+          }
+          if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+            places.add(new Place(field.getMessageType(), path, above));
+          }
+        }
+      }
+    }
+    return byPath;
+  }
+
+  /** Types share a word if Protocol Buffers lets a field change between them. */
+  private static String wordFor(FieldDescriptor field) {
+    return switch (field.getType()) {
+      case INT32, INT64, UINT32, UINT64, BOOL, ENUM -> "varint";
+      case SINT32, SINT64 -> "zigzag";
+      case FIXED32, SFIXED32 -> "fixed32";
+      case FIXED64, SFIXED64 -> "fixed64";
+      case FLOAT -> "float";
+      case DOUBLE -> "double";
+      case STRING, BYTES, MESSAGE -> "bytes";
+      case GROUP -> "group";
+    };
+  }
+}

@@ -1,0 +1,111 @@
+package dev.leasehold.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.CodecException;
+import dev.leasehold.processes.Releases;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two builds of a Kotlin class differ in the type of its field, in a table and in a payload. */
+class ValueClassesTest {
+  private static final ClassLoader OWN = ValueClassesTest.class.getClassLoader();
+  private static final String SOURCE =
+      """
+      import kotlin.time.Duration
+      import kotlin.time.Duration.Companion.hours
+
+      @JvmInline value class Gold(val amount: Long)
+      class Game { @JvmInline value class Level(val number: UByte) }
+      typealias Ban = Duration
+      data class Player(val name: String, val part: %s)
+      fun sample() = Player("ada", %s)
+      """;
+
+  private record Build(ReleasedCodec codec, Object sample) {
+    Build(ClassLoader library, Object sample) {
+      this(ReleasedCodec.of(library, null, sample.getClass()), sample);
+    }
+  }
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource({
+    "UByte,200u,Int,200",
+    "UShort,40000u,UInt,40000u",
+    "Long,3600000,Duration,1.hours",
+    "Game.Level,Game.Level(200u),Byte,100"
+  })
+  void otherBitsAreRefused(String type, String value, String nextType, String nextValue)
+      throws Exception {
+    Build first = new Build(OWN, sample(type, value));
+    Build next = new Build(OWN, sample(nextType, nextValue));
+    byte[] entry = first.codec.open(null);
+    byte[] event = first.codec.seal(first.sample);
+
+    assertThatThrownBy(() -> next.codec.open(entry))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContainingAll("$.part", "--accept");
+    assertThatThrownBy(() -> next.codec.unseal(event))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContaining("$.part in another sense");
+  }
+
+  @Test
+  void soTheyAreAfterAJavaClass() throws Exception {
+    try (URLClassLoader java =
+        Models.compile(
+            folder, Map.of("Player", "public record Player(String name, long part) {}"))) {
+      byte[] entry = ReleasedCodec.of(OWN, null, java.loadClass("Player")).open(null);
+      Build next = new Build(OWN, sample("Duration", "1.hours"));
+      assertThatThrownBy(() -> next.codec.open(entry))
+          .hasMessageContainingAll("$.part", "Duration");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Int,5,Gold,Gold(5)",
+    "UByte,200u,Game.Level,Game.Level(200u)",
+    "Duration,1.hours,Ban,1.hours"
+  })
+  void aWrapperOrAnAliasChangesNothing(String type, String value, String nextType, String nextValue)
+      throws Exception {
+    assertAgree(new Build(OWN, sample(type, value)), new Build(OWN, sample(nextType, nextValue)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.9.1", "0.10.0"})
+  void anUnchangedBuildUpgradesAndGoesBack(String release) throws Exception {
+    Object sample = sample("Duration", "1.hours");
+    try (URLClassLoader library = ReleasedCodec.load(Releases.classPath(release))) {
+      assertAgree(new Build(library, sample), new Build(OWN, sample));
+    }
+  }
+
+  private static void assertAgree(Build one, Build other) throws Exception {
+    assertFollows(one, other);
+    assertFollows(other, one);
+  }
+
+  private static void assertFollows(Build first, Build next) throws Exception {
+    byte[] shared = first.codec.open(next.codec.open(first.codec.open(null)));
+    assertThat(first.codec.open(next.codec.open(shared))).isEqualTo(shared);
+    assertThat(next.codec.unseal(first.codec.seal(first.sample))).isEqualTo(next.sample);
+  }
+
+  private Object sample(String type, String value) throws Exception {
+    Path classes = Files.createTempDirectory(folder, "build");
+    Path source = Files.writeString(classes.resolve("Game.kt"), SOURCE.formatted(type, value));
+    return KotlinTest.compile(source, classes).loadClass("GameKt").getMethod("sample").invoke(null);
+  }
+}
