@@ -53,17 +53,23 @@ public class TrustDiskInUpgradeStopsRecording {
           Rig.sleep(3000);
           var trust = e.command("trust-disk", "--server", Camp.at(7500), "--accept-loss");
           String said = say(stays ? old(trust) : trust);
-          Camp.need(said.endsWith("Done."), "trust-disk");
-
+          boolean waits = !said.endsWith("Done.");
+          if (waits) {
+            var status = e.cli("status");
+            String option = "--accept-lost-settings";
+            Camp.need(said.contains(option), "trust-disk");
+            Camp.need(status.exit() != 0 && status.toString().contains(option), "status");
+            e.operate("trust-disk", "--server", Camp.at(7500), "--accept-loss", option);
+          }
           var after = e.instance("after", Shop.class);
+          if (waits) after.must("keep");
           after.must("put-all 2");
           String recorded = after.must("recorded 2");
-          boolean told = said.contains("keep-history");
           return new Camp.Verdict(
-              !recorded.equals("40") && !told,
-              "40 writes recorded, or a word of the lost settings",
-              "%s recorded, told: %s, status exits with %d"
-                  .formatted(recorded, told, e.cli("status").exit()));
+              !recorded.equals("40"),
+              "40 writes recorded, with the settings set again only if the shard waited for that",
+              "%s recorded, waited: %s, status exits with %d"
+                  .formatted(recorded, waits, e.cli("status").exit()));
         });
   }
 }

@@ -111,10 +111,6 @@ final class LossOrder {
     if (!dropped.isEmpty()) {
       say("%s will be dropped from it, and must never run again.".formatted(dropped));
     }
-    if (registered.isEmpty()) {
-      say(
-          "The coordinator is new, so only the shards' disks have the settings of history and feeds. If none of them is whole, run keep-history, keep-changes and each topic's keepFor again before any member writes.");
-    }
     if (!accepted) {
       return true;
     }

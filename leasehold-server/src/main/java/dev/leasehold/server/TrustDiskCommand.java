@@ -40,6 +40,12 @@ final class TrustDiskCommand implements Callable<Integer> {
   boolean acceptLoss;
 
   @Option(
+      names = "--accept-lost-settings",
+      description =
+          "Lets the shard serve although settings of history and feeds may be lost. Set them again before any member writes.")
+  boolean acceptLostSettings;
+
+  @Option(
       names = "--gone",
       split = ",",
       paramLabel = "HOST:PORT",
@@ -84,7 +90,8 @@ final class TrustDiskCommand implements Callable<Integer> {
               .give(acceptLoss);
     }
     if (acceptLoss) {
-      LostData.afterRepair(cluster, cluster.groupsOf(server).get(0)).forEach(out::println);
+      LostData.afterRepair(cluster, cluster.groupsOf(server).get(0), acceptLostSettings)
+          .forEach(out::println);
       out.println(needed ? "Done." : "Nothing was changed.");
     } else {
       out.println("Nothing was changed." + (needed ? " Add --accept-loss to go ahead." : ""));

@@ -7,6 +7,8 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.Feed;
 import dev.leasehold.Leasehold;
+import dev.leasehold.LeaseholdBuilder;
+import dev.leasehold.LeaseholdException;
 import dev.leasehold.Procedure;
 import dev.leasehold.Table;
 import dev.leasehold.Topic;
@@ -35,10 +37,12 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Repairs real servers, and interrupts the commands. The writes that follow must be in their keys'
@@ -114,6 +118,57 @@ class RepairsTest extends ServersOnFolders {
     assertThat(output.toString()).contains("run keep-history");
   }
 
+  @Test
+  void aSettingOutlivesTheOnlyShardAsSoonAsItIsAcknowledged() throws Exception {
+    startCluster(1, 0);
+    try (Leasehold member = member()) {
+      member.events(ROUNDS).keepFor(KEPT);
+      gold(member).changes().keepFor(KEPT);
+      gold(member).history().keepFor(KEPT);
+      stop(shard);
+      stop(List.of(coordinator));
+      start(List.of(coordinator));
+    }
+    Folders.delete(data(shard.get(0)));
+    start(shard);
+    until(() -> run("trust-disk", "--server=" + shard.get(0), "--accept-loss") == 0);
+
+    play();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void withNoCopyOfTheSettingsNothingIsWrittenUntilTheOperatorAcceptsThat(int moreShards)
+      throws Exception {
+    begin(1, moreShards);
+    stop(cluster.coordinators());
+    wipe(liveShards().stream().flatMap(List::stream).toList());
+    rebuildCoordinator();
+    start(cluster.coordinators());
+    for (List<Address> each : liveShards()) {
+      interruptTrustDisk(each.get(0), "Waiting for", "--as-listed");
+    }
+    until(() -> run("status") != 0 && output.toString().contains("--accept-lost-settings"));
+    // No restart or further repair may make the cluster forget its doubt.
+    stop(shard);
+    start(shard);
+    rebuild();
+
+    String server = "--server=" + shard.get(0);
+    try (Leasehold member = builder().timeout(Duration.ofSeconds(2)).start()) {
+      assertThatThrownBy(() -> gold(member).put("ada", 1L)).isInstanceOf(LeaseholdException.class);
+      assertThat(run("trust-disk", server, "--accept-loss", "--accept-lost-settings")).isOne();
+    }
+    assertThat(run("trust-disk", server, "--accept-loss")).as("%s", output).isOne();
+    assertThat(run("trust-disk", server, "--accept-loss", "--accept-lost-settings"))
+        .as("%s", output)
+        .isZero();
+
+    keepAll();
+    play();
+    assertThat(run("status")).as("%s", output).isZero();
+  }
+
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("repairs.seeds", 1));
   }
@@ -150,12 +205,16 @@ class RepairsTest extends ServersOnFolders {
 
   private void begin(int replicas, int moreShards) throws Exception {
     startCluster(replicas, moreShards);
+    keepAll();
+    play();
+  }
+
+  private void keepAll() {
     try (Leasehold member = member()) {
       gold(member).history().keepFor(KEPT);
       gold(member).changes().keepFor(KEPT);
       member.events(ROUNDS).keepFor(KEPT);
     }
-    play();
   }
 
   /** Nothing asks for a setting before the writes, since that would pass it on to every shard. */
@@ -229,7 +288,7 @@ class RepairsTest extends ServersOnFolders {
   }
 
   /** The command dies as it prints these words. */
-  private void interruptTrustDisk(Address server, String words) {
+  private void interruptTrustDisk(Address server, String words, String... options) {
     PrintWriter dying =
         new PrintWriter(output, true) {
           @Override
@@ -245,10 +304,14 @@ class RepairsTest extends ServersOnFolders {
             .setOut(dying)
             .setErr(new PrintWriter(output, true))
             .execute(
-                "trust-disk",
-                "--config=" + root.resolve("cluster"),
-                "--server=" + server,
-                "--accept-loss");
+                Stream.concat(
+                        Stream.of(
+                            "trust-disk",
+                            "--config=" + root.resolve("cluster"),
+                            "--server=" + server,
+                            "--accept-loss"),
+                        Stream.of(options))
+                    .toArray(String[]::new));
     assertThat(status).as("%s", output).isNotZero();
   }
 
@@ -318,12 +381,14 @@ class RepairsTest extends ServersOnFolders {
   }
 
   private Leasehold member(Procedure<?, ?>... procedures) {
+    return builder().register(procedures).start();
+  }
+
+  private LeaseholdBuilder builder() {
     return Leasehold.builder()
         .coordinators(coordinator.toString())
         .timeout(Duration.ofMinutes(1))
-        .startTimeout(Duration.ofMinutes(1))
-        .register(procedures)
-        .start();
+        .startTimeout(Duration.ofMinutes(1));
   }
 
   private static Table<Long> gold(Leasehold member) {

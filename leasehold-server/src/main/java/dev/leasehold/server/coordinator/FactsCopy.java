@@ -37,6 +37,9 @@ final class FactsCopy implements LeasePart {
   private final Map<String, HistorySetting> settings = new TreeMap<>();
   private long versionFloor;
 
+  /** Whether it has every setting that has been acknowledged, and gets each later one first. */
+  private boolean complete;
+
   /** What this replica has heard since it last began to lead. */
   private Heard heard = new Heard();
 
@@ -47,6 +50,7 @@ final class FactsCopy implements LeasePart {
     long versionFloor;
     boolean hasAttachments;
     boolean hasTimers;
+    boolean complete;
     boolean logging;
   }
 
@@ -64,7 +68,16 @@ final class FactsCopy implements LeasePart {
     merge(heard.settings, facts.settings().stream().filter(each -> !isLogged(each)).toList());
   }
 
-  private boolean isLogged(HistorySetting setting) {
+  /** At the leader, hears that it has been told all settings by a shard that waits for the copy. */
+  void heardAll() {
+    heard.complete = true;
+  }
+
+  boolean isComplete() {
+    return complete || heard.complete;
+  }
+
+  boolean isLogged(HistorySetting setting) {
     HistorySetting logged = settings.get(setting.table());
     return logged != null && logged.newer(setting).equals(logged);
   }
@@ -80,12 +93,16 @@ final class FactsCopy implements LeasePart {
 
   /** At the leader, returns what lets a shard serve in this history. */
   Resume resumption(long history, long nowMillis) {
-    Map<String, HistorySetting> all = new TreeMap<>(settings);
-    merge(all, heard.settings.values());
     heard.versionFloor =
         VersionFloor.after(Math.max(versionFloor, heard.versionFloor), 0, nowMillis);
-    return new Resume(
-        history, heard.versionFloor, Math.max(0, nowMillis), List.copyOf(all.values()));
+    return new Resume(history, heard.versionFloor, Math.max(0, nowMillis), settings());
+  }
+
+  /** At the leader, returns the newest of each setting. */
+  List<HistorySetting> settings() {
+    Map<String, HistorySetting> all = new TreeMap<>(settings);
+    merge(all, heard.settings.values());
+    return List.copyOf(all.values());
   }
 
   @Override
@@ -112,13 +129,16 @@ final class FactsCopy implements LeasePart {
       return timersInUse.entry();
     }
     boolean changed = heard.versionFloor > versionFloor || !heard.settings.isEmpty();
-    return changed && log.level().has(Level.V0_10)
-        ? entry(heard.versionFloor, heard.settings.values())
+    boolean completes =
+        heard.complete && !complete && heard.settings.size() <= MOST_SETTINGS_IN_ENTRY;
+    return (changed || completes) && log.level().has(Level.V0_10)
+        ? entry(heard.versionFloor, heard.settings.values(), completes)
         : null;
   }
 
   /** Takes only as many of the settings as fit. */
-  private static byte[] entry(long versionFloor, Collection<HistorySetting> settings) {
+  private static byte[] entry(
+      long versionFloor, Collection<HistorySetting> settings, boolean completes) {
     return Wire.toBytes(
         out -> {
           out.writeByte(MARK).writeByte(Blocks.VERSION).writeLong(versionFloor);
@@ -126,6 +146,9 @@ final class FactsCopy implements LeasePart {
               out,
               settings.stream().limit(MOST_SETTINGS_IN_ENTRY).toList(),
               HistoryForm::putSetting);
+          if (completes) {
+            out.writeBoolean(true);
+          }
         });
   }
 
@@ -138,6 +161,7 @@ final class FactsCopy implements LeasePart {
     Blocks.checkVersion("the store's facts", in.readUnsignedByte());
     versionFloor = Math.max(versionFloor, in.readLong());
     merge(settings, Wire.getList(in, HistoryForm::getSetting));
+    complete |= in.isReadable() && in.readBoolean();
     heard.settings.values().removeIf(this::isLogged);
     return true;
   }
@@ -146,13 +170,14 @@ final class FactsCopy implements LeasePart {
   public Role.Snapshot snapshot() {
     long floor = versionFloor;
     List<HistorySetting> all = List.copyOf(settings.values());
-    if (floor == 0 && all.isEmpty()) {
+    boolean isComplete = complete;
+    if (floor == 0 && all.isEmpty() && !isComplete) {
       return directory -> {};
     }
     return directory -> {
       try (Blocks file = Blocks.append(directory.resolve(FILE), FORMAT)) {
         for (int from = 0; from <= all.size(); from += MOST_SETTINGS_IN_ENTRY) {
-          file.write(new Buffer(entry(floor, all.subList(from, all.size()))));
+          file.write(new Buffer(entry(floor, all.subList(from, all.size()), isComplete)));
         }
         file.sync();
       }
@@ -163,6 +188,7 @@ final class FactsCopy implements LeasePart {
   public void restore(Path directory) throws IOException {
     settings.clear();
     versionFloor = 0;
+    complete = false;
     if (Files.exists(directory.resolve(FILE))) {
       try (Blocks file = Blocks.read(directory.resolve(FILE), FORMAT)) {
         for (Buffer block = file.next(); block != null; block = file.next()) {

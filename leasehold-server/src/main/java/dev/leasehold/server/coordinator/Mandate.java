@@ -9,8 +9,11 @@ import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
+import dev.leasehold.server.fence.FenceMessages.AcceptSettings;
 import dev.leasehold.server.fence.FenceMessages.AskFence;
+import dev.leasehold.server.fence.FenceMessages.CopyIsDue;
 import dev.leasehold.server.fence.FenceMessages.Fence;
+import dev.leasehold.server.fence.FenceMessages.SettingsLeft;
 import dev.leasehold.server.fence.Generation;
 import dev.leasehold.server.replication.Role;
 import java.io.IOException;
@@ -76,6 +79,7 @@ public final class Mandate implements LeasePart {
 
   final boolean hasShards;
   private IntPredicate isRegistered = shard -> true;
+  private IntPredicate wasNeverTrusted = shard -> false;
   private final Supplier<LeaseTable> leases;
   private final Consumer<RangeMap> heardMap;
   private BooleanSupplier confirmedExternally = () -> false;
@@ -105,6 +109,19 @@ public final class Mandate implements LeasePart {
   /** Has a shard fenced, and so put to use, only once it passes this test. */
   public void fencingOnly(IntPredicate registered) {
     isRegistered = registered;
+  }
+
+  /** Takes the shards that this coordinator has registered, and has had no trust-disk for. */
+  void knowingUntrusted(IntPredicate untrusted) {
+    wasNeverTrusted = untrusted;
+  }
+
+  /**
+   * A shard also waits to be resumed if it cannot tell how its history began. Only a cluster's
+   * first coordinator knows of every trust-disk.
+   */
+  boolean mayHaveLostDisks(int shard) {
+    return generation() != Generation.FIRST || !wasNeverTrusted.test(shard);
   }
 
   /** Takes the highest history of the lease group that any server is known to have a mark of. */
@@ -196,12 +213,22 @@ public final class Mandate implements LeasePart {
     if (body instanceof AskFence) {
       assurance.answer(caller);
       return true;
+    } else if (leader != null && body instanceof AcceptSettings word) {
+      leader.shards.accept(word);
+      caller.reply(context.env(), new SettingsLeft(leader.shards.doubted(), facts.settings()));
+      return true;
     }
     return false;
   }
 
   @Override
   public boolean receive(Address from, Message message) {
+    if (message instanceof CopyIsDue due) {
+      if (leader != null) {
+        leader.shards.copyIsDue(due.shard());
+      }
+      return true;
+    }
     return (leader != null && olderShards.receive(from, message, leader.shards))
         || assurance.receive(message);
   }

@@ -62,6 +62,7 @@ public final class Registrar implements LeasePart {
     this.memory = memory;
     this.registry = new Registry(this::changed);
     context.mandate().fencingOnly(shard -> isRegistered(GroupId.shard(shard)));
+    context.mandate().knowingUntrusted(shard -> wasFound(GroupId.shard(shard)));
     context.mandate().knowingLatestHistory(() -> markOf(GroupId.LEASES).history());
   }
 
@@ -69,6 +70,11 @@ public final class Registrar implements LeasePart {
   public boolean isRegistered(GroupId group) {
     Registration known = registry.of(group);
     return known != null && !known.isUnborn();
+  }
+
+  private boolean wasFound(GroupId group) {
+    Registration known = registry.of(group);
+    return known != null && known.origin() == Registration.Origin.FOUND;
   }
 
   /** Every coordinator tells a shard that restarts which history is to serve, and knows where. */

@@ -6,15 +6,21 @@ import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.Mandate.Stage;
+import dev.leasehold.server.fence.FenceMessages.AcceptSettings;
 import dev.leasehold.server.fence.FenceMessages.AskFence;
 import dev.leasehold.server.fence.FenceMessages.AskShard;
+import dev.leasehold.server.fence.FenceMessages.AskToCopy;
 import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.server.fence.FenceMessages.FenceIs;
 import dev.leasehold.server.fence.FenceMessages.Resume;
 import dev.leasehold.server.fence.FenceMessages.ShardIs;
+import dev.leasehold.server.fence.FenceMessages.WaitsForCopy;
 import dev.leasehold.server.fence.Generation;
+import dev.leasehold.store.HistorySetting;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -146,6 +152,28 @@ final class ShardFences {
         || owners.stream().anyMatch(shard -> shard.waitingIn == 0);
   }
 
+  void copyIsDue(int number) {
+    Shard shard = shards.get(number);
+    if (shard != null) {
+      shard.dueNanos = Long.MIN_VALUE;
+    }
+  }
+
+  void accept(AcceptSettings word) {
+    Shard shard = shards.get(word.shard());
+    if (shard != null && word.history() != 0 && shard.waitingIn == word.history()) {
+      shard.acceptedIn = word.history();
+    }
+  }
+
+  /** Returns the shards that only an operator's word can resume. */
+  List<Integer> doubted() {
+    return shards.values().stream()
+        .filter(shard -> shard.waitingIn != 0 && hasHeardFacts() && shard.mayLackSettings())
+        .map(shard -> shard.number)
+        .toList();
+  }
+
   private final class Shard {
     final int number;
     final ReplicaGroup group;
@@ -158,6 +186,23 @@ final class ShardFences {
     /** See {@link ShardIs#waitingIn}. */
     long waitingIn;
 
+    /** When that was first heard. */
+    long waitingSinceNanos;
+
+    /** The history for which an operator has accepted the settings that are left, or 0. */
+    long acceptedIn;
+
+    /** When the last question was sent to which it answered with all settings. */
+    long wholeNanos = Long.MIN_VALUE;
+
+    /** Of the settings that it last told: their digest, and those that have yet to be logged. */
+    long settingsDigest;
+
+    List<HistorySetting> unlogged = new ArrayList<>();
+
+    /** See {@link AskToCopy#copied}. */
+    long copied;
+
     @Nullable Resume resumption;
 
     Shard(int number, ReplicaGroup group) {
@@ -166,6 +211,11 @@ final class ShardFences {
     }
 
     long run(long now) {
+      unlogged.removeIf(mandate.facts::isLogged);
+      if (unlogged.isEmpty() && copied != settingsDigest) {
+        copied = settingsDigest;
+        dueNanos = now;
+      }
       if (!asking && (now >= dueNanos || needsFence())) {
         asking = true;
         dueNanos = now + ASK_GAP_NANOS;
@@ -181,14 +231,23 @@ final class ShardFences {
       }
       FenceIs last = answers.get(number);
       boolean ours = last != null && !own.equals(Fence.NONE) && last.fence().equals(own);
-      if (!ours || waitingIn == 0 || !hasHeardFacts()) {
-        return new AskShard(digest);
+      if (!ours || waitingIn == 0 || !hasHeardFacts() || mayLackSettings()) {
+        return mandate.context.log().level().has(Level.V0_11)
+            ? new AskToCopy(digest, copied)
+            : new AskShard(digest);
       }
       if (resumption == null || resumption.history() != waitingIn) {
         resumption =
             mandate.facts.resumption(waitingIn, mandate.context.env().clock().wallMillis());
       }
       return resumption;
+    }
+
+    /** Another shard's word from before this one's loss may lack the last setting. */
+    boolean mayLackSettings() {
+      return !mandate.facts.isComplete()
+          && acceptedIn != waitingIn
+          && shards.values().stream().noneMatch(other -> other.wholeNanos >= waitingSinceNanos);
     }
 
     private boolean needsFence() {
@@ -200,16 +259,43 @@ final class ShardFences {
     }
 
     private void answered(Message reply, long askedNanos) {
-      if (reply instanceof ShardIs answer) {
-        waitingIn = answer.waitingIn();
-        if (answer.facts() != null) {
-          digest = answer.facts().digest();
-          mandate.facts.heard(answer.facts());
+      if (reply instanceof WaitsForCopy answer) {
+        heardFacts(answer.shard(), askedNanos);
+        if (hasAllSettings(answer.shard())) {
+          mandate.facts.heardAll();
         }
-        heardFence(answer.standing(), askedNanos);
+      } else if (reply instanceof ShardIs answer) {
+        heardFacts(answer, askedNanos);
       } else if (reply instanceof FenceIs answer) {
+        boolean neededFence = needsFence();
         heardFence(answer, askedNanos);
+        if (neededFence) {
+          // It begins to serve, and may have had no level yet when it was last asked.
+          dueNanos = Long.MIN_VALUE;
+        }
       }
+    }
+
+    private void heardFacts(ShardIs answer, long askedNanos) {
+      if (waitingIn != answer.waitingIn()) {
+        waitingIn = answer.waitingIn();
+        waitingSinceNanos = rpc.now();
+      }
+      if (answer.facts() != null) {
+        digest = answer.facts().digest();
+        settingsDigest = answer.facts().settingsDigest();
+        unlogged = new ArrayList<>(answer.facts().settings());
+        mandate.facts.heard(answer.facts());
+      }
+      if (hasAllSettings(answer)) {
+        wholeNanos = askedNanos;
+      }
+      heardFence(answer.standing(), askedNanos);
+    }
+
+    private boolean hasAllSettings(ShardIs answer) {
+      return answer.standing().map().share(number) > 0
+          && (answer.waitingIn() == 0 || !mandate.mayHaveLostDisks(number));
     }
 
     private void heardFence(FenceIs answer, long askedNanos) {

@@ -17,7 +17,11 @@ public final class FenceMessages {
 
   /** What an operator is told after the name of a shard that waits for a {@link Resume}. */
   public static final String AWAITS_RESUME =
-      "serves once the coordinator has given it the settings of history and feeds back. For that, its servers and the coordinators must run 0.10.0 or later, and so must another shard that is whole, or all of the others. No command is needed.";
+      "serves once the coordinator has given it the settings of history and feeds back. For that, its servers and the coordinators must run 0.10.0 or later, and so must another shard that is whole, or all of the others. If status does not name a command, none is needed.";
+
+  /** The same, of one that is among {@link SettingsLeft#doubted}. */
+  public static final String LACKS_SETTINGS =
+      "serves nothing, since no shard is whole and the coordinator's copy of the settings of history and feeds may lack some. Writes could go unrecorded. Stop every member, and run trust-disk --accept-loss --accept-lost-settings on one of its servers. Then run keep-history, keep-changes and each topic's keepFor again before any member writes.";
 
   private FenceMessages() {}
 
@@ -83,6 +87,58 @@ public final class FenceMessages {
    */
   @Tag(252)
   public record ShardIs(FenceIs standing, long waitingIn, @Nullable StoreFacts facts)
+      implements Message {}
+
+  /**
+   * An {@link AskShard} from a coordinator that says what it has logged, so that the shard
+   * acknowledges no setting before that. A shard whose leaders will all wait so answers with {@link
+   * WaitsForCopy}.
+   *
+   * @param copied the {@link StoreFacts#settingsDigest} of the shard's that it last logged, or 0
+   */
+  @Tag(153)
+  public record AskToCopy(@Fixed long heard, @Fixed long copied) implements Message {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_11) ? this : new AskShard(heard).at(level);
+    }
+  }
+
+  /** Each setting that the shard acknowledges is in this answer, or is first copied. */
+  @Tag(154)
+  public record WaitsForCopy(ShardIs shard) implements Message {}
+
+  /** Has the coordinator ask the shard at once, since a caller waits. It has no answer. */
+  @Tag(155)
+  public record CopyIsDue(int shard) implements Message {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_11) ? this : null;
+    }
+  }
+
+  /**
+   * An operator's word that a shard which waits in this history may serve with the {@link
+   * SettingsLeft}, which are the answer.
+   */
+  @Tag(157)
+  public record AcceptSettings(int shard, long history) implements Message {
+    /** Accepts nothing, and so only asks. */
+    public static final AcceptSettings NONE = new AcceptSettings(0, 0);
+
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_11) ? this : null;
+    }
+  }
+
+  /**
+   * The settings that the coordinator knows of.
+   *
+   * @param doubted the shards that wait for {@link AcceptSettings}, since there may have been more
+   */
+  @Tag(158)
+  public record SettingsLeft(List<Integer> doubted, List<HistorySetting> settings)
       implements Message {}
 
   /**

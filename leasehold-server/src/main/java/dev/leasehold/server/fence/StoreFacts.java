@@ -17,7 +17,16 @@ public record StoreFacts(
 
   /** Returns a number that differs between facts that do. It is never 0. */
   public long digest() {
-    long digest = mix(mix(hasAttachments ? 1 : 0, hasTimers ? 1 : 0), versionFloor);
+    return withSettings(mix(mix(hasAttachments ? 1 : 0, hasTimers ? 1 : 0), versionFloor));
+  }
+
+  /** Does the same for the settings alone. */
+  public long settingsDigest() {
+    return withSettings(0);
+  }
+
+  private long withSettings(long start) {
+    long digest = start;
     for (HistorySetting each : settings) {
       digest = mix(mix(mix(digest, each.table().hashCode()), each.era()), each.revision());
       digest = mix(mix(digest, each.keepMillis()), each.sinceMillis());

@@ -7,10 +7,14 @@ import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.coordinator.RosterMessages.Running;
 import dev.leasehold.server.fence.FenceMessages;
+import dev.leasehold.server.fence.FenceMessages.AcceptSettings;
 import dev.leasehold.server.fence.FenceMessages.AskShard;
+import dev.leasehold.server.fence.FenceMessages.SettingsLeft;
 import dev.leasehold.server.fence.FenceMessages.ShardIs;
 import dev.leasehold.server.replication.ReplicaStatus;
+import dev.leasehold.store.HistorySetting;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +23,10 @@ import java.util.concurrent.locks.LockSupport;
 /** Tells from its replicas' answers that a group refuses to serve because data is missing. */
 public final class LostData {
   private static final String LOGS = " Its servers' logs say what to do.";
+
+  private static final String SET_AGAIN =
+      "run keep-history, keep-changes and each topic's keepFor again before any member writes.";
+  private static final int MOST_LISTED = 20;
 
   private LostData() {}
 
@@ -95,37 +103,101 @@ public final class LostData {
   }
 
   /** Returns the sentence for an operator, if a shard's leader says that it waits for its facts. */
-  static Optional<String> awaitedFacts(Calls calls, Group shard) {
-    return describe(calls, shard)
-        .filter(answer -> answer.waitingIn() != 0)
-        .map(answer -> shard.name() + " " + FenceMessages.AWAITS_RESUME);
+  static Optional<String> awaitedFacts(Calls calls, ClusterFile cluster, Group shard) {
+    if (waitingIn(calls, shard) == 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        doubt(calls, cluster, shard)
+            .map(left -> lacksSettings(shard, left))
+            .orElse(shard.name() + " " + FenceMessages.AWAITS_RESUME));
   }
 
-  /** Gives the coordinator time to resume a shard, and returns what the operator must then know. */
-  public static List<String> afterRepair(ClusterFile cluster, Group shard) {
+  private static long waitingIn(Calls calls, Group shard) {
+    return describe(calls, shard).map(ShardIs::waitingIn).orElse(0L);
+  }
+
+  private static Optional<SettingsLeft> doubt(Calls calls, ClusterFile cluster, Group shard) {
+    return answer(calls.leader(leases(cluster), AcceptSettings.NONE), SettingsLeft.class)
+        .filter(left -> left.doubted().contains(shard.index()));
+  }
+
+  private static Group leases(ClusterFile cluster) {
+    return cluster.groups().get(0);
+  }
+
+  private static String lacksSettings(Group shard, SettingsLeft left) {
+    return shard.name() + " " + FenceMessages.LACKS_SETTINGS + " " + stillKept(left);
+  }
+
+  private static String stillKept(SettingsLeft left) {
+    List<String> kept =
+        left.settings().stream()
+            .filter(HistorySetting::isOn)
+            .map(each -> each.table() + " for " + Times.of(Duration.ofMillis(each.keepMillis())))
+            .toList();
+    return kept.isEmpty()
+        ? "No setting is left."
+        : "These are left: %s%s."
+            .formatted(
+                String.join(", ", kept.subList(0, Math.min(kept.size(), MOST_LISTED))),
+                kept.size() > MOST_LISTED ? ", and more" : "");
+  }
+
+  /**
+   * Gives the coordinator time to resume a shard, and returns what the operator must then know.
+   *
+   * @throws IOException if settings may have been lost, and that is not accepted
+   */
+  public static List<String> afterRepair(
+      ClusterFile cluster, Group shard, boolean acceptsLostSettings) throws IOException {
     try (Calls calls = new Calls(cluster)) {
+      SettingsLeft accepted = null;
       long endNanos = Clock.SYSTEM.nanos() + Calls.PATIENCE.toNanos();
-      while (awaitedFacts(calls, shard).isPresent() && Clock.SYSTEM.nanos() < endNanos) {
+      for (long history = waitingIn(calls, shard);
+          history != 0 && Clock.SYSTEM.nanos() < endNanos;
+          history = waitingIn(calls, shard)) {
+        SettingsLeft left = acceptsLostSettings ? doubt(calls, cluster, shard).orElse(null) : null;
+        if (left != null) {
+          requireNoMembers(cluster, shard);
+          accepted =
+              calls
+                  .leader(leases(cluster), new AcceptSettings(shard.index(), history))
+                  .await(SettingsLeft.class);
+          endNanos = Clock.SYSTEM.nanos() + Calls.PATIENCE.toNanos();
+        }
         LockSupport.parkNanos(100 * Timing.MILLISECOND_NANOS);
       }
       List<String> sentences = new ArrayList<>();
-      awaitedFacts(calls, shard).ifPresent(sentences::add);
-      if (describe(calls, shard)
+      if (waitingIn(calls, shard) != 0) {
+        Optional<SettingsLeft> left = doubt(calls, cluster, shard);
+        if (left.isPresent()) {
+          throw new IOException(lacksSettings(shard, left.get()));
+        }
+        sentences.add(shard.name() + " " + FenceMessages.AWAITS_RESUME);
+      }
+      if (accepted != null) {
+        sentences.add(stillKept(accepted) + " If the cluster had any other, " + SET_AGAIN);
+      } else if (describe(calls, shard)
           .map(ShardIs::facts)
           .filter(facts -> !facts.settings().isEmpty())
           .isEmpty()) {
         sentences.add(
             shard.name()
-                + " has shown no setting of history or feeds. If the cluster had any, run keep-history, keep-changes and each topic's keepFor again before any member writes.");
+                + " has shown no setting of history or feeds. If the cluster had any, "
+                + SET_AGAIN);
       }
       return sentences;
     }
   }
 
   private static Optional<ShardIs> describe(Calls calls, Group shard) {
-    Calls.Pending asked = calls.leader(shard, new AskShard(0));
-    return asked.isAnswered() && asked.answer().join() instanceof ShardIs answer
-        ? Optional.of(answer)
+    return answer(calls.leader(shard, new AskShard(0)), ShardIs.class);
+  }
+
+  private static <T> Optional<T> answer(Calls.Pending asked, Class<T> type) {
+    return asked.isAnswered()
+        ? Optional.of(asked.answer().join()).filter(type::isInstance).map(type::cast)
         : Optional.empty();
   }
 

@@ -51,7 +51,7 @@ final class ShardChecks {
             shards.stream()
                 .filter(group -> group.index() == shard)
                 .findAny()
-                .flatMap(group -> LostData.awaitedFacts(inquiry.calls, group))
+                .flatMap(group -> LostData.awaitedFacts(inquiry.calls, inquiry.cluster, group))
                 .orElseThrow(() -> silence));
         continue;
       }

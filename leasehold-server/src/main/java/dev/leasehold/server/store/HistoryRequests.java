@@ -54,11 +54,13 @@ final class HistoryRequests {
     reads.endTurn();
   }
 
-  void keep(Caller caller, KeepHistory request) {
+  void keep(Caller caller, KeepHistory request, CopiedSettings copy) {
     proposals.propose(
         request,
-        outcome ->
-            answer(caller, request.map(), List.of(tables.of(request.setting().table()).setting())));
+        outcome -> {
+          HistorySetting kept = tables.of(request.setting().table()).setting();
+          copy.await(caller, kept, () -> answer(caller, request.map(), List.of(kept)));
+        });
   }
 
   void list(Caller caller, ListHistory request) {

@@ -26,6 +26,7 @@ import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.fence.FenceMessages.AskFence;
 import dev.leasehold.server.fence.FenceMessages.AskShard;
+import dev.leasehold.server.fence.FenceMessages.AskToCopy;
 import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.server.fence.FenceMessages.Resume;
 import dev.leasehold.server.replication.Figure;
@@ -72,6 +73,7 @@ final class Leader implements Leadership {
 
   private final Proposals proposals;
   private final Resumption resumption;
+  private final CopiedSettings copiedSettings;
   private final LockWaits lockWaits;
   private final Attempts attempts;
   private final Upkeep upkeep;
@@ -125,6 +127,8 @@ final class Leader implements Leadership {
             new Verdict(false));
     this.proposals = new Proposals(log);
     this.resumption = new Resumption(state, log, proposals, env.clock().nanos());
+    this.copiedSettings =
+        new CopiedSettings(state.holdings.group(), log, resumption, hasCoordinator);
     this.lockWaits = new LockWaits(state, proposals, handovers, env.clock());
     this.attempts =
         new Attempts(state, proposals, lockWaits, handovers, rpc.book().sightings(), env);
@@ -159,6 +163,7 @@ final class Leader implements Leadership {
     if (request instanceof AskFence
         || request instanceof Fence
         || request instanceof AskShard
+        || request instanceof AskToCopy
         || request instanceof Resume) {
       fence(caller, request);
     } else if (awaitsFence() && !(request instanceof Survey)) {
@@ -234,7 +239,7 @@ final class Leader implements Leadership {
     } else if (request instanceof Finish finish) {
       lockWaits.finish(finish, () -> caller.verdict(true));
     } else if (request instanceof KeepHistory keep) {
-      history.keep(caller, keep);
+      history.keep(caller, keep, copiedSettings);
     } else if (request instanceof EraseArguments erase) {
       queries.add(caller, () -> history.eraseArguments(caller, erase));
     } else {
@@ -260,9 +265,18 @@ final class Leader implements Leadership {
       proposals.propose(request, outcome -> caller.reply(state.describeFence()));
     } else if (request instanceof Resume order) {
       resumption.resume(caller, order);
+    } else if (request instanceof AskToCopy ask) {
+      queries.add(caller, () -> copiedSettings.answer(caller, ask));
     } else if (request instanceof AskShard ask) {
+      // Commands ask this too, but have never heard anything.
+      if (ask.heard() != 0) {
+        copiedSettings.heardOlderCoordinator();
+      }
       queries.add(caller, () -> caller.reply(resumption.describe(ask.heard())));
     } else {
+      if (!env.level(caller.address()).has(Level.V0_10)) {
+        copiedSettings.heardOlderCoordinator();
+      }
       queries.add(caller, () -> caller.reply(state.describeFence()));
     }
   }

@@ -51,14 +51,17 @@ final class Resumption {
             || (request instanceof Survey survey && survey.move() == null));
   }
 
-  ShardIs describe(long heard) {
+  StoreFacts facts() {
     Summary summary = state.summary;
-    StoreFacts facts =
-        new StoreFacts(
-            summary.hasTimers || summary.history.hasBeenUsed(),
-            summary.hasTimers,
-            summary.versionFloor,
-            summary.history.settings());
+    return new StoreFacts(
+        summary.hasTimers || summary.history.hasBeenUsed(),
+        summary.hasTimers,
+        summary.versionFloor,
+        summary.history.settings());
+  }
+
+  ShardIs describe(long heard) {
+    StoreFacts facts = facts();
     return new ShardIs(
         state.describeFence(),
         isAwaited() ? trustedHistory : 0,

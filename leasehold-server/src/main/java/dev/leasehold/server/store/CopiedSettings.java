@@ -1,0 +1,108 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.server.fence.FenceMessages.AskToCopy;
+import dev.leasehold.server.fence.FenceMessages.CopyIsDue;
+import dev.leasehold.server.fence.FenceMessages.ShardIs;
+import dev.leasehold.server.fence.FenceMessages.WaitsForCopy;
+import dev.leasehold.server.fence.StoreFacts;
+import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.store.HistorySetting;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds back a leader's answer to a setting of history or a feed until the coordinator has logged
+ * it. So that copy lacks none that a caller was told of, should every shard lose its disks.
+ */
+final class CopiedSettings {
+  private static final int MOST_HELD = 4096;
+
+  private final int shard;
+  private final ReplicatedLog<?> log;
+  private final Resumption resumption;
+  private final Map<String, HistorySetting> copied = new HashMap<>();
+  private final Map<Caller, Held> held = new LinkedHashMap<>();
+
+  /** False if the cluster has no coordinator that says what it has copied. */
+  private boolean isCopied;
+
+  private @Nullable Address coordinator;
+
+  /** What the coordinator was last told, until it says that it has logged that. */
+  private @Nullable StoreFacts told;
+
+  private record Held(HistorySetting setting, Runnable answer) {}
+
+  CopiedSettings(int shard, ReplicatedLog<?> log, Resumption resumption, boolean hasCoordinator) {
+    this.shard = shard;
+    this.log = log;
+    this.resumption = resumption;
+    this.isCopied = hasCoordinator;
+  }
+
+  /** Gives an answer once this setting, or a newer one, is safe. */
+  void await(Caller caller, HistorySetting setting, Runnable answer) {
+    if (!mustWait(setting)) {
+      answer.run();
+    } else if (held.size() >= MOST_HELD) {
+      caller.busy();
+    } else {
+      held.put(caller, new Held(setting, answer));
+      if (coordinator != null) {
+        caller.env().send(coordinator, new CopyIsDue(shard));
+      }
+    }
+  }
+
+  private boolean mustWait(HistorySetting setting) {
+    HistorySetting copy = copied.get(setting.table());
+    return isCopied
+        && everyLeaderWaits()
+        && setting.revision() > 0
+        && (copy == null || !copy.newer(setting).equals(copy));
+  }
+
+  private boolean everyLeaderWaits() {
+    return log.level().has(Level.V0_11);
+  }
+
+  void answer(Caller caller, AskToCopy ask) {
+    isCopied = true;
+    coordinator = caller.address();
+    if (told != null && told.settingsDigest() == ask.copied()) {
+      noteCopied(told);
+    }
+    told = resumption.facts();
+    if (told.settingsDigest() == ask.copied()) {
+      noteCopied(told);
+    }
+    ShardIs answer = resumption.describe(ask.heard());
+    caller.reply(everyLeaderWaits() ? new WaitsForCopy(answer) : answer);
+  }
+
+  private void noteCopied(StoreFacts facts) {
+    facts.settings().forEach(each -> copied.put(each.table(), each));
+    told = null;
+    release();
+  }
+
+  /** Hears from a coordinator whose group has a release before 0.11.0. */
+  void heardOlderCoordinator() {
+    isCopied = false;
+    release();
+  }
+
+  private void release() {
+    for (var each = held.values().iterator(); each.hasNext(); ) {
+      Held next = each.next();
+      if (!mustWait(next.setting)) {
+        each.remove();
+        next.answer.run();
+      }
+    }
+  }
+}
