@@ -13,4 +13,4 @@ That took the survey's map, of version 13, and later passed it to its own lease 
 The simulation's partitions now read that replica's map, as real ones already did. That changes the seeds' schedules, so the test is
 `DirectoryRoleTest.aRebuiltPartitionTakesOnlyAMapThatItsOwnLeaseGroupHasLogged`, which failed without the fix.
 
-**Limit, by reading.** A partition that is left running could still begin a move to a rebuilt one whose map has the very same version. The promises assume that old coordinators are stopped.
+A map of the very same version [needed a second fix](move-from-retired-partition.md).

@@ -1,5 +1,6 @@
 package dev.leasehold.server.coordinator;
 
+import java.util.OptionalInt;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.DirectoryMessages.Guess;
@@ -47,7 +48,7 @@ public final class DirectoryRole implements Role<Runnable> {
   private final DirectoryMemory memory;
   private MapMemory maps = MapMemory.NONE;
   private AddressBook book;
-  private IntPredicate isOwnGeneration = generation -> true;
+  private Supplier<OptionalInt> ownGeneration = OptionalInt::empty;
   private DirectoryTable table;
   private @Nullable DirectoryLeader leader;
   private long nextSweepNanos;
@@ -90,6 +91,11 @@ public final class DirectoryRole implements Role<Runnable> {
           public boolean isComplete() {
             return true;
           }
+
+          @Override
+          public OptionalInt generation() {
+            return ownGeneration.get();
+          }
         };
     return this;
   }
@@ -106,7 +112,7 @@ public final class DirectoryRole implements Role<Runnable> {
    * epochs it would then issue a second time.
    */
   public DirectoryRole ofGeneration(IntSupplier own) {
-    isOwnGeneration = generation -> generation == own.getAsInt();
+    ownGeneration = () -> OptionalInt.of(own.getAsInt());
     return this;
   }
 
@@ -186,7 +192,7 @@ public final class DirectoryRole implements Role<Runnable> {
             log,
             Rpc.leading(env, book, id, log::replicas),
             layout,
-            isOwnGeneration,
+            generation -> ownGeneration.get().orElse(generation) == generation,
             table,
             memory,
             maps);

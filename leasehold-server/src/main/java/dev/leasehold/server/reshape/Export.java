@@ -1,5 +1,7 @@
 package dev.leasehold.server.reshape;
 
+import dev.leasehold.server.reshape.MoveMessages.BeginUnder;
+import java.util.OptionalInt;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.ReplicaGroup;
@@ -71,6 +73,7 @@ final class Export {
   private final Leadership leader;
   private final ReplicaGroup target;
   private final Changes changes = new Changes();
+  private final MapMemory memory;
   private final long nonce;
 
   private State state = State.OPENING;
@@ -97,12 +100,13 @@ final class Export {
   private long resumeNanos;
 
   Export(
-      Move move, Env env, Holdings holdings, Cargo cargo, Leadership leader, ReplicaGroup target) {
+      Move move, Env env, Holdings holdings, Cargo cargo, Leadership leader, MapMemory memory, ReplicaGroup target) {
     this.move = move;
     this.env = env;
     this.holdings = holdings;
     this.cargo = cargo;
     this.leader = leader;
+    this.memory = memory;
     this.target = target;
     this.nonce = env.random().nextLong();
   }
@@ -132,7 +136,8 @@ final class Export {
     } else if (!waiting && now < resumeNanos) {
       return resumeNanos;
     } else if (!waiting && state == State.OPENING) {
-      send(new Begin(nonce, move.to(), holdings.map()));
+      OptionalInt generation = memory.generation();
+      send(generation.isPresent() ? new BeginUnder(generation.getAsInt(), nonce, move.to(), holdings.map()) : new Begin(nonce, move.to(), holdings.map()));
     } else if (state == State.COPYING && scan != null) {
       if (!waiting) {
         copy(scan.isDone() && !scanning);
@@ -227,7 +232,7 @@ final class Export {
     send(new Page(session, pages++, items));
   }
 
-  private void send(Order order) {
+  private void send(Reshaping order) {
     waiting = true;
     call = target.call(order, this::answered);
   }

@@ -1,5 +1,7 @@
 package dev.leasehold.server.reshape;
 
+import dev.leasehold.server.reshape.MoveMessages.BeginUnder;
+import java.util.OptionalInt;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
@@ -148,7 +150,13 @@ public final class Handovers {
   }
 
   public void serve(Address from, long call, Reshaping request) {
-    if ((request instanceof Begin begin && isUnvouched(begin.base()))
+    if (request instanceof BeginUnder named) {
+      if (memory.generation().orElse(named.generation()) == named.generation()) {
+        serve(from, call, named.begin());
+      } else {
+        env.send(from, new Busy(call));
+      }
+    } else if ((request instanceof Begin begin && isUnvouched(begin.base()))
         || (request instanceof Survey early && isUnvouched(early.map()))) {
       env.send(from, new Busy(call));
     } else if (request instanceof Order order) {
@@ -235,6 +243,7 @@ public final class Handovers {
   private boolean canStart(Move move) {
     return export == null
         && !holdings.isSealed()
+        && !memory.generation().equals(OptionalInt.of(0))
         && move.from() == holdings.group()
         && move.base() == holdings.map().version();
   }
@@ -246,7 +255,7 @@ public final class Handovers {
   }
 
   private Export export(Move move) {
-    return new Export(move, env, holdings, cargo, leader, peers.get(move.to(), move.next()));
+    return new Export(move, env, holdings, cargo, leader, memory, peers.get(move.to(), move.next()));
   }
 
   private Report report() {

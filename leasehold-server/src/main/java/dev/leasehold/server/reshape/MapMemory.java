@@ -1,5 +1,6 @@
 package dev.leasehold.server.reshape;
 
+import java.util.OptionalInt;
 import dev.leasehold.internal.protocol.RangeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,14 @@ public interface MapMemory {
    */
   default boolean isComplete() {
     return false;
+  }
+
+  /**
+   * Returns the generation of the coordinator of which the group is a part, which is 0 until it is
+   * known. A group that outlives its coordinator has none.
+   */
+  default OptionalInt generation() {
+    return OptionalInt.empty();
   }
 
   /** Whether the group may delete what it holds of keys that a newer map gives to others. */

@@ -25,6 +25,22 @@ public final class MoveMessages {
   @Tag(178)
   record Begin(long nonce, @Fixed int target, RangeMap base) implements Order {}
 
+  /**
+   * A {@link Begin} between partitions, which names their coordinator. The versions of their maps
+   * begin again at a rebuild, so those cannot tell a partition that was left running.
+   */
+  @Tag(156)
+  public record BeginUnder(int generation, long nonce, int target, RangeMap base) implements Reshaping {
+    Begin begin() {
+      return new Begin(nonce, target, base);
+    }
+
+    @Override
+    public Message at(Level level) {
+      return level.has(Level.V0_11) ? this : begin();
+    }
+  }
+
   /** Changes nothing. It is answered only once all of the target's replicas can keep history. */
   @Tag(105)
   public record ExpectHistory() implements Order {

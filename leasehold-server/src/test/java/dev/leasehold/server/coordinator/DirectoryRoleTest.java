@@ -1,5 +1,6 @@
 package dev.leasehold.server.coordinator;
 
+import dev.leasehold.server.reshape.MoveMessages.BeginUnder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.actor.Address;
@@ -68,6 +69,21 @@ class DirectoryRoleTest {
     rebuilt.run(100, true);
 
     assertThat(((Report) answers.get(0)).map().version()).isOne();
+  }
+
+  @Test
+  void aRebuiltPartitionOpensNoMoveFromARetiredOneWithTheSameMap() {
+    Script rebuilt =
+        new Script(
+            s -> new DirectoryRole(s, s, Script.LAYOUT, Audit.NONE).remembering(() -> null).ofGeneration(() -> 2));
+    RangeMap map = Script.LAYOUT.partitionMap();
+
+    List<Message> retired = rebuilt.call(new BeginUnder(1, 7, 0, map));
+    List<Message> own = rebuilt.call(new BeginUnder(2, 8, 0, map));
+    rebuilt.run(100, true);
+
+    assertThat(retired).singleElement().isInstanceOf(Busy.class);
+    assertThat(own).singleElement().asString().startsWith("Session[open=1, nonce=8");
   }
 
   @Test
