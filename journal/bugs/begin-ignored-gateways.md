@@ -14,6 +14,6 @@ Asking whether a gateway serves needs no new message, but one that has lost its 
 
 **Cost.** The gateways must run before a first `begin --without-ticket`.
 
-**What remains.** A gateway has no disk, so one that has restarted too knows nothing. One of 0.9.1 cannot say.
+**What remains.** A gateway of 0.9.1 cannot say. One that has restarted [asks its database](restarted-gateway-and-begin.md).
 
 **Test.** `BeginningTest.emptyCoordinatorsTakeNoFirstOrderWhileAGatewayShowsThatTheClusterHasRun`.

@@ -257,5 +257,16 @@ public interface Store extends AutoCloseable {
         String clusterId, Duration receiptRetention, Executor engine, ClusterMemory memory) {
       return open(clusterId, receiptRetention, engine);
     }
+
+    /**
+     * Returns the generation of this cluster's last coordinator that the store has served, or 0 if
+     * it knows of none. It needs no coordinator, and changes nothing. A gateway asks this, so that
+     * {@code begin} can refuse a cluster that has run.
+     *
+     * @throws java.io.UncheckedIOException if the store is out of reach for now
+     */
+    default int servedGeneration(String clusterId) {
+      return 0;
+    }
   }
 }

@@ -73,8 +73,14 @@ public final class Gateway implements AutoCloseable {
     try {
       Store opened = null;
       String trouble = "";
+      boolean asked = false;
       while (opened == null) {
         try {
+          if (!asked) {
+            int generation = provider.servedGeneration(cluster.clusterId());
+            node.env().execute(() -> role.storeHasServed(generation));
+            asked = true;
+          }
           opened =
               provider.open(cluster.clusterId(), cluster.receiptRetention(), node.env(), memory);
         } catch (UncheckedIOException outage) {

@@ -1,5 +1,6 @@
 package dev.leasehold.server.gateway;
 
+import java.util.OptionalInt;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
@@ -70,6 +71,7 @@ public final class GatewayRole implements Actor {
 
   private @Nullable MemoryClient memory;
   private @Nullable Store store;
+  private OptionalInt storedGeneration = OptionalInt.empty();
   private boolean leaving;
   private long bytes;
   private long progressNanos;
@@ -108,6 +110,11 @@ public final class GatewayRole implements Actor {
     memory = client;
   }
 
+  /** Takes the store's {@link Store.Provider#servedGeneration}. */
+  void storeHasServed(int generation) {
+    storedGeneration = OptionalInt.of(generation);
+  }
+
   public void serve(Store opened) {
     store = opened;
     announceNanos = env.clock().nanos();
@@ -127,8 +134,7 @@ public final class GatewayRole implements Actor {
       if (request.body() instanceof ListGateways) {
         env.send(from, new Reply(request.call(), new Gateways(List.of(), true)));
       } else if (request.body() instanceof AskFollowed) {
-        int generation = memory == null ? 0 : memory.followedGeneration();
-        env.send(from, new Reply(request.call(), new Followed(generation)));
+        tellFollowed(from, request.call());
       } else if (store == null || leaving) {
         env.send(from, new NotLeader(request.call(), null));
       } else if (request.body() instanceof HoldTo) {
@@ -152,6 +158,14 @@ public final class GatewayRole implements Actor {
         memory.told(answer);
       }
       rpc.receive(from, message);
+    }
+  }
+
+  /** It has no disk, so only its store can show that the cluster has never run. */
+  private void tellFollowed(Address to, long call) {
+    int followed = memory == null ? 0 : memory.followedGeneration();
+    if (followed > 0 || storedGeneration.isPresent()) {
+      env.send(to, new Reply(call, new Followed(Math.max(followed, storedGeneration.orElse(0)))));
     }
   }
 
