@@ -33,9 +33,10 @@ final class RestoredStore implements AutoCloseable {
   /** The commands' clock. It stands still, so that every backup is restored at an age of zero. */
   static final Clock CLOCK = new Machine(new World(0, null), "commands", 1);
 
-  private static final long LEAST_JUMP = 1000 * Duration.ofDays(1).toMillis();
+  private static final long DAYS_JUMP = 1000 * Duration.ofDays(1).toMillis();
 
   private final Map<Key, Long> versions;
+  private final long restoredVersion;
   private final RangeMap map;
   private final ShardCaller shards;
 
@@ -62,16 +63,19 @@ final class RestoredStore implements AutoCloseable {
     }
     shards = new ShardCaller(world, network, "restore", map);
     new Backups("restored", map, shards, CLOCK, world.random()).restore(backup);
-    versions = BackedUpVersions.in(backup);
+    BackedUpVersions backedUp = BackedUpVersions.in(backup);
+    versions = backedUp.rows();
+    long byClock = 1000 * CLOCK.wallMillis();
+    restoredVersion = byClock > backedUp.highest() ? byClock : backedUp.highest() + 1 + DAYS_JUMP;
   }
 
   /** Returns a key's row, with the version that it had in the backup. */
   Row row(Key key) throws IOException {
     Row row = ((KeyRead) ask(key, new ReadKey(key))).reading().row();
     long version = versions.getOrDefault(key, 0L);
-    if (row.version() < version + LEAST_JUMP) {
+    if (row.version() != restoredVersion) {
       throw new IOException(
-          key + " has gone from version " + version + " only to " + row.version());
+          key + " has gone from version " + version + " to " + row.version() + ", not " + restoredVersion);
     }
     return new Row(version, row.newestRequestMillis(), row.ledger(), row.value());
   }

@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import java.util.concurrent.atomic.LongAccumulator;
 import dev.leasehold.server.store.Records.RowRecord;
 import dev.leasehold.store.Key;
 import java.io.IOException;
@@ -10,22 +11,27 @@ import java.util.Map;
 /**
  * Reads the versions that a restore replaces. It is in this package because files' parts are not
  * public.
+ *
+ * @param highest of any key, with a row or without
  */
-public final class BackedUpVersions {
-  private BackedUpVersions() {}
-
-  /** Returns the version of each row in a backup. */
-  public static Map<Key, Long> in(Path backup) throws IOException {
-    Map<Key, Long> versions = new HashMap<>();
-    BackupFile.read(
-        backup,
-        page ->
-            page.stream()
-                .filter(entry -> Records.isRow(entry.key()))
-                .forEach(
-                    entry ->
-                        versions.put(
-                            Records.keyOf(entry.key()), RowRecord.versionOf(entry.value()))));
-    return versions;
+public record BackedUpVersions(Map<Key, Long> rows, long highest) {
+  public static BackedUpVersions in(Path backup) throws IOException {
+    Map<Key, Long> rows = new HashMap<>();
+    LongAccumulator highest = new LongAccumulator(Math::max, 0);
+    BackupFile.Contents contents =
+        BackupFile.read(
+            backup,
+            page -> {
+              for (Storage.Entry entry : page) {
+                if (Records.isRow(entry.key())) {
+                  rows.put(Records.keyOf(entry.key()), RowRecord.versionOf(entry.value()));
+                } else if (Records.isClaim(entry.key())) {
+                  highest.accumulate(Records.ClaimRecord.of(entry.value()).version());
+                }
+              }
+            });
+    rows.values().forEach(highest::accumulate);
+    highest.accumulate(contents.floors().versionFloor);
+    return new BackedUpVersions(rows, highest.get());
   }
 }
