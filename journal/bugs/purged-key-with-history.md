@@ -6,8 +6,9 @@
 
 **Fix.** `erase` looks for records and timers, and has the outcome `past-erased`. Feeds cannot be searched by key, so it never claims that they held nothing.
 
-**`F98` is open.** Letting a purged key pass for any lower version [brought erased data back](stale-restore-of-purged-key.md), and was taken out. The refusal changes nothing, and a new look at the key gets past it.
+A restore of a purged key goes ahead if the key's newest record is no later than the caller's version. The caller claims the key, which fixes its version, looks at the history again, and then asks the owner for exactly that version.
+The first attempt let the owner pass any lower version, and [brought erased data back](stale-restore-of-purged-key.md). Now the owner's check is untouched, so an older caller gains nothing, an erasure is a later record, and a key with no record left is refused.
 
-**Cost.** Two more reads for `erase` of such a key.
+**Cost.** Two more reads for `erase` of such a key. A restore of one moves it to the caller.
 
-**Test.** `PurgedKeyTest.eraseSaysThatItErasedTheHistory` failed without the fix. `thePurgeOfAnotherKeyIsNoWriteOfThisOne` shows `F98`, and is expected to fail.
+**Tests.** `PurgedKeyTest.eraseSaysThatItErasedTheHistory` and `thePurgeOfAnotherKeyIsNoWriteOfThisOne` failed without their fixes. The case after the latter guards against the first attempt.

@@ -6,6 +6,6 @@
 
 **Fix.** The versions must be equal again. The owner of a purged key has only the store's floor, which cannot tell this key's writes from another key's purge.
 
-**Cost.** [A false refusal](purged-key-with-history.md) is back, as in 0.9.1.
+**Cost.** [A false refusal](purged-key-with-history.md) came back, until 0.11.0.
 
 **Test.** `KeyStateTest.aPurgedKeyIsAtNoLowerVersion` failed without the fix.

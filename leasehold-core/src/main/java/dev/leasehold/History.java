@@ -76,7 +76,8 @@ public interface History<V> {
    * value has its old expiry time. It has the outcomes of any write.
    *
    * @param version the {@link Listing#version} at which the caller looked at the key
-   * @return false, with nothing changed, if the key is no longer at that version
+   * @return false, with nothing changed, if the key is no longer at that version. A deleted key
+   *     whose version has risen with no write still counts as at it.
    * @throws IllegalArgumentException if the state is not one of this key
    * @throws IllegalStateException with nothing changed and the id unused, unless the history shows
    *     that the later writes touched nothing but this key's value: no other key of a transaction,

@@ -111,8 +111,14 @@ public final class TableHistory<V> implements History<V> {
   private boolean restore(
       PastState<V> state, long version, @Nullable RequestId id, boolean oneSided) {
     HistoryQuery.Page newest = newestPage(state.key());
+    if (isPurged(newest) && isAt(newest, version)) {
+      // A new claim stops its version from rising further. An owner may not have seen the purge.
+      gate.await(calls.place(state.key().name(), false));
+      gate.await(calls.place(state.key().name(), true));
+      newest = newestPage(state.key());
+    }
     // A call that must not run still goes to the owner, which gives a retry its first outcome.
-    boolean mayRun = version == row(newest).version() && !hasRun(state.key(), id);
+    boolean mayRun = isAt(newest, version) && !hasRun(state.key(), id);
     if (mayRun && !oneSided) {
       List<String> staying = otherSides(state, newest).describe(Key::toString);
       if (!staying.isEmpty()) {
@@ -129,7 +135,28 @@ public final class TableHistory<V> implements History<V> {
     }
     return gate.await(
         calls.restore(
-            state.key(), state.stored(), state.name(), mayRun ? version : NO_VERSION, id));
+            state.key(), state.stored(), state.name(), mayRun ? row(newest).version() : NO_VERSION, id));
+  }
+
+  /** Whether a key is known not to have been written since it was at this version. */
+  public boolean isAt(String name, long version) {
+    return isAt(newestPage(calls.key(name)), version);
+  }
+
+  /**
+   * A purged key has the store's floor for its version, which other keys' purges raise. Records leave
+   * a history only from its old end, so its newest one is the key's last write.
+   */
+  private static boolean isAt(HistoryQuery.Page newest, long version) {
+    return version == row(newest).version()
+        || (isPurged(newest)
+            && version < row(newest).version()
+            && !newest.records().isEmpty()
+            && newest.records().get(0).id().version() <= version);
+  }
+
+  private static boolean isPurged(HistoryQuery.Page newest) {
+    return row(newest).value() == null && row(newest).ledger().length == 0;
   }
 
   private boolean hasRun(Key key, @Nullable RequestId id) {

@@ -102,7 +102,9 @@ public final class RestoreKeyCommand extends PastCommand {
   @Override
   Report read(Past past) throws IOException {
     long seen = past.newest().version();
-    if (version != null && version != seen) {
+    TableHistory<byte[]> history = (TableHistory<byte[]>) past.history();
+    long wanted = version == null ? seen : version;
+    if (wanted > seen || (wanted < seen && !patiently(() -> history.isAt(past.key().name(), wanted)))) {
       throw new IOException(
           "Nothing was changed: the key is at version " + seen + ", not " + version);
     }
@@ -116,7 +118,6 @@ public final class RestoreKeyCommand extends PastCommand {
           key, Terminal.word(Outcome.UNCHANGED), seen, changes, List.of(), List.of());
     }
     RepairCommand.requireFit(fields, target.bytes(), newest.get(0).after().bytes(), true);
-    TableHistory<byte[]> history = (TableHistory<byte[]>) past.history();
     OtherSides sides = patiently(() -> history.otherSides(past.key().name(), target));
     List<String> notUndone = sides.describe(Names::of);
     show(key, changes, notUndone);

@@ -1,5 +1,6 @@
 package dev.leasehold.server.inspect;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.Codecs;
@@ -23,6 +24,9 @@ class PurgedKeyTest {
 
   private static TestCluster cluster;
   private static Table<String> bags;
+  private static Table<String> chests;
+  private static History.State<String> beforeErasure;
+  private static History.State<String> beforeDiscard;
 
   @BeforeAll
   @Timeout(180)
@@ -36,11 +40,28 @@ class PurgedKeyTest {
       bags.put(key, "sword");
       bags.delete(key);
     }
+    beforeErasure = filled(bags);
+    bags.erase("gone");
+    chests = cluster.member(builder -> builder).table("chest", Codecs.string());
+    chests.history().keepFor(Duration.ofDays(1));
+    beforeDiscard = filled(chests);
+    chests.history().discard();
+    chests.delete("gone");
+    chests.history().keepFor(Duration.ofDays(1));
     cluster.closeMembers();
+    chests = cluster.member(builder -> builder).table("chest", Codecs.string());
     bags = cluster.member(builder -> builder).table("bag", Codecs.string());
     History<String> history = bags.history();
     TestCluster.until(
         () -> keys.stream().allMatch(key -> history.list(key, null, 1).version() > 2));
+    TestCluster.until(
+        () -> Stream.of(bags, chests).allMatch(each -> each.history().list("gone", null, 1).version() > 2));
+  }
+
+  private static History.State<String> filled(Table<String> table) {
+    table.prefer("gone");
+    table.put("gone", "gold");
+    return table.history().entry("gone", History.Id.parse("1.0")).orElseThrow().after();
   }
 
   @AfterAll
@@ -52,13 +73,18 @@ class PurgedKeyTest {
     return cluster.run("restore-key", key, "--before", DELETION, "--yes", "--if-version", "2");
   }
 
-  /** An open bug of the known issues. It says what should hold, and is expected to fail. */
   @Test
   void thePurgeOfAnotherKeyIsNoWriteOfThisOne() {
-    assertThat(undoDeletion("bag/restored").out())
-        .as("This now holds, so take it off the known issues: a purge refuses no restore")
-        .doesNotContain("was restored");
-    assertThat(bags.get("restored")).isNull();
+    assertThat(undoDeletion("bag/restored").out()).contains("was restored");
+    assertThat(bags.get("restored")).isEqualTo("sword");
+  }
+
+  @Test
+  void aLookFromBeforeAnErasureOrAWriteThatIsNoLongerRecordedRestoresNothing() {
+    assertThat(bags.history().restoreOneSided("gone", beforeErasure, 1, null)).isFalse();
+    assertThat(chests.history().restoreOneSided("gone", beforeDiscard, 1, null)).isFalse();
+    assertThat(bags.get("gone")).isNull();
+    assertThat(chests.get("gone")).isNull();
   }
 
   @Test
