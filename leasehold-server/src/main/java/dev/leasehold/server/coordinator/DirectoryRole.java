@@ -1,6 +1,5 @@
 package dev.leasehold.server.coordinator;
 
-import java.util.OptionalInt;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.DirectoryMessages.Guess;
@@ -27,7 +26,7 @@ import dev.leasehold.server.reshape.MapMemory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.OptionalInt;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

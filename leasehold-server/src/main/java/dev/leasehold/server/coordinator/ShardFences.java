@@ -40,6 +40,10 @@ final class ShardFences {
 
   private final Mandate mandate;
   private final Rpc rpc;
+
+  /** Whether this leader has led since before the cluster's shards could serve anybody. */
+  private final boolean isFounder;
+
   private final Map<Integer, Shard> shards = new TreeMap<>();
   private final Map<Integer, FenceIs> answers = new TreeMap<>();
 
@@ -51,6 +55,7 @@ final class ShardFences {
   ShardFences(Mandate mandate, Rpc rpc) {
     this.mandate = mandate;
     this.rpc = rpc;
+    this.isFounder = mandate.listed == Generation.FIRST && !mandate.isHeld();
     this.map = mandate.context.layout().shardMap();
   }
 
@@ -198,6 +203,8 @@ final class ShardFences {
     /** Of the settings that it last told: their digest, and those that have yet to be logged. */
     long settingsDigest;
 
+    boolean hasSettings;
+
     List<HistorySetting> unlogged = new ArrayList<>();
 
     /** See {@link AskToCopy#copied}. */
@@ -214,7 +221,7 @@ final class ShardFences {
       unlogged.removeIf(mandate.facts::isLogged);
       if (unlogged.isEmpty() && copied != settingsDigest) {
         copied = settingsDigest;
-        dueNanos = now;
+        dueNanos = hasSettings ? now : dueNanos;
       }
       if (!asking && (now >= dueNanos || needsFence())) {
         asking = true;
@@ -247,6 +254,7 @@ final class ShardFences {
     boolean mayLackSettings() {
       return !mandate.facts.isComplete()
           && acceptedIn != waitingIn
+          && !(isFounder && !mandate.hasHadMembers())
           && shards.values().stream().noneMatch(other -> other.wholeNanos >= waitingSinceNanos);
     }
 
@@ -269,7 +277,7 @@ final class ShardFences {
       } else if (reply instanceof FenceIs answer) {
         boolean neededFence = needsFence();
         heardFence(answer, askedNanos);
-        if (neededFence) {
+        if (neededFence && !mandate.facts.isComplete()) {
           // It begins to serve, and may have had no level yet when it was last asked.
           dueNanos = Long.MIN_VALUE;
         }
@@ -284,6 +292,7 @@ final class ShardFences {
       if (answer.facts() != null) {
         digest = answer.facts().digest();
         settingsDigest = answer.facts().settingsDigest();
+        hasSettings = !answer.facts().settings().isEmpty();
         unlogged = new ArrayList<>(answer.facts().settings());
         mandate.facts.heard(answer.facts());
       }

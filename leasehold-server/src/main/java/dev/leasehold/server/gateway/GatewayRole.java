@@ -1,6 +1,5 @@
 package dev.leasehold.server.gateway;
 
-import java.util.OptionalInt;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
@@ -41,6 +40,7 @@ import dev.leasehold.store.Store;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

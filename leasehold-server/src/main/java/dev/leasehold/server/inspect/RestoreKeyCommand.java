@@ -104,7 +104,8 @@ public final class RestoreKeyCommand extends PastCommand {
     long seen = past.newest().version();
     TableHistory<byte[]> history = (TableHistory<byte[]>) past.history();
     long wanted = version == null ? seen : version;
-    if (wanted > seen || (wanted < seen && !patiently(() -> history.isAt(past.key().name(), wanted)))) {
+    if (wanted > seen
+        || (wanted < seen && !patiently(() -> history.isAt(past.key().name(), wanted)))) {
       throw new IOException(
           "Nothing was changed: the key is at version " + seen + ", not " + version);
     }

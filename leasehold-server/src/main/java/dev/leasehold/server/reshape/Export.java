@@ -1,7 +1,5 @@
 package dev.leasehold.server.reshape;
 
-import dev.leasehold.server.reshape.MoveMessages.BeginUnder;
-import java.util.OptionalInt;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.ReplicaGroup;
@@ -10,10 +8,10 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.reshape.MoveMessages.Abandon;
 import dev.leasehold.server.reshape.MoveMessages.Adopt;
 import dev.leasehold.server.reshape.MoveMessages.Begin;
+import dev.leasehold.server.reshape.MoveMessages.BeginUnder;
 import dev.leasehold.server.reshape.MoveMessages.ExpectHistory;
 import dev.leasehold.server.reshape.MoveMessages.ExpectLevel;
 import dev.leasehold.server.reshape.MoveMessages.Learn;
-import dev.leasehold.server.reshape.MoveMessages.Order;
 import dev.leasehold.server.reshape.MoveMessages.Page;
 import dev.leasehold.server.reshape.MoveMessages.Seal;
 import dev.leasehold.server.reshape.MoveMessages.Session;
@@ -23,6 +21,7 @@ import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -100,7 +99,13 @@ final class Export {
   private long resumeNanos;
 
   Export(
-      Move move, Env env, Holdings holdings, Cargo cargo, Leadership leader, MapMemory memory, ReplicaGroup target) {
+      Move move,
+      Env env,
+      Holdings holdings,
+      Cargo cargo,
+      Leadership leader,
+      MapMemory memory,
+      ReplicaGroup target) {
     this.move = move;
     this.env = env;
     this.holdings = holdings;
@@ -137,7 +142,10 @@ final class Export {
       return resumeNanos;
     } else if (!waiting && state == State.OPENING) {
       OptionalInt generation = memory.generation();
-      send(generation.isPresent() ? new BeginUnder(generation.getAsInt(), nonce, move.to(), holdings.map()) : new Begin(nonce, move.to(), holdings.map()));
+      send(
+          generation.isPresent()
+              ? new BeginUnder(generation.getAsInt(), nonce, move.to(), holdings.map())
+              : new Begin(nonce, move.to(), holdings.map()));
     } else if (state == State.COPYING && scan != null) {
       if (!waiting) {
         copy(scan.isDone() && !scanning);

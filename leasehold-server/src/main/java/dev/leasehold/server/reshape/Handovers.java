@@ -1,7 +1,5 @@
 package dev.leasehold.server.reshape;
 
-import dev.leasehold.server.reshape.MoveMessages.BeginUnder;
-import java.util.OptionalInt;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
@@ -14,6 +12,7 @@ import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.reshape.MoveMessages.Begin;
+import dev.leasehold.server.reshape.MoveMessages.BeginUnder;
 import dev.leasehold.server.reshape.MoveMessages.Learn;
 import dev.leasehold.server.reshape.MoveMessages.Order;
 import dev.leasehold.server.reshape.MoveMessages.Seal;
@@ -24,6 +23,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -255,7 +255,8 @@ public final class Handovers {
   }
 
   private Export export(Move move) {
-    return new Export(move, env, holdings, cargo, leader, memory, peers.get(move.to(), move.next()));
+    return new Export(
+        move, env, holdings, cargo, leader, memory, peers.get(move.to(), move.next()));
   }
 
   private Report report() {

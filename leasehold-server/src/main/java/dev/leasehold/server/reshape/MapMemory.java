@@ -1,7 +1,7 @@
 package dev.leasehold.server.reshape;
 
-import java.util.OptionalInt;
 import dev.leasehold.internal.protocol.RangeMap;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -30,7 +30,8 @@ public final class MoveMessages {
    * begin again at a rebuild, so those cannot tell a partition that was left running.
    */
   @Tag(156)
-  public record BeginUnder(int generation, long nonce, int target, RangeMap base) implements Reshaping {
+  public record BeginUnder(int generation, long nonce, int target, RangeMap base)
+      implements Reshaping {
     Begin begin() {
       return new Begin(nonce, target, base);
     }

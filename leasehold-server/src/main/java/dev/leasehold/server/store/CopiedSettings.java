@@ -11,6 +11,7 @@ import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.store.HistorySetting;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,7 @@ final class CopiedSettings {
   /** What the coordinator was last told, until it says that it has logged that. */
   private @Nullable StoreFacts told;
 
-  private record Held(HistorySetting setting, Runnable answer) {}
+  private record Held(List<HistorySetting> settings, Runnable answer) {}
 
   CopiedSettings(int shard, ReplicatedLog<?> log, Resumption resumption, boolean hasCoordinator) {
     this.shard = shard;
@@ -44,14 +45,14 @@ final class CopiedSettings {
     this.isCopied = hasCoordinator;
   }
 
-  /** Gives an answer once this setting, or a newer one, is safe. */
-  void await(Caller caller, HistorySetting setting, Runnable answer) {
-    if (!mustWait(setting)) {
+  /** Gives an answer once these settings, or newer ones, are safe. */
+  void await(Caller caller, List<HistorySetting> settings, Runnable answer) {
+    if (settings.stream().noneMatch(this::mustWait)) {
       answer.run();
     } else if (held.size() >= MOST_HELD) {
       caller.busy();
     } else {
-      held.put(caller, new Held(setting, answer));
+      held.put(caller, new Held(settings, answer));
       if (coordinator != null) {
         caller.env().send(coordinator, new CopyIsDue(shard));
       }
@@ -99,7 +100,7 @@ final class CopiedSettings {
   private void release() {
     for (var each = held.values().iterator(); each.hasNext(); ) {
       Held next = each.next();
-      if (!mustWait(next.setting)) {
+      if (next.settings.stream().noneMatch(this::mustWait)) {
         each.remove();
         next.answer.run();
       }

@@ -58,8 +58,8 @@ final class HistoryRequests {
     proposals.propose(
         request,
         outcome -> {
-          HistorySetting kept = tables.of(request.setting().table()).setting();
-          copy.await(caller, kept, () -> answer(caller, request.map(), List.of(kept)));
+          List<HistorySetting> kept = List.of(tables.of(request.setting().table()).setting());
+          copy.await(caller, kept, () -> answer(caller, request.map(), kept));
         });
   }
 

@@ -214,7 +214,13 @@ final class Leader implements Leadership {
     } else if (request instanceof Load load) {
       load(caller, load);
     } else if (request instanceof LoadHistory) {
-      proposals.propose(request, outcome -> caller.verdict(outcome.accepted()));
+      proposals.propose(
+          request,
+          outcome ->
+              copiedSettings.await(
+                  caller,
+                  state.summary.history.settings(),
+                  () -> caller.verdict(outcome.accepted())));
     } else if (state.summary.loading) {
       caller.busy();
     } else if (request instanceof CommitWrites commit) {

@@ -15,10 +15,13 @@ import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.fence.FenceMessages.AcceptSettings;
 import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.server.fence.FenceMessages.FenceIs;
 import dev.leasehold.server.fence.FenceMessages.Resume;
+import dev.leasehold.server.fence.FenceMessages.SettingsLeft;
 import dev.leasehold.server.fence.FenceMessages.ShardIs;
+import dev.leasehold.server.fence.FenceMessages.WaitsForCopy;
 import dev.leasehold.server.fence.StoreFacts;
 import dev.leasehold.store.HistorySetting;
 import java.io.IOException;
@@ -46,6 +49,7 @@ class FactsCopyTest {
     long waitingIn;
     Resume resumed;
     boolean down;
+    boolean waitsForCopy = true;
 
     Shard(int number) {
       address = new Address("shard" + number, 1);
@@ -62,7 +66,9 @@ class FactsCopyTest {
           waitingIn = 0;
         }
         FenceIs standing = new FenceIs(fence, fence.generation(), true, map(), null);
-        script.deliver(address, new Reply(request.call(), new ShardIs(standing, waitingIn, facts)));
+        ShardIs answer = new ShardIs(standing, waitingIn, facts);
+        script.deliver(
+            address, new Reply(request.call(), waitsForCopy ? new WaitsForCopy(answer) : answer));
       }
     }
 
@@ -128,6 +134,29 @@ class FactsCopyTest {
 
     other.down = false;
     script.run(3000, true);
+    assertThat(lost.resumed.settings()).containsExactly(GOLD);
+  }
+
+  @Test
+  void aCopyFromShardsThatDidNotWaitForItIsGivenBackOnlyOnAnOperatorsWord() {
+    lost.waitsForCopy = false;
+    other.waitsForCopy = false;
+    lost.facts = new StoreFacts(true, false, 0, List.of(GOLD));
+    script.run(1000, true);
+    script.call(new Join("", 1, Script.CLIENT));
+    script.run(1000, true);
+    // Its last word was that it is whole, but a setting may have come since.
+    other.down = true;
+    lost.loseDisks();
+    script.run(2000, true);
+
+    List<Message> left = script.call(new AcceptSettings(0, 6));
+    script.run(2000, true);
+    assertThat(left).containsExactly(new SettingsLeft(List.of(0), List.of(GOLD)));
+    assertThat(lost.resumed).isNull();
+
+    script.call(new AcceptSettings(0, 7));
+    script.run(1000, true);
     assertThat(lost.resumed.settings()).containsExactly(GOLD);
   }
 
