@@ -183,11 +183,13 @@ public final class PostgresStore implements Store.Provider {
   public int servedGeneration(String clusterId) {
     try (Session session = new Session(new Database(connector, durableWithout, prepares))) {
       if (!Schema.exists(session)
-          || session.query(Boolean.class, "SELECT to_regproc('leasehold.coordinator_note') IS NULL")) {
+          || session.query(
+              Boolean.class, "SELECT to_regproc('leasehold.coordinator_note') IS NULL")) {
         return 0;
       }
       Schema.requireCluster(session, clusterId);
-      return session.query(Integer.class, "SELECT greatest((leasehold.coordinator_note())[1]::integer, 0)");
+      return session.query(
+          Integer.class, "SELECT greatest((leasehold.coordinator_note())[1]::integer, 0)");
     } catch (SQLException e) {
       if (failure(e) instanceof UncheckedIOException outage) {
         throw outage;
@@ -198,14 +200,14 @@ public final class PostgresStore implements Store.Provider {
   }
 
   private static RuntimeException failure(SQLException e) {
-      String reason = Link.reason(e);
-      String message = "Cannot keep data in PostgreSQL: " + reason;
-      if (reason.contains("SSL") && !isBrokenConnection(e)) {
-        return new IllegalStateException(message + TLS_HINT, e);
-      }
-      return isOutage(e)
-          ? new UncheckedIOException(message, new IOException(e))
-          : new IllegalStateException(message, e);
+    String reason = Link.reason(e);
+    String message = "Cannot keep data in PostgreSQL: " + reason;
+    if (reason.contains("SSL") && !isBrokenConnection(e)) {
+      return new IllegalStateException(message + TLS_HINT, e);
+    }
+    return isOutage(e)
+        ? new UncheckedIOException(message, new IOException(e))
+        : new IllegalStateException(message, e);
   }
 
   /** Tries each host that calls itself a primary, since a deposed one may still be running. */

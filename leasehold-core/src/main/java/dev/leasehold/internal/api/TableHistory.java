@@ -135,7 +135,11 @@ public final class TableHistory<V> implements History<V> {
     }
     return gate.await(
         calls.restore(
-            state.key(), state.stored(), state.name(), mayRun ? row(newest).version() : NO_VERSION, id));
+            state.key(),
+            state.stored(),
+            state.name(),
+            mayRun ? row(newest).version() : NO_VERSION,
+            id));
   }
 
   /** Whether a key is known not to have been written since it was at this version. */
@@ -144,8 +148,8 @@ public final class TableHistory<V> implements History<V> {
   }
 
   /**
-   * A purged key has the store's floor for its version, which other keys' purges raise. Records leave
-   * a history only from its old end, so its newest one is the key's last write.
+   * A purged key has the store's floor for its version, which other keys' purges raise. Records
+   * leave a history only from its old end, so its newest one is the key's last write.
    */
   private static boolean isAt(HistoryQuery.Page newest, long version) {
     return version == row(newest).version()

@@ -1,6 +1,5 @@
 package dev.leasehold.server.coordinator;
 
-import dev.leasehold.server.reshape.MoveMessages.BeginUnder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.actor.Address;
@@ -17,6 +16,7 @@ import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.RosterMessages.Roster;
 import dev.leasehold.server.fence.Generation;
+import dev.leasehold.server.reshape.MoveMessages.BeginUnder;
 import dev.leasehold.server.reshape.PlanMessages.Report;
 import dev.leasehold.server.reshape.PlanMessages.Survey;
 import dev.leasehold.store.Key;
@@ -75,7 +75,10 @@ class DirectoryRoleTest {
   void aRebuiltPartitionOpensNoMoveFromARetiredOneWithTheSameMap() {
     Script rebuilt =
         new Script(
-            s -> new DirectoryRole(s, s, Script.LAYOUT, Audit.NONE).remembering(() -> null).ofGeneration(() -> 2));
+            s ->
+                new DirectoryRole(s, s, Script.LAYOUT, Audit.NONE)
+                    .remembering(() -> null)
+                    .ofGeneration(() -> 2));
     RangeMap map = Script.LAYOUT.partitionMap();
 
     List<Message> retired = rebuilt.call(new BeginUnder(1, 7, 0, map));

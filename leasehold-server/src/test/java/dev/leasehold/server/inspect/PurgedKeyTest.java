@@ -1,6 +1,5 @@
 package dev.leasehold.server.inspect;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.Codecs;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -55,7 +55,9 @@ class PurgedKeyTest {
     TestCluster.until(
         () -> keys.stream().allMatch(key -> history.list(key, null, 1).version() > 2));
     TestCluster.until(
-        () -> Stream.of(bags, chests).allMatch(each -> each.history().list("gone", null, 1).version() > 2));
+        () ->
+            Stream.of(bags, chests)
+                .allMatch(each -> each.history().list("gone", null, 1).version() > 2));
   }
 
   private static History.State<String> filled(Table<String> table) {

@@ -8,6 +8,8 @@ import dev.leasehold.History.ArgumentStatus;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
 import dev.leasehold.Transfer;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.runtime.Hooks;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
@@ -37,7 +39,7 @@ class ErasureAfterLossTest {
   @Test
   void anErasureTakesTheArgumentsOfLostTransactions() {
     try (EmbeddedCluster cluster = EmbeddedCluster.start()) {
-      try (Leasehold before = cluster.builder().hooks(new LosingAda()).start()) {
+      try (Leasehold before = cluster.builder().hooks(new LosingAda(0)).start()) {
         Table<String> accounts = before.table(ADA.table(), Codecs.string());
         accounts.history().keepFor(Duration.ofDays(1));
         for (int i = 0; i < 5; i++) {
@@ -54,8 +56,54 @@ class ErasureAfterLossTest {
     }
   }
 
+  /** An open bug of the known issues. It says what should hold, and is expected to fail. */
+  @Test
+  void aLostErasureWhoseClockWasAhead() {
+    assertThat(argumentAfterLostErasure(0)).isEqualTo(ArgumentStatus.ERASED);
+
+    assertThat(argumentAfterLostErasure(Duration.ofHours(1).toMillis()))
+        .as("This now holds, so take it off the known issues: no clock keeps an argument")
+        .isEqualTo(ArgumentStatus.KEPT);
+  }
+
+  private static ArgumentStatus argumentAfterLostErasure(long aheadMillis) {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start()) {
+      try (Leasehold before = cluster.builder().hooks(new LosingAda(aheadMillis)).start()) {
+        Table<String> accounts = before.table(ADA.table(), Codecs.string());
+        accounts.history().keepFor(Duration.ofDays(1));
+        accounts.erase("ada");
+        before.transact(SHIP, accounts.key("ada"), accounts.key("shop"), "12 Main Street");
+      }
+      Table<String> accounts = cluster.member().table(ADA.table(), Codecs.string());
+      accounts.erase("ada");
+      return accounts.history().list("shop", null, 1).entries().get(0).argumentStatus();
+    }
+  }
+
   /** Stores one key where no other member looks for it. */
-  private static final class LosingAda implements Hooks {
+  private record LosingAda(long aheadMillis) implements Hooks {
+    @Override
+    public Env wrap(Env env) {
+      Clock ahead =
+          new Clock() {
+            @Override
+            public long nanos() {
+              return env.clock().nanos();
+            }
+
+            @Override
+            public long wallMillis() {
+              return env.clock().wallMillis() + aheadMillis;
+            }
+          };
+      return (Env)
+          Proxy.newProxyInstance(
+              Env.class.getClassLoader(),
+              new Class<?>[] {Env.class},
+              (proxy, method, arguments) ->
+                  method.getName().equals("clock") ? ahead : method.invoke(env, arguments));
+    }
+
     @Override
     public Store wrap(Store store) {
       return (Store)

@@ -3,12 +3,12 @@ package dev.leasehold.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.processes.Ports;
 import dev.leasehold.server.Main;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.gateway.Gateway;
 import dev.leasehold.server.process.Server;
 import dev.leasehold.server.process.TicketFile;
-import dev.leasehold.processes.Ports;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -33,13 +33,15 @@ class BeginAgainTest {
   @Test
   void aGatewayThatHasRestartedTooStopsASecondBeginning() throws IOException {
     cluster.write(folder.resolve("cluster"));
-    try (Server server = emptyCoordinator("first"); Gateway running = gateway()) {
+    try (Server server = emptyCoordinator("first");
+        Gateway running = gateway()) {
       assertThat(begin()).contains("Done");
       server.ready().join();
       running.ready().join();
     }
 
-    try (Server server = emptyCoordinator("second"); Gateway restarted = gateway()) {
+    try (Server server = emptyCoordinator("second");
+        Gateway restarted = gateway()) {
       assertThat(begin()).contains(gateway + " knows that this cluster has begun");
       assertThat(server.ready()).isNotDone();
       assertThat(restarted.failure()).isNotDone();
@@ -58,7 +60,10 @@ class BeginAgainTest {
   private String begin() {
     StringWriter text = new StringWriter();
     PrintWriter out = new PrintWriter(text, true);
-    Main.commandLine().setOut(out).setErr(out).execute("begin", "--without-ticket", "--config=" + folder.resolve("cluster"));
+    Main.commandLine()
+        .setOut(out)
+        .setErr(out)
+        .execute("begin", "--without-ticket", "--config=" + folder.resolve("cluster"));
     return text.toString();
   }
 }

@@ -236,6 +236,20 @@ class ReportsTest {
     assertThat(SERVER.sql("select value ->> 'gold' from leasehold.entries")).contains("5");
   }
 
+  /** An open bug of the known issues. It says what should hold, and is expected to fail. */
+  @Test
+  void oldSamplesOfAColumnThatAUsersViewReads() throws Exception {
+    Past.OPENED_BY_0_4_1.load(SERVER);
+    SERVER.sql("create view leasehold.raw as select receipt from leasehold.receipts; analyze");
+    SERVER.member("member");
+    SERVER.awaitAlterations();
+
+    assertThat(SERVER.sql("select attname from pg_stats where schemaname = 'leasehold'"))
+        .as("This now holds, so take it off the known issues: no sample is left")
+        .doesNotContain("value", "ledger")
+        .contains("receipt");
+  }
+
   @Test
   void droppingTheSamplesReadsNoRowAndKeepsWhatAnalystsHaveBuilt() throws Exception {
     Past.OPENED_BY_0_4_1.load(SERVER);

@@ -75,7 +75,13 @@ final class RestoredStore implements AutoCloseable {
     long version = versions.getOrDefault(key, 0L);
     if (row.version() != restoredVersion) {
       throw new IOException(
-          key + " has gone from version " + version + " to " + row.version() + ", not " + restoredVersion);
+          key
+              + " has gone from version "
+              + version
+              + " to "
+              + row.version()
+              + ", not "
+              + restoredVersion);
     }
     return new Row(version, row.newestRequestMillis(), row.ledger(), row.value());
   }

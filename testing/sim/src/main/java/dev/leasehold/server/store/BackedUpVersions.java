@@ -1,12 +1,12 @@
 package dev.leasehold.server.store;
 
-import java.util.concurrent.atomic.LongAccumulator;
 import dev.leasehold.server.store.Records.RowRecord;
 import dev.leasehold.store.Key;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /**
  * Reads the versions that a restore replaces. It is in this package because files' parts are not

@@ -42,6 +42,9 @@ final class Clerk implements Actor, Membership {
   private @Nullable Tenure tenure;
   private long dueNanos;
 
+  /** Whether it only shows the keys that it has. */
+  boolean isIdle;
+
   Clerk(Site site, Machine machine) {
     this.world = site.world;
     this.tally = site.tally;
@@ -106,7 +109,9 @@ final class Clerk implements Actor, Membership {
         present.owned.forEach(
             (key, own) -> tally.shown(key, own.count, tally.floorOf(key), "the heap of " + this));
       }
-      present.use(world.pick(tally.keys));
+      if (!isIdle) {
+        present.use(world.pick(tally.keys));
+      }
     }
     return Math.min(dueNanos, present.rpc.endTurn());
   }
