@@ -13,7 +13,7 @@ A rebuild told it nothing. Versions went back with the disks. Nine programs show
 | **The coordinator keeps a copy, and the shard waits for it** | Chosen. The coordinator already asks each shard for its fence four times a second, and a rebuilt one admits nobody until all have answered. The facts ride on that answer when their digest has changed, so there is no further message. |
 
 The copy trails a new setting by up to 250 ms. Holding `keepFor` until it is logged would close that, for up to a second of each call. It matters only if every shard loses its disks in that moment,
-and the setting is then one of the writes that `trust-disk` gives up. Not built.
+and the setting is then one of the writes that `trust-disk` gives up. That was wrong, since later writes then go unrecorded too: [0.11.0 holds the answer](bugs/lost-settings-in-silence.md).
 
 ## How a shard knows that it must wait
 

@@ -187,7 +187,9 @@ class BeginningTest extends ServersOnFolders {
   @Test
   void trustDiskSeesAMemberToWhichARebuiltCoordinatorHasGivenNoLease() throws Exception {
     startCluster(1, 0);
-    String[] options = {"--accept-loss", "--as-listed", "--server=" + shard.get(0)};
+    String[] options = {
+      "--accept-loss", "--accept-lost-settings", "--as-listed", "--server=" + shard.get(0)
+    };
     try (Leasehold member = Leasehold.builder().coordinators(coordinator.toString()).start()) {
       member.table("t", Codecs.string()).put("key", "value");
       wipe(shard);
