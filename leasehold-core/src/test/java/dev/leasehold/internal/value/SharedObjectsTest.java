@@ -364,4 +364,52 @@ class SharedObjectsTest {
     assertThat(knight.hand.owner).isSameAs(knight);
     assertThat(Slot.EMPTY.owner).isNull();
   }
+
+  static final class Land {
+    static final Land NOWHERE = new Land();
+    public String name = "";
+
+    @JsonCreator
+    static Land of(@JsonProperty("name") String name) {
+      return name.isEmpty() ? NOWHERE : new Land();
+    }
+  }
+
+  static final class Estate {
+    static final Estate NONE = new Estate(Land.NOWHERE);
+    public final Land land;
+    public long rent;
+
+    Estate(Land land) {
+      this.land = land;
+    }
+
+    @JsonCreator
+    static Estate of(@JsonProperty("land") Land land) {
+      return Land.NOWHERE.equals(land) ? NONE : new Estate(land);
+    }
+  }
+
+  static final class Claim {
+    static final Claim NONE = new Claim(Land.NOWHERE, 0);
+    public final Land land;
+    public final long price;
+
+    Claim(Land land, long price) {
+      this.land = land;
+      this.price = price;
+    }
+
+    @JsonCreator
+    static Claim of(@JsonProperty("land") Land land, @JsonProperty("price") long price) {
+      return Land.NOWHERE.equals(land) ? NONE : new Claim(land, price);
+    }
+  }
+
+  @Test
+  void aConstantThatIsChosenByAnArgumentsIdentityIsNotFilled() {
+    assertThat(read(Estate.class, "{'land':{'name':''},'rent':500}").rent).isEqualTo(500);
+    assertThat(read(Claim.class, "{'land':{'name':''},'price':500}").price).isEqualTo(500);
+    assertThat(List.of(Estate.NONE.rent, Claim.NONE.price)).containsOnly(0L);
+  }
 }

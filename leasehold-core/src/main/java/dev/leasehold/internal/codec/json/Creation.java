@@ -1,6 +1,5 @@
 package dev.leasehold.internal.codec.json;
 
-import dev.leasehold.internal.codec.Immutability;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -71,16 +70,13 @@ final class Creation {
     } else if (shape.lazyGetters.isEmpty() && settling.isSettled(made)) {
       return null;
     }
-    return creator.ownership.twin(anew, stored) == made ? copyIfOther(made, false) : made;
+    return creator.ownership.returnsAgain(anew, stored, made) ? copyIfOther(made, false) : made;
   }
 
-  /** Kotlin's code takes a copy for its {@code object} only if that is a {@code data object}. */
+  /** Takes the finished object, and returns a Kotlin {@code object} if that stands for it. */
   Object result(Decoding in, Object made) throws IOException {
-    if (shared == null || creator.singleton == null || shared.equals(made)) {
+    if (shared == null || creator.singleton == null || !Ownership.standsFor(shared, made)) {
       return made;
-    } else if (!Immutability.holdsFor(shared)) {
-      throw new Decoding.Changed(
-          shape.type.getName(), "an object has one state for all values, so make it a class");
     }
     in.unwritable(
         List.of(),

@@ -8,6 +8,7 @@ import dev.leasehold.internal.codec.Immutability;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -16,6 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,21 +78,97 @@ final class Ownership {
 
   /** Makes an object. Unless it is shared itself, all that will be filled in it is its own. */
   Made make(Making making, @Nullable Object[] arguments) throws IOException {
-    Object twin = twin(making, arguments);
+    Twin twin = twin(making, arguments);
     Object made = making.run(arguments);
-    if (twin != null && made != null && made != twin) {
-      separate(made, twin);
+    if (made == null || made == twin.object) {
+      return new Made(made, made != null);
     }
-    return new Made(made, twin != null && made == twin);
+    // The last object is the one that is used, since a creator may note each under its argument.
+    Object again = mayShare ? rerun(making, arguments, twin) : null;
+    if (again == made) {
+      return new Made(made, true);
+    }
+    Object own = again == null ? made : again;
+    if (twin.object != null) {
+      separate(own, twin.object);
+    }
+    return new Made(own, false);
   }
 
-  /** Returns one more object from the same stored state, or null if none can be made. */
-  @Nullable Object twin(Making making, @Nullable Object[] arguments) {
+  /** Whether a creator that has returned an object for some arguments returns it once more. */
+  boolean returnsAgain(Making making, @Nullable Object[] arguments, Object made) {
+    Twin twin = twin(making, arguments);
+    return twin.object == made || rerun(making, arguments, twin) == made;
+  }
+
+  /**
+   * One more object from the same stored state, unless none could be made.
+   *
+   * @param untouched the copies that it was made from, if there are any and they are as they were
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Twin(@Nullable Object object, @Nullable Object @Nullable [] untouched) {}
+
+  private Twin twin(Making making, @Nullable Object[] arguments) {
     try {
-      return making.run(Copies.ofArguments(arguments, kept));
-    } catch (IOException | RuntimeException takesOnlyTheOriginals) {
+      @Nullable Object[] copies = Copies.ofArguments(arguments, kept);
+      Object twin = orNull(making, copies);
+      boolean mayBeToldApart =
+          IntStream.range(0, copies.length)
+              .anyMatch(i -> copies[i] != arguments[i] && mayHoldConstant(arguments[i]));
+      return new Twin(
+          twin, mayBeToldApart && Copies.isUnchanged(arguments, copies) ? copies : null);
+    } catch (IOException | RuntimeException cannotBeCopied) {
+      return new Twin(null, null);
+    }
+  }
+
+  /** Decoding makes all of the JDK's objects itself. */
+  private boolean mayHoldConstant(@Nullable Object argument) {
+    return Contents.find(
+            argument, kept, part -> Structure.of(part.getClass()).kind == Structure.Kind.OBJECT)
+        != null;
+  }
+
+  /**
+   * A factory may choose its constant by an argument's identity, which no copy has. So one that has
+   * changed neither the copies nor the originals gets the originals again.
+   */
+  private static @Nullable Object rerun(Making making, @Nullable Object[] arguments, Twin twin) {
+    return twin.untouched != null && Copies.isUnchanged(arguments, twin.untouched)
+        ? orNull(making, arguments)
+        : null;
+  }
+
+  private static @Nullable Object orNull(Making making, @Nullable Object[] arguments) {
+    try {
+      return making.run(arguments);
+    } catch (IOException | RuntimeException takesOnlyTheOriginalsOnce) {
       return null;
     }
+  }
+
+  /**
+   * Whether a value reads as a Kotlin {@code object}, and not as a copy with what is stored.
+   * Kotlin's {@code when} misses a copy of any but a {@code data object}. So it does if only the
+   * build's constants differ. What a program can change is the value's own, and needs the copy.
+   */
+  static boolean standsFor(Object singleton, Object copy) {
+    Field[] state =
+        Stream.of(Comparison.ALL_FIELDS.apply(singleton.getClass()))
+            .filter(field -> !isConstant(field, singleton))
+            .toArray(Field[]::new);
+    return !singleton.equals(copy)
+        && Comparison.differenceOrOrder(
+                singleton,
+                copy,
+                type -> type == singleton.getClass() ? state : Comparison.ALL_FIELDS.apply(type))
+            == null;
+  }
+
+  private static boolean isConstant(Field field, Object holder) {
+    Object held = Structure.read(field, holder);
+    return Modifier.isFinal(field.getModifiers()) && (held == null || Immutability.holdsFor(held));
   }
 
   /** Sees to it that an object shares nothing that will be filled with another of its class. */

@@ -98,7 +98,7 @@ final class OwningInstantiator extends ValueInstantiator.Delegating {
 
   /**
    * Takes what Jackson has read, and returns the shared object instead if that is a copy in which
-   * nothing has changed. So it does for a singleton that no copy equals, whose difference {@link
+   * nothing has changed. So it does for a singleton that stands for it, whose difference {@link
    * LeafCheck} then finds.
    */
   static @Nullable Object finished(DeserializationContext context, @Nullable Object read) {
@@ -108,7 +108,7 @@ final class OwningInstantiator extends ValueInstantiator.Delegating {
     Original original = all.byCopy.remove(read);
     return original != null
             && (Copies.isUnchanged(original.object, read)
-                || (original.isSingleton && !original.object.equals(read)))
+                || (original.isSingleton && Ownership.standsFor(original.object, read)))
         ? original.object
         : read;
   }
