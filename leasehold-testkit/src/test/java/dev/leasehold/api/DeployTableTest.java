@@ -22,9 +22,12 @@ import dev.leasehold.Timers;
 import dev.leasehold.Topic;
 import dev.leasehold.Transfer;
 import dev.leasehold.internal.api.EntryCopies;
+import dev.leasehold.internal.api.RepairCheck;
 import dev.leasehold.internal.codec.OutdatedTypes;
+import dev.leasehold.internal.schema.ReturnedFields;
 import dev.leasehold.internal.schema.Rollout;
 import dev.leasehold.internal.schema.SchemaEntry;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import dev.leasehold.testkit.EmbeddedCluster;
 import java.time.Duration;
@@ -32,6 +35,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
@@ -601,5 +605,89 @@ class DeployTableTest {
     retire(deployed);
     await(() -> OutdatedTypes.unseenIn(Codecs.json(OldSword.class)).isEmpty());
     old.storeASword();
+  }
+
+  /** Two members start after the census has asked, and the first's write overtakes its own. */
+  @Test
+  void noCensusAllowsAFieldThatAMemberHasBegunToDropMeanwhile() {
+    newBuild(Role.WRITER).member.close();
+    droppingBuild().member.close();
+    var third = newBuild(Role.WRITER);
+    Leasehold late = cluster.member(builder -> builder.timeout(Duration.ofSeconds(30)));
+    Table<byte[]> entries = late.table(SchemaEntry.TABLE, Codecs.bytes());
+    byte[] before = entries.get(TABLE);
+    droppingBuild().member.close();
+    byte[] counted = entries.get(TABLE);
+    entries.put(TABLE, before);
+    CompletableFuture<Void> begun = new CompletableFuture<>();
+    CompletableFuture<byte[]> written = new CompletableFuture<>();
+    UnaryOperator<byte[]> overtake =
+        entry -> {
+          begun.complete(null);
+          return written.join();
+        };
+    new Thread(() -> entries.update(TABLE, overtake)).start();
+    begun.join();
+
+    var put = third.players().async().put("ada", new NewPlayer(new NewSword("a", 9)));
+    LockSupport.parkNanos(Duration.ofMillis(300).toNanos());
+    var opening =
+        CompletableFuture.runAsync(
+            () -> late.table(TABLE, Codecs.json(BarePlayer.class)),
+            task -> new Thread(task).start());
+    Value runed = Value.encode(Codecs.json(NewPlayer.class), new NewPlayer(new NewSword("a", 9)));
+    await(
+        () ->
+            catchThrowable(() -> RepairCheck.of(third.players()).require(runed, Value.ABSENT, true))
+                != null);
+    written.complete(counted);
+    opening.join();
+    assertThatThrownBy(put::join).hasStackTraceContaining("cannot be set yet");
+
+    late.close();
+    await(() -> catchThrowable(() -> third.write(Carrier.VALUE, "ada", 9)) == null);
+    assertThat(third.players().get("ada").sword().rune()).isEqualTo(9);
+  }
+
+  @Test
+  void aDroppingMemberThatReturnsUnderANewLeaseIsCountedAndGoesOnDropping() {
+    var first = newBuild(Role.WRITER);
+    first.write(Carrier.VALUE, "ada", 3);
+    var second = droppingBuild();
+    newBuild(Role.WRITER);
+    Table<byte[]> entries = first.member.table(SchemaEntry.TABLE, Codecs.bytes());
+    second.bags.prefer("its");
+    try (var cut = cluster.cutOff(second.member)) {
+      first.bags.put("its", "taken once its lease has ended");
+    }
+    await(() -> ReturnedFields.arrivals(SchemaEntry.of(entries.get(TABLE)), RUNE) > 0);
+    assertThat(ReturnedFields.arrivals(SchemaEntry.of(entries.get(TABLE)), RUNE)).isOne();
+    second.players().update("ada", ada -> new BarePlayer(new BareSword("b")));
+  }
+
+  record OldRack(Set<OldSword> swords) {}
+
+  static final class OldStand {
+    public Set<OldSword> swords;
+  }
+
+  record NewRack(Set<NewSword> swords) {}
+
+  @Test
+  void aSetWhoseElementsDifferOnlyInANewFieldIsReadInPartWithAllOfThem() {
+    NewRack rack = new NewRack(Set.of(new NewSword("a", 1), new NewSword("a", 2)));
+    Table<NewRack> racks = cluster.member().table(TABLE, Codecs.json(NewRack.class));
+    racks.put("ada", rack);
+    Table<OldRack> old = cluster.member().table(TABLE, Codecs.json(OldRack.class));
+
+    OldRack read = old.get("ada");
+
+    assertThat(read.swords()).containsExactly(new OldSword("a"), new OldSword("a"));
+    assertThat(cluster.member().table(TABLE, Codecs.json(OldStand.class)).get("ada").swords)
+        .hasSize(2);
+    assertThatThrownBy(() -> old.update("ada", same -> same)).hasMessageContaining("rune");
+    giveUpAllFields();
+    assertThatThrownBy(() -> old.put("bo", read)).isInstanceOf(CodecException.class);
+    assertThat(racks.get("ada")).isEqualTo(rack);
   }
 }

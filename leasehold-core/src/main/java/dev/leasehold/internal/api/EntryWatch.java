@@ -43,6 +43,7 @@ final class EntryWatch implements Watcher {
     copies = new EntryCopies(gate, entries, schema.key.name());
     deadlineNanos = gate.clock.nanos() + gate.timeoutNanos;
     schema.freshness.onAsk(this::reread);
+    gate.entrance.keys().table(schema.key.name()).begin(schema);
   }
 
   void tellEngine() {
@@ -104,7 +105,7 @@ final class EntryWatch implements Watcher {
       SchemaEntry entry = SchemaEntry.of(stored);
       schema.learn(entry);
       schema.freshness.learnt(gate.clock.nanos());
-      if (!schema.verdict.isDone() && !writing) {
+      if (schema.refusal() == null && !writing) {
         join(entry, stored);
       }
       if (stored != null) {
@@ -121,7 +122,7 @@ final class EntryWatch implements Watcher {
 
   /** Of many members that start at once, one writes, and the others then find nothing to add. */
   private void join(SchemaEntry entry, byte @Nullable [] stored) {
-    SchemaEntry grown = schema.addedTo(entry);
+    SchemaEntry grown = schema.withArrival(schema.verdict.isDone() ? entry : schema.addedTo(entry));
     if (grown.equals(entry)) {
       schema.verdict.complete(Optional.empty());
       return;
@@ -136,10 +137,9 @@ final class EntryWatch implements Watcher {
   private void written(boolean applied) {
     if (applied) {
       schema.verdict.complete(Optional.empty());
-    } else {
-      writing = false;
-      reread();
     }
+    writing = false;
+    reread();
   }
 
   private void reread() {

@@ -82,9 +82,43 @@ public final class RepairCheck {
       }
     }
     for (String path : isTrial ? List.<String>of() : paths) {
-      var unused = gate.await(entries.update(table, entry -> Rollout.allowing(entry, path), null));
-      known = null;
+      if (!endHold(path, now.entry)) {
+        require(value, present, false);
+        return;
+      }
     }
+  }
+
+  /**
+   * Ends a field's hold although members may lack it.
+   *
+   * @throws CodecException if a member drops it, which it would go on doing until it had heard
+   */
+  public void allow(String path) {
+    SchemaEntry entry;
+    do {
+      entry = entry();
+      Optional<String> obstacle =
+          entry.rollout().held().contains(path) && ReturnedFields.has(entry, path)
+              ? census(ReturnedFields.inCensusOfDroppers(path))
+              : Optional.empty();
+      if (obstacle.isPresent()) {
+        throw new CodecException(
+            ("%s stays held, since %s. That member lists it in @Retired, and could drop what is"
+                    + " set, or it runs a release before 0.11.0. Replace it first")
+                .formatted(path, obstacle.get()),
+            null);
+      }
+    } while (!endHold(path, entry));
+  }
+
+  /** Returns false if a member that drops the field has arrived since an entry was read. */
+  private boolean endHold(String path, SchemaEntry beforeCensus) {
+    long arrivals = ReturnedFields.arrivals(beforeCensus, path);
+    known = null;
+    byte[] after =
+        gate.await(entries.update(table, entry -> Rollout.allowing(entry, path, arrivals), null));
+    return !SchemaEntry.of(after).rollout().held().contains(path);
   }
 
   private Known known() {
@@ -118,12 +152,15 @@ public final class RepairCheck {
     } else if (own == null && line != null && line.notes().contains(Line.Note.RETIRED)) {
       return Optional.of("it has been retired, and no build that has it has started since");
     }
+    return census(ReturnedFields.inCensus(entry, path));
+  }
+
+  private Optional<String> census(String asked) {
     return gate.await(
         new PreparedCall<Optional<String>, Optional<String>>(
             SchemaEntry.TABLE,
             "census",
-            (router, done) ->
-                new CensusCall(router, table, ReturnedFields.inCensus(entry, path), done),
+            (router, done) -> new CensusCall(router, table, asked, done),
             obstacle -> obstacle));
   }
 }

@@ -12,6 +12,7 @@ import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.schema.ReturnedFields;
 import dev.leasehold.internal.schema.Rollout;
+import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
@@ -70,6 +71,9 @@ final class Census extends Timer implements FleetList.Asker {
   private int wave;
   private String obstacle = "";
   private boolean isLacked;
+
+  /** The field's count of arrivals, as it was at some time before the members were listed. */
+  private long arrivals;
 
   Census(Router router, @Nullable TableSchema schema, DoYouLack question) {
     this.router = router;
@@ -185,11 +189,14 @@ final class Census extends Timer implements FleetList.Asker {
     stage = Stage.ALLOWING;
     suspect = null;
     context.timers.cancel(this);
+    long counted = arrivals;
     Logic logic =
         cells -> {
           Cell<byte[]> entry = cells.at(0);
-          entry.set(Rollout.allowing(entry.get(), path));
-          return Value.ABSENT;
+          byte[] stored = entry.get();
+          entry.set(Rollout.allowing(stored, path, counted));
+          long now = ReturnedFields.arrivals(SchemaEntry.of(stored), path);
+          return now == counted ? Value.ABSENT : Value.encode(Codecs.int64(), now);
         };
     String name = "allow-" + router.host.member() + "-" + context.nextNumber();
     Stamp stamp = new Stamp(new RequestId(name, 0, 0, context.env.clock().issueMillis()), true, 0);
@@ -199,14 +206,21 @@ final class Census extends Timer implements FleetList.Asker {
             Change.running(List.of(schema.key), Codecs.bytes(), stamp, null, Value.ABSENT, logic),
             NO_THREAD,
             Completion.of(
-                unused -> {
-                  schema.held.allowed(path);
-                  end(Verdict.ALLOWED);
-                },
+                result -> written(schema, result.decodeWhole(Codecs.int64())),
                 () -> hold(schema.key + " could not be written")));
     router.order.add(write);
     write.admittedNanos = context.now();
     router.start(write, write.admittedNanos + context.settings.timeoutNanos());
+  }
+
+  private void written(TableSchema schema, @Nullable Long otherArrivals) {
+    if (otherArrivals == null) {
+      schema.held.allowed(path);
+      end(Verdict.ALLOWED);
+    } else {
+      arrivals = otherArrivals;
+      list();
+    }
   }
 
   private void enter(Stage next, long patienceNanos) {

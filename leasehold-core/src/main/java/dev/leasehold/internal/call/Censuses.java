@@ -4,7 +4,6 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.peer.CensusMessage;
 import dev.leasehold.internal.peer.CensusMessage.DoYouLack;
 import dev.leasehold.internal.peer.CensusMessage.LackIs;
-import dev.leasehold.internal.schema.ReturnedFields;
 import dev.leasehold.internal.schema.TableSchema;
 import java.util.HashMap;
 import java.util.List;
@@ -32,8 +31,7 @@ public final class Censuses {
 
   public void receive(Address from, CensusMessage message) {
     if (message instanceof DoYouLack question) {
-      TableSchema schema = router.host.keys.table(question.table()).schema;
-      boolean lacks = schema != null && schema.lacks(ReturnedFields.pathOf(question.path()));
+      boolean lacks = router.host.keys.table(question.table()).standsInTheWayOf(question.path());
       router.context.env.send(from, new LackIs(question, lacks));
     } else if (message instanceof LackIs answer) {
       for (Map<DoYouLack, Census> all : List.of(byField, onlyAsking)) {

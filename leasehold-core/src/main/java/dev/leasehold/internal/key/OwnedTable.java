@@ -10,9 +10,11 @@ import dev.leasehold.internal.value.HeapGauge;
 import dev.leasehold.internal.value.LikelySize;
 import dev.leasehold.internal.value.Value;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The keys that this member has of one table, and what it has learnt of that table. */
@@ -43,6 +45,7 @@ public final class OwnedTable {
   /** Those of all the member's tables. */
   public final OpenSchemas schemas;
 
+  private final List<TableSchema> opening = new CopyOnWriteArrayList<>();
   private final LikelySize size = new LikelySize();
   private final Map<String, LikelySize> resultSizes = new HashMap<>();
   private volatile @Nullable Codec<?> codec;
@@ -64,6 +67,20 @@ public final class OwnedTable {
     } else if (!earlier.equals(opened)) {
       throw new IllegalArgumentException("Table '" + name + "' is already open with another codec");
     }
+  }
+
+  /** Hears that a build is about to read the entry, from when on a census must count it. */
+  public void begin(TableSchema opened) {
+    opening.add(opened);
+    var unused = opened.verdict.thenRun(() -> opening.removeIf(each -> each.refusal() != null));
+  }
+
+  /** Answers a census. */
+  public boolean standsInTheWayOf(String asked) {
+    TableSchema known = schema;
+    return known != null
+        ? known.standsInTheWayOf(asked)
+        : opening.stream().anyMatch(each -> each.standsInTheWayOf(asked));
   }
 
   /** Opens a JSON table, whose entry may not have admitted this build yet. */

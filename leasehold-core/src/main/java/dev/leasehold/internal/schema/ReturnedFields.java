@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fields that a build has brought back after another had removed them with {@code Retired}.
@@ -18,6 +20,12 @@ public final class ReturnedFields {
    * does count a path that it cannot find.
    */
   private static final String IN_CENSUS = "\0returned";
+
+  /** The same in a census that counts only the members that drop the field. */
+  private static final String DROPPERS_ONLY = "\0dropped";
+
+  /** The kind of the mark, which a count of {@link Arrival}s may follow. */
+  private static final String MARK = "field";
 
   private ReturnedFields() {}
 
@@ -42,7 +50,7 @@ public final class ReturnedFields {
             && !has(grown, place, line)) {
           paths.add(revived.get(line));
           lines.add(line.with(Note.ADDED));
-          lines.add(Line.remark(Step.RETURNED, line.name(), "field"));
+          lines.add(Line.remark(Step.RETURNED, line.name(), MARK));
         } else {
           lines.add(line);
         }
@@ -62,15 +70,37 @@ public final class ReturnedFields {
   }
 
   /** Whether the field at a path is one. */
+  public static boolean has(SchemaEntry entry, String path) {
+    return markOf(entry, path) != null;
+  }
+
   @SuppressWarnings("ReferenceEquality") // Two classes may have equal lines.
-  static boolean has(SchemaEntry entry, String path) {
+  private static @Nullable Line markOf(SchemaEntry entry, String path) {
     Line field = entry.field(path);
     for (int place = 0; field != null && place < entry.places().size(); place++) {
       if (has(entry, place, field) && entry.at(place).stream().anyMatch(line -> line == field)) {
-        return true;
+        return entry.find(place, Step.RETURNED, field.name());
       }
     }
-    return false;
+    return null;
+  }
+
+  /** Returns how many {@link Arrival}s a field has counted, which is 0 for any other than these. */
+  public static long arrivals(SchemaEntry entry, String path) {
+    Line mark = markOf(entry, path);
+    String count = mark == null ? "" : String.join("", mark.kinds()).replace(MARK, "").strip();
+    return count.matches("[0-9]{1,18}") ? Long.parseLong(count) : 0;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Two classes may have equal lines.
+  static SchemaEntry withArrival(SchemaEntry entry, String path) {
+    Line mark = markOf(entry, path);
+    String kind = MARK + " " + (arrivals(entry, path) + 1);
+    UnaryOperator<Line> raise =
+        line -> line == mark ? Line.remark(Step.RETURNED, line.name(), kind) : line;
+    return new SchemaEntry(
+        entry.places().stream().map(lines -> lines.stream().map(raise).toList()).toList(),
+        entry.rollout());
   }
 
   /** Whether it is one that writes may set, so that no build may drop it. */
@@ -84,8 +114,17 @@ public final class ReturnedFields {
     return has(entry, path) ? path + IN_CENSUS : path;
   }
 
+  /** Returns what asks only for the members that drop a field. Earlier releases all say yes. */
+  public static String inCensusOfDroppers(String path) {
+    return path + DROPPERS_ONLY;
+  }
+
+  static boolean asksForDroppers(String asked) {
+    return asked.endsWith(DROPPERS_ONLY);
+  }
+
   /** Returns the path that a census asks about. */
   public static String pathOf(String asked) {
-    return asked.replace(IN_CENSUS, "");
+    return asked.replace(IN_CENSUS, "").replace(DROPPERS_ONLY, "");
   }
 }

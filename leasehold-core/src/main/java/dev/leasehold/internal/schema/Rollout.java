@@ -57,6 +57,13 @@ public record Rollout(List<String> held, List<String> retired) {
         : stored;
   }
 
+  /** The same, unless the field's count of arrivals is another than before a census began. */
+  public static byte @Nullable [] allowing(byte @Nullable [] stored, String path, long arrivals) {
+    return ReturnedFields.arrivals(SchemaEntry.of(stored), path) == arrivals
+        ? allowing(stored, path)
+        : stored;
+  }
+
   Rollout allowing(String path) {
     return new Rollout(held.stream().filter(each -> !each.equals(path)).toList(), retired);
   }

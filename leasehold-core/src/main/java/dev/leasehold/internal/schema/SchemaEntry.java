@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +121,33 @@ public record SchemaEntry(List<List<Line>> places, Rollout rollout) {
                         .toList())
             .toList(),
         rollout.retiring(path).holding(ended == null ? List.of() : List.of(path)));
+  }
+
+  /** Returns it with a field held, if any build has that. */
+  public SchemaEntry holding(String path) {
+    return field(path) == null ? this : with(rollout.holding(List.of(path)));
+  }
+
+  /** Whether JSON of any type has set something with the name or the place of a field. */
+  public boolean maySetAnywhere(String path, byte[] json) {
+    Line field = field(path);
+    Line line =
+        field != null ? field : Line.bare(Step.FIELD, path.substring(path.lastIndexOf('.') + 1));
+    return Stream.ofNullable(StoredFields.parse(json))
+        .flatMap(Span::all)
+        .flatMap(
+            holder ->
+                line.step() == Step.COLUMN
+                    ? holder.parts().stream()
+                        .skip(Integer.parseInt(line.name()))
+                        .limit(1)
+                        .filter(part -> part.name().isEmpty())
+                    : holder.parts().stream()
+                        .filter(
+                            part ->
+                                part.name().equals(line.name())
+                                    || line.aliases().contains(part.name())))
+        .anyMatch(part -> part.start() < 0 || !line.asGuest().isUnsetAs(part.json(json)));
   }
 
   public SchemaEntry with(Rollout changed) {

@@ -45,10 +45,11 @@ public final class TableSchema {
   volatile Runnable onRetirement = () -> {};
 
   /** A time without a lease, since which the entry has not been read. */
-  private record Absence(boolean hasEnded) {}
+  private record Absence(boolean hasEnded, Arrival back) {}
 
   private final AtomicReference<@Nullable Absence> absence = new AtomicReference<>();
   private final BuildFields build;
+  private final Arrival start;
   private final Map<String, Long> readNanos = new ConcurrentHashMap<>();
   private @Nullable Integer retirements;
   private volatile SchemaEntry known;
@@ -64,6 +65,7 @@ public final class TableSchema {
   public TableSchema(String table, JsonCodec<?> plain) {
     key = new Key(SchemaEntry.TABLE, table);
     build = new BuildFields(plain);
+    start = new Arrival(build);
     known = build.entry;
     held = new HeldFields(table);
     codec =
@@ -78,17 +80,20 @@ public final class TableSchema {
    * drops no field until it has read the entry under its next lease.
    */
   void lostLease() {
-    absence.set(new Absence(false));
+    absence.set(new Absence(false, new Arrival(build)));
   }
 
   void rejoined(long nowNanos) {
-    Absence ended = new Absence(true);
+    Absence ended = new Absence(true, new Arrival(build));
     absence.set(ended);
     var unused = freshness.refresh(nowNanos).learnt().thenRun(() -> caughtUp(ended));
   }
 
   private void caughtUp(@Nullable Absence with) {
-    if (with != null && with.hasEnded && absence.compareAndSet(with, null)) {
+    if (with != null
+        && with.hasEnded
+        && with.back.countedIn(known).equals(known)
+        && absence.compareAndSet(with, null)) {
       readNanos.clear();
       excuseDropped();
     }
@@ -134,6 +139,12 @@ public final class TableSchema {
     return ReturnedFields.marked(entry, mergedInto(entry));
   }
 
+  /** Returns what this member must make of the entry before it drops a field that has returned. */
+  public SchemaEntry withArrival(SchemaEntry entry) {
+    Absence last = absence.get();
+    return (last != null && last.back.hasLooked() ? last.back : start).countedIn(entry);
+  }
+
   private SchemaEntry mergedInto(SchemaEntry entry) {
     SchemaEntry grown = EntryMerge.of(entry, build);
     List<String> added =
@@ -162,6 +173,10 @@ public final class TableSchema {
     }
     lackedNames = lacked.stream().map(Line::name).collect(Collectors.toSet());
     learnRetired(entry.rollout().retired());
+    Absence last = absence.get();
+    if (last != null && last.back.hasLooked()) {
+      caughtUp(last);
+    }
   }
 
   /**
@@ -244,6 +259,14 @@ public final class TableSchema {
   public boolean lacks(String path) {
     Line line = known.field(path);
     return refusal() == null && (line == null || lackedOrDropped.contains(line));
+  }
+
+  /** Whether a census that asks this must count the member. */
+  public boolean standsInTheWayOf(String asked) {
+    String path = ReturnedFields.pathOf(asked);
+    Line line = known.field(path);
+    return lacks(path)
+        && !(ReturnedFields.asksForDroppers(asked) && line != null && lacked.contains(line));
   }
 
   /** Returns what a census asks other members about the field at a path. */

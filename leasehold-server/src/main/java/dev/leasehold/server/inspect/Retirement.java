@@ -10,9 +10,11 @@ import dev.leasehold.server.disk.Folders;
 import dev.leasehold.store.Scan;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -21,9 +23,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,7 @@ final class Retirement {
   private final SchemaEntry entry;
   private final String path;
   private final boolean isInLists;
+  private final RetiredTimers timers;
   private final List<String> skipped = new ArrayList<>();
 
   Retirement(Leasehold member, String table, SchemaEntry entry, String path, boolean isInLists) {
@@ -52,6 +55,7 @@ final class Retirement {
     this.entry = entry;
     this.path = path;
     this.isInLists = isInLists;
+    timers = new RetiredTimers(member.timers(), entry, path);
   }
 
   /** Returns the keys that keep the field, since a set of theirs might lose an element. */
@@ -59,32 +63,65 @@ final class Retirement {
     return skipped;
   }
 
+  /** Returns how many waiting timers have been found that may have the field. */
+  long timers() {
+    return timers.count();
+  }
+
   long count() throws IOException {
+    timers.saveTo(OutputStream.nullOutputStream());
     return scan(batch -> {});
   }
 
   /** Returns from how many keys it has removed the field. */
   long run(Path file) throws IOException {
-    try (FileChannel saved =
-        FileChannel.open(
-            file,
-            Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
-      Folders.sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
-      long keys = scan(batch -> remove(batch, saved));
-      // While a key keeps the field, those who have read it in part must stay careful.
-      if (skipped.isEmpty()) {
-        member
-            .table(SchemaEntry.TABLE, Codecs.bytes())
-            .update(
-                table.name(),
-                now -> now == null ? null : SchemaEntry.of(now).retiring(path).toBytes());
-      }
-      if (keys == 0) {
-        Files.delete(file);
-      }
-      return keys;
+    Path timersFile = Path.of(file + ".timers");
+    if (Files.exists(timersFile)) {
+      throw new FileAlreadyExistsException(timersFile.toString());
     }
+    long keys;
+    try (FileChannel saved = create(file)) {
+      keys = scan(batch -> remove(batch, saved));
+    }
+    if (keys == 0) {
+      Files.delete(file);
+    }
+    // While a key keeps the field, those who have read it in part must stay careful.
+    if (skipped.isEmpty()) {
+      giveUp(timersFile);
+    }
+    return keys;
+  }
+
+  /**
+   * The hold stops further timers with the field, so the look after it finds them all. A field that
+   * has been retired before is given up by the hold itself, so one look comes first.
+   */
+  private void giveUp(Path timersFile) throws IOException {
+    try (FileChannel saved = create(timersFile)) {
+      saveTimersAndChange(saved, now -> now.holding(path));
+      saveTimersAndChange(saved, now -> now.retiring(path));
+    }
+    if (timers.count() == 0) {
+      Files.delete(timersFile);
+    }
+  }
+
+  private void saveTimersAndChange(FileChannel saved, UnaryOperator<SchemaEntry> change)
+      throws IOException {
+    timers.saveTo(Channels.newOutputStream(saved));
+    saved.force(false);
+    member
+        .table(SchemaEntry.TABLE, Codecs.bytes())
+        .update(
+            table.name(), now -> now == null ? null : change.apply(SchemaEntry.of(now)).toBytes());
+  }
+
+  private static FileChannel create(Path file) throws IOException {
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Folders.sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+    return FileChannel.open(file, StandardOpenOption.WRITE);
   }
 
   private long scan(Step step) throws IOException {

@@ -5,7 +5,7 @@ import static dev.leasehold.server.inspect.Terminal.row;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdException;
-import dev.leasehold.Table;
+import dev.leasehold.internal.api.RepairCheck;
 import dev.leasehold.internal.schema.Forms;
 import dev.leasehold.internal.schema.Line;
 import dev.leasehold.internal.schema.Rollout;
@@ -60,7 +60,9 @@ public final class SchemaCommand extends MemberCommand {
   @Option(
       names = "--save",
       paramLabel = "FILE",
-      description = "A new file that gets each value before it is changed, as export writes them.")
+      description =
+          "A new file that gets each value before it is changed, as export writes them. FILE.timers"
+              + " gets the waiting timers that may have the field.")
   @Nullable Path file;
 
   @Option(names = "--dry-run", description = "Counts the keys that --retire would change.")
@@ -96,7 +98,7 @@ public final class SchemaCommand extends MemberCommand {
     }
   }
 
-  record Retired(String path, long keys, boolean dryRun) implements Report {
+  record Retired(String path, long keys, long timers, boolean dryRun) implements Report {
     @Override
     public void print(Terminal terminal) {
       terminal.line(
@@ -105,6 +107,14 @@ public final class SchemaCommand extends MemberCommand {
               + " from "
               + keys
               + " keys.");
+      if (timers > 0) {
+        terminal.line(
+            timers
+                + " waiting timers may have it, and a build that lacks it runs them without it."
+                + (dryRun
+                    ? ""
+                    : " They are saved beside the values, in a file that ends in .timers."));
+      }
     }
   }
 
@@ -157,8 +167,8 @@ public final class SchemaCommand extends MemberCommand {
           "No build of the table '%s' has a field %s. A path looks like '$.bag[].rune'"
               .formatted(table, path));
     }
-    Table<byte[]> entries = member.table(SchemaEntry.TABLE, Codecs.bytes());
-    return SchemaEntry.of(entries.update(table, stored -> Rollout.allowing(stored, path)));
+    RepairCheck.of(member.table(table, Codecs.bytes())).allow(path);
+    return SchemaEntry.of(member.table(SchemaEntry.TABLE, Codecs.bytes()).get(table));
   }
 
   private static Fields fields(String table, SchemaEntry entry) {
@@ -196,11 +206,13 @@ public final class SchemaCommand extends MemberCommand {
               .formatted(path, table));
     }
     long keys;
+    long timers;
     List<String> skipped;
     try {
       Retirement retirement = new Retirement(member, table, entry, path, isInLists);
       keys = dryRun ? retirement.count() : retirement.run(Objects.requireNonNull(file));
       skipped = retirement.skipped();
+      timers = retirement.timers();
     } catch (LeaseholdException e) {
       throw new IOException(e.getMessage() + ". Run it again to go on, with another file", e);
     }
@@ -221,6 +233,6 @@ public final class SchemaCommand extends MemberCommand {
           "No build and no value of the table '%s' has a field %s. A path looks like '$.bag[].rune'"
               .formatted(table, path));
     }
-    return new Retired(path, keys, dryRun);
+    return new Retired(path, keys, timers, dryRun);
   }
 }

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -190,6 +191,17 @@ public final class TimersCommand extends MemberCommand {
     } else if (visitPages(after -> timers.failing(after, most), visitor) && !failing) {
       visitPages(after -> timers.waiting(after, most), visitor);
     }
+  }
+
+  /** The failing ones come last, so that one which fails meanwhile is not missed. */
+  static void visitEach(Timers timers, Consumer<Timers.Entry> visitor) {
+    Predicate<Timers.Entry> all =
+        timer -> {
+          visitor.accept(timer);
+          return true;
+        };
+    visitPages(after -> timers.waiting(after, TimerQuery.MOST_TIMERS), all);
+    visitPages(after -> timers.failing(after, TimerQuery.MOST_TIMERS), all);
   }
 
   private interface Pages {

@@ -10,6 +10,7 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.History;
 import dev.leasehold.Leasehold;
+import dev.leasehold.Retired;
 import dev.leasehold.Table;
 import dev.leasehold.server.config.Protection;
 import dev.leasehold.server.inspect.TestCluster.Outcome;
@@ -18,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
@@ -391,5 +393,62 @@ class SchemaCommandsTest {
     assertThat(cluster.run("schema", "bans", "--accept", code).status()).isZero();
     assertThat(member().table("bans", Codecs.json(SameBan.class)).get("ada"))
         .isEqualTo(new SameBan(day));
+  }
+
+  record Charmed(long gold, long charm) {}
+
+  @Test
+  void retiringSavesTheTimersThatWillLoseTheField() throws IOException {
+    try (Leasehold first = member()) {
+      first.table("charmed", Codecs.json(Player.class));
+    }
+    Command<Charmed, Charmed, Void> pay =
+        new Command<>("pay", 1, Codecs.json(Charmed.class), Codecs.none(), (cell, sum) -> null);
+    Command<Charmed, Void, Void> promise =
+        new Command<>(
+            "promise",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (cell, none) -> {
+              Instant time = Instant.parse("2100-01-01T00:00:00Z");
+              cell.schedule("set", time, pay, new Charmed(1, 500));
+              cell.schedule("unset", time, pay, new Charmed(2, 0));
+              return null;
+            });
+    game.table("charmed", Codecs.json(Charmed.class)).apply("ada", promise, null);
+
+    Outcome retired =
+        cluster.run("schema", "charmed", "--retire", "$.charm", "--save", folder + "/charm");
+
+    assertThat(retired.out()).contains("1 waiting timers");
+    assertThat(Files.readAllLines(folder.resolve("charm.timers")))
+        .containsExactly(
+            ("{'table':'charmed','key':'ada','timer':'set','time':'2100-01-01T00:00:00Z',"
+                    + "'command':'pay','version':1,'value':{'gold':1,'charm':500}}")
+                .replace('\'', '"'));
+  }
+
+  @Retired("fame")
+  record Forgotten(long gold) {}
+
+  @Test
+  void noFieldIsAllowedWhileAMemberDropsIt() {
+    try (Leasehold first = member();
+        Leasehold reader = member();
+        Leasehold third = member()) {
+      first.table("returned", Codecs.json(Famous.class));
+      reader.table("returned", Codecs.json(Player.class));
+      try (Leasehold second = member()) {
+        second.table("returned", Codecs.json(Forgotten.class));
+        third.table("returned", Codecs.json(Famous.class));
+        Outcome refused = cluster.run("schema", "returned", "--allow", "$.fame");
+        assertThat(refused.err()).contains("stays held", "@Retired").doesNotContain("Exception");
+        assertThat(refused.status()).isOne();
+      }
+      assertThat(cluster.run("schema", "returned", "--allow", "$.fame").out())
+          .contains("$.fame")
+          .doesNotContain("held");
+    }
   }
 }

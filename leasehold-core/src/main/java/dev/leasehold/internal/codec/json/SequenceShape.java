@@ -2,13 +2,16 @@ package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.core.JsonToken;
 import dev.leasehold.internal.codec.FrozenList;
+import dev.leasehold.internal.codec.UnknownFields;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.Member;
+import java.util.AbstractSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +23,30 @@ import org.jspecify.annotations.Nullable;
 
 /** A list, a set, a queue or an array. */
 final class SequenceShape extends Shape {
+  private static final Class<?> FROZEN_SET = frozen(true, new Object[0]).getClass();
+
+  /**
+   * A set whose elements differ in fields that this build lacks. It has them all, so that they can
+   * be counted, and so no write of it reads back.
+   */
+  private static final class SetReadInPart extends AbstractSet<@Nullable Object> {
+    private final List<@Nullable Object> elements;
+
+    SetReadInPart(List<@Nullable Object> elements) {
+      this.elements = Collections.unmodifiableList(elements);
+    }
+
+    @Override
+    public Iterator<@Nullable Object> iterator() {
+      return elements.iterator();
+    }
+
+    @Override
+    public int size() {
+      return elements.size();
+    }
+  }
+
   private final Shape element;
   private final boolean keepsOrder;
 
@@ -98,16 +125,23 @@ final class SequenceShape extends Shape {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality") // Each find of unknown fields makes another note.
   @Nullable Object read(Decoding in, JsonToken token) throws IOException {
     if (token != JsonToken.START_ARRAY) {
       return converted.get().read(in, token);
     }
+    UnknownFields before = in.unknown;
+    boolean takesAnySet =
+        in.at instanceof Property field && equals(field.shape) && field.type == Set.class;
     ArrayList<@Nullable Object> elements = new ArrayList<>();
     for (JsonToken next; (next = in.json.nextToken()) != JsonToken.END_ARRAY; ) {
       elements.add(element.readOrNull(in, next));
     }
     Object made = maker.apply(elements);
     if (made instanceof Set<?> set && set.size() != elements.size()) {
+      if (in.unknown != before && (takesAnySet || made.getClass() == FROZEN_SET)) {
+        return new SetReadInPart(elements);
+      }
       in.changed("its set takes two elements for one, which a newer build may tell apart");
     }
     return made;
