@@ -14,11 +14,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an entry says of one field's default. A missing field stands for what it did in the first
  * build that had it. If any build leaves the field out, a build with another default is refused.
- * One whose code only <i>may</i> make something else of it is admitted, and held to the first.
+ * One whose code only <i>may</i> make something else of it is admitted, and held to the first. So
+ * is one that makes another with the very code that has made the first, as from the order of a set.
  *
  * @param remark its line of the step {@link Step#DEFAULT}
  */
 record Defaults(Line field, Line remark) {
+  /** Begins an alias of the remark that is no default, but names code that has made the first. */
+  private static final String MADE_BY = "made by ";
+
   static Line remarkOn(String name, String json, String code) {
     return new Line(
         Step.DEFAULT, name, SchemaEntry.NOTHING, Set.of(code), Set.of(), json, Set.of());
@@ -41,6 +45,32 @@ record Defaults(Line field, Line remark) {
         field.unset(), Objects.requireNonNullElse(remark.unset(), FieldDefault.VARIES));
   }
 
+  private boolean isLeftOutAlike() {
+    return field.notes().contains(Note.LEFT_OUT) && !field.notes().contains(Note.DEFAULTS_DIFFER);
+  }
+
+  /** Compares this process's default with the first. */
+  private Likeness likenessOf(FieldDefault mine) {
+    Likeness likeness = mine.comparedWith(first());
+    return likeness == Likeness.OTHER
+            && isLeftOutAlike()
+            && remark.aliases().contains(MADE_BY + mine.maker())
+            && Assumption.of(mine, first(), true).isPresent()
+        ? Likeness.UNSURE
+        : likeness;
+  }
+
+  /** Returns these lines with the code of a default that is the first, if it may make others. */
+  Defaults madeBy(FieldDefault mine) {
+    String maker = isLeftOutAlike() ? mine.maker() : null;
+    if (maker == null || mine.comparedWith(first()) != Likeness.SAME) {
+      return this;
+    }
+    Set<String> aliases = new HashSet<>(remark.aliases());
+    aliases.add(MADE_BY + maker);
+    return new Defaults(field, remark.withAliases(aliases));
+  }
+
   private boolean hasOtherCodeThan(Defaults own) {
     return field.unset() == null && !remark.kinds().equals(own.remark.kinds());
   }
@@ -61,7 +91,8 @@ record Defaults(Line field, Line remark) {
     }
     Set<String> others = new HashSet<>(earlier.remark.aliases());
     boolean isNew = false;
-    if (mine.comparedWith(earlier.first()) == Likeness.OTHER) {
+    if ((isMeant ? mine.comparedWith(earlier.first()) : earlier.likenessOf(mine))
+        == Likeness.OTHER) {
       notes.add(Note.DEFAULTS_DIFFER);
       isNew =
           others.stream().allMatch(other -> mine.comparedWith(other) == Likeness.OTHER)
@@ -116,7 +147,7 @@ record Defaults(Line field, Line remark) {
   Optional<Assumption> keepTo(Line known, @Nullable Line knownRemark, FieldDefault mine) {
     Defaults earlier = of(known, knownRemark, this);
     String first = earlier.first();
-    Likeness likeness = mine.comparedWith(first);
+    Likeness likeness = earlier.likenessOf(mine);
     boolean agreed = likeness != Likeness.OTHER && !known.notes().contains(Note.DEFAULTS_DIFFER);
     if (earlier.hasOtherCodeThan(this)) {
       mine.keepStoring();

@@ -172,7 +172,11 @@ final class EntryMerge {
     BuildFields.Field field = build.field(pair.own, known);
     if (field != null) {
       boolean isMeant = converts || (remark == null && wasHiddenFrom08(pair, field));
-      Defaults both = field.lines().addedTo(line, remark, field.missing(), isMeant, path);
+      Defaults both =
+          field
+              .lines()
+              .addedTo(line, remark, field.missing(), isMeant, path)
+              .madeBy(field.missing());
       changed |= !both.remark().equals(remark);
       line = both.field();
       remark = both.remark();
@@ -357,7 +361,7 @@ final class EntryMerge {
                 .lines()
                 .addedTo(former, remarkOn(pair, former), field.missing(), converts, path)
                 .passedTo(line);
-    Collections.addAll(lines, both.field(), both.remark());
+    Collections.addAll(lines, both.field(), both.madeBy(field.missing()).remark());
   }
 
   private void requireNoRename(Pair pair, Line own, String above) {

@@ -16,8 +16,10 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one field reads as if nothing is stored for it. Asking may run constructors. */
@@ -72,6 +74,7 @@ public final class FieldDefault {
   private volatile @Nullable Initial shared;
 
   private volatile @Nullable String code;
+  private volatile @Nullable String maker;
 
   FieldDefault(ObjectShape holder, Property property, Filling own) {
     this.own = own;
@@ -195,6 +198,32 @@ public final class FieldDefault {
     return known;
   }
 
+  /**
+   * Returns a digest of its creator's code if that may give it another constant in each process,
+   * and this build could be held to another's. Otherwise it returns null.
+   */
+  public @Nullable String maker() {
+    boolean isZero =
+        holder.onlyAssigns && property.parameter >= 0 && holder.creator.withDefaults == null;
+    return isZero || !canKeepStoring() || constant() == null
+        ? null
+        : holder.properties[0].missing.digestMaker();
+  }
+
+  /** The first field keeps it for all of its class. */
+  private String digestMaker() {
+    String known = maker;
+    if (known == null) {
+      Set<Executable> all = new HashSet<>();
+      Stream.of(holder.creator.code, holder.creator.withDefaults, holder.creator.build)
+          .filter(Objects::nonNull)
+          .forEach(all::add);
+      known = Long.toHexString(new ClassFiles().digestOf(all));
+      maker = known;
+    }
+    return known;
+  }
+
   private String digestCode() {
     Filling all = own;
     for (Field field : property.backing) {
@@ -264,6 +293,7 @@ public final class FieldDefault {
   public void findForEntry() {
     var unused = initialJson();
     var unusedShared = sharedValue();
+    var unusedMaker = maker();
   }
 
   /**
