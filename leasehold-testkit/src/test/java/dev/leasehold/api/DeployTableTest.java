@@ -50,6 +50,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.EnumSource.Mode;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each place that keeps a sword's bytes, against each kind of deploy. */
 class DeployTableTest {
@@ -689,5 +690,54 @@ class DeployTableTest {
     giveUpAllFields();
     assertThatThrownBy(() -> old.put("bo", read)).isInstanceOf(CodecException.class);
     assertThat(racks.get("ada")).isEqualTo(rack);
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Blank(
+      String a,
+      String b,
+      String c,
+      String d,
+      String e,
+      String f,
+      String g,
+      String h,
+      String i,
+      String j,
+      Blank next) {
+    static Blank nested(int depth) {
+      return depth == 0
+          ? null
+          : new Blank(
+              null, null, null, null, null, null, null, null, null, null, nested(depth - 1));
+    }
+  }
+
+  /** Only the owner runs a registered command, and only the caller any other. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void legendsMayTakeTheRoomThatACommitHasAndNoMore(boolean isRegistered) {
+    Topic<Blank> topic = new Topic<>("blanks", Codecs.json(Blank.class));
+    Command<String, Long, Void> tell =
+        command(
+            "tell",
+            Codecs.int64(),
+            (bag, depth) -> {
+              for (int i = 0; i < Limits.MAX_EFFECTS; i++) {
+                bag.emit(topic, Blank.nested(depth.intValue()));
+              }
+              bag.set("told " + depth);
+            });
+    Table<String> bags =
+        cluster
+            .member(
+                builder ->
+                    (isRegistered ? builder.register(tell) : builder)
+                        .timeout(Duration.ofSeconds(60)))
+            .table("bags", Codecs.string());
+    bags.prefer("ada");
+    bags.apply("ada", tell, 8L);
+    assertThatThrownBy(() -> bags.apply("ada", tell, 28L)).hasMessageContaining("legends");
+    assertThat(bags.get("ada")).isEqualTo("told 8");
   }
 }

@@ -2,7 +2,6 @@ package dev.leasehold.internal.owner;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
-import dev.leasehold.Limits;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.FieldRefusal;
 import dev.leasehold.internal.history.OpenRecords;
@@ -232,8 +231,6 @@ final class Writer {
     if (effect.cause() instanceof CodecException && !context.isSelf(job.from)) {
       // The caller's build may know what this one cannot read or keep.
       jobs.answer(job, Result.Plain.NO_PROCEDURE);
-    } else if (bytesOf(effect.values()) + resultBytes(effect) > Limits.MAX_TRANSACTION_BYTES) {
-      failAsTooLarge(job, drafts, state);
     } else {
       if (effect.cause() != null && !FieldRefusal.isTentative(effect.cause())) {
         context.troubles.threw(run.procedure().name(), job.key(), Effect.reason(effect.result()));
@@ -265,7 +262,7 @@ final class Writer {
   }
 
   private static boolean isLarge(Invocation call, List<Value> values) {
-    return SideThread.isLarge(bytesOf(values) + call.argument().size());
+    return SideThread.isLarge(Effect.bytesOf(values) + call.argument().size());
   }
 
   /**
@@ -426,7 +423,7 @@ final class Writer {
     if (state != null && job.isTransaction()) {
       meetings.ran(job, state);
     }
-    committer.add(job, result, resultBytes(effect) + historyBytes, state);
+    committer.add(job, result, effect.resultBytes() + historyBytes, state);
   }
 
   /** Records a write whose values the drafts do not have yet, and returns the records' size. */
@@ -449,19 +446,6 @@ final class Writer {
                 draft.value,
                 effect.values().get(i));
       }
-    }
-    return bytes;
-  }
-
-  /** Each key keeps the result. Its intents count with it. */
-  private static long resultBytes(Effect effect) {
-    return (long) effect.result().size() * effect.values().size() + effect.intentBytes();
-  }
-
-  private static long bytesOf(List<Value> values) {
-    long bytes = 0;
-    for (int i = 0; i < values.size(); i++) {
-      bytes += values.get(i).size();
     }
     return bytes;
   }

@@ -68,7 +68,8 @@ public record Effect(
       for (int i = 0; i < values.size(); i++) {
         after.add(cells.value(i));
       }
-      return new Effect(Receipt.Outcome.APPLIED, after, result, null, cells.run.intents());
+      return new Effect(Receipt.Outcome.APPLIED, after, result, null, cells.run.intents())
+          .ifItFits(values, cells.run.legendBytes());
     } catch (RefusedException e) {
       Value text = RefusalText.of(e);
       return text.size() <= Limits.MAX_VALUE_BYTES
@@ -85,6 +86,21 @@ public record Effect(
     }
   }
 
+  /**
+   * Legends are not the application's bytes, so they may take all the room that a commit has left.
+   * With history that holds the values as they were, and twice as they are.
+   */
+  private Effect ifItFits(List<Value> before, long legendBytes) {
+    long bytes = bytesOf(values) + resultBytes();
+    if (bytes - legendBytes > Limits.MAX_TRANSACTION_BYTES) {
+      return failed(TOO_LARGE, before);
+    }
+    return legendBytes > 0
+            && bytes + bytesOf(values) + bytesOf(before) > RunContext.MOST_COMMIT_BYTES
+        ? failed(RunContext.LEGENDS_TOO_LARGE, before)
+        : this;
+  }
+
   /** Returns the effect of code that was not run, on these values. */
   public static Effect failed(String why, List<Value> values) {
     return new Effect(
@@ -97,9 +113,20 @@ public record Effect(
     return bytes == null ? "" : new String(bytes, StandardCharsets.UTF_8);
   }
 
-  /** Returns about how many bytes its intents add to the commit. */
-  public long intentBytes() {
+  public static long bytesOf(List<Value> values) {
     long bytes = 0;
+    for (int i = 0; i < values.size(); i++) {
+      bytes += values.get(i).size();
+    }
+    return bytes;
+  }
+
+  /**
+   * Returns about how many bytes its intents and its result, which each key keeps, add to the
+   * commit.
+   */
+  public long resultBytes() {
+    long bytes = (long) result.size() * values.size();
     for (int i = 0; i < intents.size(); i++) {
       bytes += intents.get(i).bytes();
     }

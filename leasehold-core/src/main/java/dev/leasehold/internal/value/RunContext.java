@@ -19,6 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class RunContext {
   private static final Instant LATEST = Instant.parse("9999-12-31T23:59:59Z");
 
+  /** What the values of the largest transaction take in a commit that records their history. */
+  static final int MOST_COMMIT_BYTES = 3 * Limits.MAX_TRANSACTION_BYTES;
+
+  static final String LEGENDS_TOO_LARGE =
+      "With the legends of its events and timers, this run's commit would pass "
+          + MOST_COMMIT_BYTES
+          + " bytes. Make fewer of them in one run";
+
   private final List<Key> keys;
   private final Clock clock;
   private final ScratchCells cells;
@@ -26,6 +34,7 @@ final class RunContext {
   private @Nullable Instant now;
   private List<Intent> intents = List.of();
   private long bytes;
+  private long legendBytes;
 
   RunContext(List<Key> keys, Clock clock, ScratchCells cells) {
     this.cells = cells;
@@ -88,16 +97,23 @@ final class RunContext {
     add(new Intent.SetTimer(cell, target, name, dueMillis, 0, command.name(), body));
   }
 
-  /** A legend counts only against the limit of the whole transaction. */
+  long legendBytes() {
+    return legendBytes;
+  }
+
   private Value seal(Codec<?> codec, Value encoded) {
     Value sealed = cells.seal(codec, encoded);
-    bytes -= sealed.size() - encoded.size();
+    int legend = sealed.size() - encoded.size();
+    if (legendBytes + legend > MOST_COMMIT_BYTES) {
+      throw new IllegalStateException(LEGENDS_TOO_LARGE);
+    }
+    legendBytes += legend;
     return sealed;
   }
 
   void add(Intent intent) {
     long total = bytes + intent.bytes();
-    if (intents.size() == Limits.MAX_EFFECTS || total > Limits.MAX_EFFECT_BYTES) {
+    if (intents.size() == Limits.MAX_EFFECTS || total - legendBytes > Limits.MAX_EFFECT_BYTES) {
       throw new IllegalStateException(
           "One run of a procedure may schedule, cancel, send and emit at most %d times, and %d bytes"
               .formatted(Limits.MAX_EFFECTS, Limits.MAX_EFFECT_BYTES));
