@@ -4,7 +4,7 @@
 // deploy
 // changes an element, and the new build is refused.
 //
-// Promise: P8. See journal/limits-of-deploys.md.
+// Promise: P8.
 public class ReorderedDefaultGoesUnnoticed {
   static final String GAME =
       """

@@ -148,3 +148,22 @@ fun stall() = Stall(Ware.Potion)
 fun priceAt(stall: Stall) = stall.ware.price
 fun prices() = listOf(Ware.Potion.price, Ware.Elixir.price, Ware.Scroll.price)
 fun nameAt(stall: Stall) = when (stall.ware) { Ware.Potion -> "potion"; Ware.Elixir -> "elixir"; Ware.Scroll -> "scroll" }
+
+sealed class Mode {
+  var wave = 1
+
+  object Siege : Mode()
+
+  // Its rule for nulls leaves all of its reading to Jackson.
+  sealed class Timed : Mode() {
+    @com.fasterxml.jackson.annotation.JsonSetter(nulls = com.fasterxml.jackson.annotation.Nulls.SKIP)
+    var left = 1
+  }
+
+  object Raid : Timed()
+}
+
+data class Arena(val mode: Mode)
+
+fun arena() = Arena(Mode.Siege)
+fun waves() = listOf(Mode.Siege.wave, Mode.Raid.wave, Mode.Raid.left)

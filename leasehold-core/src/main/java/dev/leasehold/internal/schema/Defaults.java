@@ -62,8 +62,10 @@ record Defaults(Line field, Line remark) {
 
   /** Returns these lines with the code of a default that is the first, if it may make others. */
   Defaults madeBy(FieldDefault mine) {
-    String maker = isLeftOutAlike() ? mine.maker() : null;
-    if (maker == null || mine.comparedWith(first()) != Likeness.SAME) {
+    String maker = mine.maker();
+    if (maker == null
+        || mine.readsAsEmpty(first())
+        || mine.comparedWith(first()) != Likeness.SAME) {
       return this;
     }
     Set<String> aliases = new HashSet<>(remark.aliases());

@@ -7,6 +7,7 @@ import dev.leasehold.internal.codec.Contents;
 import dev.leasehold.internal.codec.MissingFields;
 import dev.leasehold.internal.codec.Noise;
 import dev.leasehold.internal.codec.Schema;
+import dev.leasehold.internal.codec.SteadyPieces;
 import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.JsonForms;
@@ -92,9 +93,13 @@ final class ExcusedState<V> {
       difference = new Noise(first, more, this::allIn, inOrder).differenceOf(compared);
     }
     if (difference == null) {
-      return isEncodedOtherwise(compared, first, second)
-          ? " differs in what is stored of it"
-          : null;
+      // One text or array may hold both noise and state. If the bytes have no noise, they show it.
+      byte[] before = encode(first, false);
+      boolean differs =
+          Arrays.equals(before, encode(second, false))
+              ? isEncodedOtherwise(compared, first, before)
+              : lacksAny(new SteadyPieces(first, second, this::allIn), compared, anew, inOrder);
+      return differs ? " differs in what is stored of it" : null;
     }
     return !inOrder && ours != null && differsOnlyInCaches(ours, compared, first)
         ? null
@@ -113,15 +118,22 @@ final class ExcusedState<V> {
         && Arrays.equals(before, encode(trial, false));
   }
 
-  /**
-   * One text or array may hold both noise and state. If the bytes have no noise, they show that.
-   */
-  private boolean isEncodedOtherwise(V compared, V first, V second) {
-    byte[] before = encode(first, false);
-    byte[] bytes = encode(compared, false);
-    if (!Arrays.equals(before, encode(second, false))) {
-      return false;
+  /** Chance may have made a piece look steady, or given the compared value a rare one. */
+  private boolean lacksAny(SteadyPieces pieces, V compared, Supplier<V> anew, boolean inOrder) {
+    V again = compared;
+    for (int i = 0; i < DECODINGS_AGAINST_CHANCE; i++) {
+      if (pieces.areAllIn(compared) || pieces.areAllIn(again)) {
+        return false;
+      }
+      again = decode(encode(compared, inOrder));
+      pieces.keepThoseOf(anew.get());
     }
+    return true;
+  }
+
+  private boolean isEncodedOtherwise(V compared, V first, byte[] firstEncoded) {
+    byte[] before = firstEncoded;
+    byte[] bytes = encode(compared, false);
     // Code may list a hash set in another order for each decoding.
     if (Contents.holdUnordered(first, this::allIn)) {
       before = before.clone();

@@ -280,16 +280,51 @@ class SchemaEntryTest {
     entry = SchemaEntry.of(json(sample));
     assertThat(text(entry.toBytes())).isEqualTo(sample);
     open(SparseLives.class);
-    SchemaEntry upgraded = withoutLinesOf010();
+    assertEntryIs(
+        """
+        {'format':1,'places':[
+        [{'step':'VALUE','name':'','holds':1,'kinds':['object']},
+        {'step':'IGNORED','name':'TAKES:','kinds':['whole']},
+        {'step':'IGNORED','name':'FORM:','kinds':[' is plain']}],
+        [{'step':'FIELD','name':'gold','kinds':['number'],'aliases':['coins'],'unset':'0'},
+        {'step':'IGNORED','name':'DEFAULT:gold','kinds':['constant'],'unset':'0'},
+        {'step':'FIELD','name':'lives','kinds':['number'],'unset':'0','notes':['ADDED','LEFT_OUT']},
+        {'step':'IGNORED','name':'DEFAULT:lives','kinds':['constant'],'unset':'0'},
+        {'step':'IGNORED','name':'TAKES:gold','kinds':['Long']},
+        {'step':'IGNORED','name':'TAKES:lives','kinds':['Long','null']},
+        {'step':'IGNORED','name':'FORM:gold','kinds':[' is plain'],'aliases':['gold']},
+        {'step':'IGNORED','name':'FORM:(details) gold','kinds':[' (packing) is plain']},
+        {'step':'IGNORED','name':'FORM:lives','kinds':[' is plain'],'aliases':['lives']},
+        {'step':'IGNORED','name':'FORM:(details) lives','kinds':[' (packing) is plain']}]]}
+        """);
     openAll(AliasedGold.class, SparseLives.class);
-    entry = withoutLinesOf010();
-    String held = text(upgraded.toBytes()).replace("'places'", "'held':['$.lives'],'places'");
-    assertThat(SchemaEntry.of(json(held))).isEqualTo(entry);
-    assertThat(text(entry.toBytes())).isEqualTo(held);
+    assertEntryIs(
+        """
+        {'format':1,'held':['$.lives'],'places':[
+        [{'step':'VALUE','name':'','holds':1,'kinds':['object']},
+        {'step':'IGNORED','name':'TAKES:','kinds':['whole']},
+        {'step':'IGNORED','name':'FORM:','kinds':[' is plain']}],
+        [{'step':'FIELD','name':'gold','kinds':['number'],'aliases':['coins'],'unset':'0'},
+        {'step':'IGNORED','name':'DEFAULT:gold','kinds':['constant'],'unset':'0'},
+        {'step':'IGNORED','name':'TAKES:gold','kinds':['Long']},
+        {'step':'FIELD','name':'lives','kinds':['number'],'unset':'0','notes':['ADDED','LEFT_OUT']},
+        {'step':'IGNORED','name':'DEFAULT:lives','kinds':['constant'],'unset':'0'},
+        {'step':'IGNORED','name':'TAKES:lives','kinds':['Long','null']},
+        {'step':'IGNORED','name':'FORM:gold','kinds':[' is plain'],'aliases':['gold']},
+        {'step':'IGNORED','name':'FORM:(details) gold','kinds':[' (packing) is plain']},
+        {'step':'IGNORED','name':'FORM:lives','kinds':[' is plain'],'aliases':['lives']},
+        {'step':'IGNORED','name':'FORM:(details) lives','kinds':[' (packing) is plain']}]]}
+        """);
     assertThat(text(entry.retiring("$.x").toBytes()))
         .contains("'retirements':1,'retired':['$.x'],'held'");
-    entry = entry.with(entry.rollout().allowing("$.lives"));
-    assertThat(upgraded).isEqualTo(entry);
+    assertThat(text(Rollout.allowing(entry.toBytes(), "$.lives")))
+        .isEqualTo(text(entry.toBytes()).replace("'held':['$.lives'],", ""));
+  }
+
+  private void assertEntryIs(String lines) {
+    String sample = lines.replace("\n", "");
+    assertThat(SchemaEntry.of(json(sample))).isEqualTo(entry);
+    assertThat(text(entry.toBytes())).isEqualTo(sample);
   }
 
   record Mage(Spell spell) {}
@@ -313,6 +348,26 @@ class SchemaEntryTest {
             + "{'step':'IGNORED','name':'CONSTANT:ICE','kinds':['ICE']}]"
             + "]}";
     openAll(Mage.class, Wizard.class);
+    assertEntryIs(
+        """
+        {'format':1,'places':[
+        [{'step':'VALUE','name':'','holds':1,'kinds':['object']},
+        {'step':'IGNORED','name':'TAKES:','kinds':['whole']},
+        {'step':'IGNORED','name':'FORM:','kinds':[' is plain']}],
+        [{'step':'FIELD','name':'spell','holds':2,'kinds':['text'],'unset':'null'},
+        {'step':'IGNORED','name':'DEFAULT:spell','kinds':['constant'],'unset':'null'},
+        {'step':'IGNORED','name':'TAKES:spell','kinds':['all','null']},
+        {'step':'FIELD','name':'charm','holds':2,'kinds':['text'],'aliases':['spell'],'unset':'null'},
+        {'step':'IGNORED','name':'DEFAULT:charm','kinds':['constant'],'unset':'null'},
+        {'step':'IGNORED','name':'RENAMED:charm','kinds':['FIELD'],'aliases':['spell']},
+        {'step':'IGNORED','name':'TAKES:charm','kinds':['all','null']},
+        {'step':'IGNORED','name':'FORM:spell','kinds':[' is plain'],'aliases':['spell']},
+        {'step':'IGNORED','name':'FORM:(details) spell','kinds':[' (packing) is plain']},
+        {'step':'IGNORED','name':'FORM:charm','kinds':[' is plain'],'aliases':['charm','spell']},
+        {'step':'IGNORED','name':'FORM:(details) charm','kinds':[' (packing) is plain']}],
+        [{'step':'IGNORED','name':'CONSTANT:FIRE','kinds':['FIRE']},
+        {'step':'IGNORED','name':'CONSTANT:ICE','kinds':['ICE']}]]}
+        """);
     assertThat(SchemaEntry.of(json(sample))).isEqualTo(withoutLinesOf010());
     assertThat(text(withoutLinesOf010().toBytes())).isEqualTo(sample);
   }

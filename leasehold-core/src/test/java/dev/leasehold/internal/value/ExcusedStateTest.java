@@ -14,6 +14,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.Stored;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -336,5 +337,33 @@ class ExcusedStateTest {
     assertThat(withoutSetting(chest -> chest.cache = "made").cause()).isNull();
     assertThat(withoutSetting(chest -> chest.items.add("sword")).cause())
         .hasMessageContaining("never set");
+  }
+
+  static final class Vault {
+    public ReproductionTest.Secret code;
+    public Tally tally;
+    private transient String itemsAndLoading;
+
+    @Stored(Stored.As.GETTER)
+    public String getItems() {
+      return itemsAndLoading.substring(0, itemsAndLoading.indexOf('@'));
+    }
+
+    public void setItems(String items) {
+      itemsAndLoading = items + "@" + Instant.now() + " " + UUID.randomUUID();
+    }
+  }
+
+  @Test
+  void itsPiecesShowSuchStateIfTheBytesHaveNoiseToo() {
+    Codec<Vault> codec = Codecs.json(Vault.class);
+    String vault = "{'code':'1:a','tally':{'gold':12},'items':'sword,bow'}";
+    for (int i = 0; i < 20; i++) {
+      assertMatches(codec, json(vault), json(vault.replace("1:a", "2:a")), true);
+    }
+    assertMatches(codec, json(vault), json(vault.replace("12", "21")), false);
+    for (String items : List.of("sword", "bow,sword", "sword,bow,axe", "")) {
+      assertMatches(codec, json(vault), json(vault.replace("sword,bow", items)), false);
+    }
   }
 }

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -224,5 +225,18 @@ class KotlinTest {
   void stateOutsideTheConstructorThatIsNotStoredFailsTheWrite() {
     Object counter = call("counter");
     assertThatThrownBy(() -> Value.encode(codecOf(counter), counter)).hasMessageContaining(".hits");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'Siege','wave':7", "'Raid','wave':7,'left':3"})
+  void anObjectWithOtherStoredVarsReadsAsACopyWithThem(String mode) {
+    Codec<Object> codec = codecOf(call("arena"));
+    Value stored = json("{'mode':{'@type':" + mode + "}}");
+    assertThat(Value.encode(codec, stored.decodeWhole(codec)).bytes())
+        .asString()
+        .isEqualTo(new String(stored.bytes(), StandardCharsets.UTF_8));
+    assertThat(call("waves")).isEqualTo(List.of(1, 1, 1));
+    assertThat(Value.of(Value.encode(codec, call("arena")).bytes()).decodeWhole(codec))
+        .isEqualTo(call("arena"));
   }
 }

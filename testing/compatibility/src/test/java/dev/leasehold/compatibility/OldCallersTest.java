@@ -131,7 +131,7 @@ class OldCallersTest {
       own(guests, "di", plain);
 
       // From 0.9.0 on, a call says which fields its caller has, so the first is not sent back.
-      String first = release.startsWith("0.9.") ? "new" : "old";
+      String first = List.of("0.7.2", "0.8.0").contains(release) ? "old" : "new";
       List<String> expected =
           List.of(
               "players earn bea => " + first,

@@ -310,6 +310,11 @@ public final class ConversionCode {
     return usesPositions;
   }
 
+  /** Whether it may go through a set or a map. */
+  public boolean seesOrder() {
+    return seesOrder;
+  }
+
   /** Returns the classes that it makes, names or calls statically, and all enums, in order. */
   public Set<Class<?>> classes() {
     return classes;

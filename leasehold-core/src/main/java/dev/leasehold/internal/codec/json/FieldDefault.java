@@ -6,6 +6,7 @@ import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Snapshots;
 import dev.leasehold.internal.codec.code.ClassFiles;
 import dev.leasehold.internal.codec.code.Construction;
+import dev.leasehold.internal.codec.code.ConversionCode;
 import dev.leasehold.internal.codec.code.PartialRun;
 import java.io.IOException;
 import java.lang.reflect.Executable;
@@ -174,6 +175,34 @@ public final class FieldDefault {
         : Long.toHexString(Digest.ofText(unordered(json)));
   }
 
+  /**
+   * Returns a digest that also has the order of its lists. It is null if it has none, or if its
+   * creator may take that order from a set or a map, and so give another in each JVM.
+   */
+  @Nullable String inOrder() {
+    DefaultValue known = initialJson().equals(VARIES) ? null : initialValue();
+    Node json = known == null || !known.isJson() ? null : Node.parse(known.json());
+    if (json == null
+        || json.all().noneMatch(part -> part.kind == Node.Kind.ARRAY && part.children.size() > 1)) {
+      return null;
+    }
+    ClassFiles files = new ClassFiles();
+    try {
+      return creators()
+              .anyMatch(
+                  code -> ConversionCode.of(files, code.getDeclaringClass(), code).seesOrder())
+          ? null
+          : Long.toHexString(Digest.ofText(sorted(json, false)));
+    } catch (RuntimeException | LinkageError needsAnAbsentClass) {
+      return null;
+    }
+  }
+
+  private Stream<Executable> creators() {
+    Creator creator = holder.creator;
+    return Stream.of(creator.code, creator.withDefaults, creator.build).filter(Objects::nonNull);
+  }
+
   /** Jackson leaves out even a default that comes from a setting, so the entry must know that. */
   private boolean isLeftOutByJackson() {
     Property.Omission omission = holder.isOnlyOutline ? property.omission : null;
@@ -214,11 +243,7 @@ public final class FieldDefault {
   private String digestMaker() {
     String known = maker;
     if (known == null) {
-      Set<Executable> all = new HashSet<>();
-      Stream.of(holder.creator.code, holder.creator.withDefaults, holder.creator.build)
-          .filter(Objects::nonNull)
-          .forEach(all::add);
-      known = Long.toHexString(new ClassFiles().digestOf(all));
+      known = Long.toHexString(new ClassFiles().digestOf(Set.copyOf(creators().toList())));
       maker = known;
     }
     return known;
@@ -256,6 +281,11 @@ public final class FieldDefault {
   }
 
   private static String unordered(Node node) {
+    return sorted(node, true);
+  }
+
+  private static String sorted(Node node, boolean listsToo) {
+    Stream<String> parts = node.children.stream().map(part -> sorted(part, listsToo));
     String text =
         node.kind == Node.Kind.TEXT
             ? Arrays.toString(node.text.chars().sorted().toArray())
@@ -263,7 +293,7 @@ public final class FieldDefault {
     return node.name
         + ":"
         + text
-        + node.children.stream().map(FieldDefault::unordered).sorted().toList();
+        + (listsToo || node.kind != Node.Kind.ARRAY ? parts.sorted() : parts).toList();
   }
 
   /** Returns what some JSON reads as in this field, or null unless this build knows all of it. */

@@ -485,6 +485,10 @@ final class FormSurvey {
       }
       if (property.placement == Property.Placement.NAMED) {
         open(inside.part).add("default " + property.missing.inAnyOrder());
+        String order = property.missing.inOrder();
+        if (order != null) {
+          detail(inside, "order of the default " + property.missing.inAnyOrder()).add(order);
+        }
       }
       attempt(() -> property(property, inside));
     }
