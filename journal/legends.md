@@ -28,7 +28,7 @@ A fact is tied to an offset in the JSON, since two builds may have other paths f
 |---|---|
 | A timer failed for ever after the class of a left-out default had gained a list, or a default constant had a new name (`SoundDeployStrandsTimer`). A reordered default list, and a left-out field with a new name, went unnoticed (`TimerPaysGemsForGold`) | A digest of a default was the wrong tool. A payload now spells out every default that is not empty, and so reads as it was written. Only a class that Jackson itself writes still needs the digest |
 | Two fields, or two subtypes, that swapped their stored names went unnoticed | A name in the code is a fact if it differs from the stored one. It may change, unless another field or subtype now has it |
-| Legends took a run of 10,000 small events past its 4 MiB (`LegendsStrandWaitingPayout`) | They count only against the transaction's 16 MiB. Such a run still fails with about 65 left-out fields in each event |
+| Legends took a run of 10,000 small events past its 4 MiB (`LegendsStrandWaitingPayout`) | They have [the room that the commit has left](bugs/legends-outgrew-commit.md) |
 | A held field reached history in a call's argument, and an unset place of an array was unknown (`CanaryArgumentStopsOldWrites`) | The hold covers arguments, and such a place is judged as a field is |
 | A converter that logs its instance's name strands the timers of the instance before it (`SettingOfOneProcessStrandsTimer`) | None. It is the entry's known false refusal. To leave a converter's settings out of legends would let a changed one be misread in silence |
 
@@ -48,5 +48,6 @@ A text that is itself JSON followed by a legend loses that white space in `argum
 
 ## The simulation
 
-Random seeds still open no JSON table, and adding that was not tried. What a process has read in part is static, so all simulated members and all seeds of one JVM would share it, and a seed would not replay. `table(...)` also waits in real time.
-Each simulated process would need a class loader of its own. `DeployTableTest` goes through the whole table instead. Both stores keep these bytes as they are given, so it runs on the bundled one.
+`DeploySeedsTest` starts members with random builds that lack, have or drop a field, under crashes, pauses, delays and lost leases, and counts every confirmed write. It opens tables as a procedure's code would, since `table(...)` otherwise waits in real time.
+No old build reads in part there. What a process has read in part is static, so all simulated members and all seeds of one JVM would share it.
+`DeployTableTest` has those reads, and the other carriers. Both stores keep these bytes as they are given, so it runs on the bundled one.

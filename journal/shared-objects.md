@@ -31,9 +31,12 @@ A copy that differs from its original in any field fails the read.
 A plain Kotlin `object` equals no copy, so `when` would miss it. The first idea was to take its `val`s for the build's constants and drop what is stored. That loses data in one deploy: a new build turns the `object` into a class and stores a price
 for each player, and the old build writes its constant over it. So such a value reads as the singleton, and cannot be written until that is a `data object` or lists the field in `@Retired`.
 
+With other `var`s, 0.10.0 failed the read. [It now gives a copy](bugs/kotlin-object-with-vars.md).
+
 ## What it does not cover
 
 - The application's own constructor or setter may write to a static object.
-- A factory that hands out shared objects in turn, as a pool does, looks like one that makes them.
-- So does one that chooses its constant by the identity of an argument that can change, or that throws when it is given copies.
+- A factory that hands out shared objects in turn, as a pool does, looks like one that makes them (`PoolsObjectsAreFilled`). No number of runs tells: a pool that fills itself as it goes
+  does for its first n calls exactly what a factory does that notes each new object in a registry. The first needs a copy filled, and the second the object itself.
+- So does one that chooses its constant by an argument's identity and also changes its arguments. [Any other is found](bugs/constant-chosen-by-identity.md).
 - In a merge within a merge, a shared default is found only if the inner class's constructor without arguments chooses it too.
