@@ -7,11 +7,16 @@ import dev.leasehold.internal.call.HistoryCall;
 import dev.leasehold.internal.call.PendingCall;
 import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.feed.FeedCalls;
+import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.store.Call;
 import dev.leasehold.store.FeedQuery;
+import dev.leasehold.store.Feeds;
 import dev.leasehold.store.Key;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -43,8 +48,46 @@ record MemberFeedCalls(
     Key whole = new Key(query.feed(), "*");
     inquire(
         (router, done) ->
-            new HistoryCall<>(router, whole, (store, heard) -> store.readFeed(query, heard), done),
+            new HistoryCall<>(
+                router, whole, (store, heard) -> readFeed(router.context, query, heard), done),
         reply);
+  }
+
+  private static Call readFeed(Context context, FeedQuery query, Consumer<FeedQuery.Page> reply) {
+    int shard = context.shards.at(query.from());
+    context.reach.awaits(shard, context.now());
+    return context
+        .store()
+        .readFeed(
+            query,
+            page -> {
+              context.reach.heard(shard);
+              reply.accept(page);
+            });
+  }
+
+  @Override
+  public void checkLinks(Set<Integer> parts, Consumer<Map<Integer, Link>> reply) {
+    gate.env.execute(
+        () -> {
+          Context context = gate.entrance.router().context;
+          Map<Integer, Link> links = new HashMap<>();
+          parts.forEach(part -> links.put(part, linkOf(context, part)));
+          thread.execute(() -> reply.accept(links));
+        });
+  }
+
+  private static Link linkOf(Context context, int part) {
+    long nowNanos = context.now();
+    Link link = Link.ANSWERING;
+    for (int shard : context.shards.between(Feeds.startOf(part), Feeds.startOf(part + 1))) {
+      if (context.reach.isLost(shard, nowNanos)) {
+        return Link.LOST;
+      } else if (!context.reach.confirms(shard, nowNanos)) {
+        link = Link.UNKNOWN;
+      }
+    }
+    return link;
   }
 
   @Override

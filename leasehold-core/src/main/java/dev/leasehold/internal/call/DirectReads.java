@@ -57,6 +57,7 @@ final class DirectReads {
       long nowNanos = context.now();
       long queuedNanos = context.storeQueuedNanos();
       shard.answeredRead(queuedNanos, nowNanos);
+      context.reach.heard(context.shards.of(key));
       if (Budgets.isLarge(value.size())) {
         largeCameNanos = nowNanos;
       }

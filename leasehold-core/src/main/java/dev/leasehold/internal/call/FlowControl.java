@@ -3,6 +3,7 @@ package dev.leasehold.internal.call;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.value.TableNames;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.List;
@@ -203,6 +204,10 @@ final class FlowControl {
   }
 
   private @Nullable ShardOutage outageFor(WriteCall write) {
+    // A worker that has lost the store must still get to say so, through the key's next owner.
+    if (write.key.table().equals(TableNames.CONSUMERS)) {
+      return null;
+    }
     for (int i = 0; i < write.keys.size(); i++) {
       Key key = write.keys.get(i);
       ShardOutage outage = outageOf(key);

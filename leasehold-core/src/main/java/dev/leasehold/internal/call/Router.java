@@ -53,6 +53,7 @@ public final class Router {
   public final TurnGuard turnGuard;
   public final Expiry expiry;
   public final FleetList fleet;
+  public final Isolation isolation;
   public final HandOver handOver;
   public final Censuses censuses;
   public final Context context;
@@ -79,6 +80,7 @@ public final class Router {
     directReads = new DirectReads(context, flow);
     expiry = new Expiry(this);
     fleet = new FleetList(context);
+    isolation = new Isolation(context, peers, fleet);
     handOver = new HandOver(this);
     censuses = new Censuses(this);
     schemaChecks = new SchemaChecks(this);
@@ -197,6 +199,10 @@ public final class Router {
   private void waitForLease(PendingCall call) {
     flow.waitsForLease(call);
     call.ownerIsSilent();
+    // Only timers depend on the answer, and a coordinator that is too old for them lists no fleet.
+    if (host.timers.permit.isLogged()) {
+      isolation.suspect();
+    }
   }
 
   void send(PendingCall call, Member to, boolean confirmed) {
@@ -235,6 +241,10 @@ public final class Router {
     if (peer != null) {
       context.count(Counters.Counter.FORWARDS);
     }
+    boolean wantsKey =
+        peer != null
+            && !handOver.isAway(call.key)
+            && host.wantsKey(call.key, ask, isOverdue(call, peer, nowNanos), nowNanos);
     context.send(
         to.address(),
         new PeerMessage.Forward(
@@ -244,10 +254,8 @@ public final class Router {
             to.id(),
             call.key,
             confirmed,
-            peer != null
-                && !handOver.isAway(call.key)
-                && host.wantsKey(ask, isOverdue(call, peer, nowNanos), nowNanos),
-            host.mover.reportedLoad(nowNanos),
+            wantsKey,
+            host.mover.reportedLoad(call.key, wantsKey, nowNanos),
             budgetMillis,
             ask,
             after,

@@ -2,6 +2,7 @@ package dev.leasehold.internal.call;
 
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Reach;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.member.Tuning;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * have been applied if its time runs out.
  *
  * <p>Calls that go unanswered prove nothing, since they may wait for an owner or for one key. They
- * only make the member send the shard a read of its own. The shard is down while that read is
+ * only make the member {@linkplain Reach probe} the shard. The shard is down while that probe is
  * overdue, or cannot be sent for lack of a leader.
  */
 final class ShardOutage {
@@ -155,16 +156,7 @@ final class ShardOutage {
     Probe(Key key, long nowNanos) {
       this.key = key;
       sentNanos = nowNanos;
-      read =
-          context
-              .store()
-              .read(
-                  key,
-                  unused -> {
-                    if (!context.isAbandoned()) {
-                      answered(context.now());
-                    }
-                  });
+      read = context.reach.whenHeard(context.shards.of(key), () -> answered(context.now()));
       context.timers.set(this, nowNanos + Tuning.SHARD_HEARD_NANOS);
     }
 

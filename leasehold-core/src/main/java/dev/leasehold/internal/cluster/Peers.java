@@ -6,13 +6,18 @@ import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,6 +154,22 @@ public final class Peers {
     peer.silentMember = member;
     peer.missedNanos = nowNanos;
     context.timers.setBy(peer, Math.max(nowNanos, peer.nextPingNanos));
+  }
+
+  /** Returns the members that have answered no ping since they fell silent, by their ids. */
+  public Set<Member> silentMembers() {
+    return peers.values().stream()
+        .filter(peer -> peer.silentMember != 0 && !context.isSelf(peer.address))
+        .map(peer -> new Member(peer.silentMember, peer.address))
+        .sorted(Comparator.comparingLong(Member::id))
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /** Counts the peers that are not silent, and have sent anything since then. */
+  public long countHeardSince(long nanos) {
+    return peers.values().stream()
+        .filter(peer -> peer.silentMember == 0 && peer.heardSince(nanos))
+        .count();
   }
 
   /** Takes a pong, and returns whether that member was thought silent. */

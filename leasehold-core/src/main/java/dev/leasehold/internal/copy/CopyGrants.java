@@ -90,9 +90,8 @@ public final class CopyGrants {
       }
     }
     long leaseMillis = Timing.surelyWithin(leaseNanos) / Timing.MILLISECOND_NANOS;
-    context.env.send(
-        reader,
-        new Renewed(renew.number(), leaseMillis, mine && sharedKeys < MOST_GATHERED_KEYS, grants));
+    boolean gathers = mine && sharedKeys < MOST_GATHERED_KEYS && !context.reach.isAnyLate(nowNanos);
+    context.env.send(reader, new Renewed(renew.number(), leaseMillis, gathers, grants));
   }
 
   private static boolean suitsCopies(Entry entry, long nowNanos) {

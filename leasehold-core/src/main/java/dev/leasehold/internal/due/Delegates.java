@@ -41,6 +41,8 @@ final class Delegates extends dev.leasehold.internal.member.Timer {
   /** Until when each member that has left a run unanswered is passed over, if there are others. */
   private final Map<Address, Long> quietUntilNanos = new HashMap<>();
 
+  private long strandedUntilNanos;
+
   Delegates(Context context, TimerWrites writes) {
     this.context = context;
     this.writes = writes;
@@ -114,8 +116,16 @@ final class Delegates extends dev.leasehold.internal.member.Timer {
     long nowNanos = context.now();
     quietUntilNanos.values().removeIf(nanos -> nanos <= nowNanos);
     List<Address> heard = members.stream().filter(not(quietUntilNanos::containsKey)).toList();
+    if (heard.isEmpty()) {
+      strandedUntilNanos = nowNanos + Tuning.UNHEALTHY_NANOS;
+    }
     List<Address> choice = heard.isEmpty() ? members : heard;
     return choice.get(context.env.random().nextInt(choice.size()));
+  }
+
+  /** Whether it has lately had a timer that only members which do not answer it could run. */
+  boolean isStranded() {
+    return context.now() < strandedUntilNanos;
   }
 
   /** {@code serving} says whether this member takes others' calls. */

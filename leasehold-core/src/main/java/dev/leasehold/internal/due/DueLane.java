@@ -73,17 +73,31 @@ final class DueLane extends dev.leasehold.internal.member.Timer {
     context.timers.set(this, context.now());
   }
 
-  /** Starts no more. A read that is kept shows when the store answers again. */
-  void stop(boolean keepsRead) {
+  /** Starts no more. */
+  void stop() {
     stopped = true;
     context.timers.cancel(this);
-    if (reading != null && !keepsRead) {
+    if (reading != null) {
       reading.cancel();
     }
   }
 
-  boolean isStoreLate() {
-    return reading != null && context.now() - readNanos > Tuning.STUCK_STORE_NANOS;
+  /** Whether its read is overdue, though the shard answers others. */
+  boolean isPassedOver() {
+    return reading != null
+        && context.now() - readNanos > Tuning.STUCK_STORE_NANOS
+        && context.reach.heardSince(shard(), readNanos + Tuning.SLOW_SERVER_NANOS);
+  }
+
+  /** Says again that its read is out, since any other answer has settled the shard's account. */
+  void remind() {
+    if (reading != null) {
+      context.reach.awaits(shard(), readNanos);
+    }
+  }
+
+  private int shard() {
+    return context.shards.at(range.from);
   }
 
   /** Returns how overdue the earliest timer of its last page was. */
@@ -148,6 +162,7 @@ final class DueLane extends dev.leasehold.internal.member.Timer {
     TimerQuery query =
         new TimerQuery.Due(range.failing, range.from, range.to, untilMillis, after, PAGE);
     reading = context.store().readTimers(query, this::heard);
+    context.reach.awaits(shard(), nowNanos);
   }
 
   private void heard(TimerQuery.Page page) {
@@ -155,6 +170,7 @@ final class DueLane extends dev.leasehold.internal.member.Timer {
     if (stopped || context.isAbandoned()) {
       return;
     }
+    context.reach.heard(shard());
     after = page.next();
     List<Timer> timers = page.timers();
     lateMillis =

@@ -9,6 +9,7 @@ import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.lease.TimerMessages;
 import dev.leasehold.internal.lease.TimerMessages.OfferToRun;
 import dev.leasehold.internal.lease.TimerMessages.RunSectors;
+import dev.leasehold.internal.lease.Unfitness;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Timer;
@@ -25,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * gives this member. One that has registered nothing and set no timer, as a tool, never offers.
  */
 public final class TimerRunner extends Timer {
-  private static final int ALL_SECTORS = (1 << SECTORS) - 1;
+  /** A clock that is this many times as far behind is one grade worse. */
+  private static final int LAG_PER_GRADE = 8;
 
   private final Context context;
   private final Router router;
@@ -45,8 +46,8 @@ public final class TimerRunner extends Timer {
   private final List<Call> probes = new ArrayList<>();
   private final Map<DueLane.Range, DueLane> lanes = new LinkedHashMap<>();
 
-  /** For each sector that it has given up, a lane to which the store still owes an answer. */
-  private final Map<Integer, DueLane> stalled = new LinkedHashMap<>();
+  /** Until when it shuns each sector whose timers a shard that answers has failed to list. */
+  private final long[] shunnedUntilNanos = new long[SECTORS];
 
   private @Nullable Call offer;
   private int held;
@@ -164,18 +165,37 @@ public final class TimerRunner extends Timer {
     context.timers.set(this, context.now() + pauseNanos);
   }
 
-  /** Returns the sectors whose timers would be late here, for this member's clock or its links. */
+  /** Returns this member's {@link Unfitness}, by its clock and by what it can reach. */
   private int unfit() {
+    long nowNanos = context.now();
+    for (DueLane lane : lanes.values()) {
+      lane.remind();
+      if (lane.isPassedOver()) {
+        shunnedUntilNanos[lane.range.sector()] = nowNanos + Tuning.UNHEALTHY_NANOS;
+      }
+    }
+    int least =
+        router.isolation.isCutOff() || delegates.isStranded() ? Unfitness.WORST : gradeOfClock();
+    int unfit = 0;
+    for (DueLane.Range range : rangesOf((1 << SECTORS) - 1)) {
+      boolean stopped =
+          nowNanos < shunnedUntilNanos[range.sector()]
+              || context.reach.isLost(context.shards.at(range.from()), nowNanos);
+      unfit |= Unfitness.of(range.sector(), stopped ? Unfitness.WORST : least);
+    }
+    return unfit;
+  }
+
+  /** The coordinator's clock may be the wrong one, so what counts is who is furthest behind it. */
+  private int gradeOfClock() {
     Clock clock = context.env.clock();
     long behindMillis = clock.historyMillis() - clock.expiryMillis();
-    if (behindMillis > Tuning.DUE_POLL_NANOS / Timing.MILLISECOND_NANOS) {
-      return ALL_SECTORS;
+    long allowedMillis = Tuning.DUE_POLL_NANOS / Timing.MILLISECOND_NANOS;
+    int grade = 0;
+    for (; behindMillis > allowedMillis && grade < Unfitness.WORST - 1; grade++) {
+      allowedMillis *= LAG_PER_GRADE;
     }
-    stalled.values().removeIf(lane -> !lane.isStoreLate());
-    return Stream.concat(lanes.values().stream(), stalled.values().stream())
-        .filter(DueLane::isStoreLate)
-        .mapToInt(lane -> 1 << lane.range.sector())
-        .reduce(0, (some, more) -> some | more);
+    return grade;
   }
 
   private void hold(int sectors) {
@@ -184,9 +204,7 @@ public final class TimerRunner extends Timer {
     for (DueLane lane : List.copyOf(lanes.values())) {
       if (!ranges.contains(lane.range)) {
         lanes.remove(lane.range);
-        boolean keepsRead =
-            lane.isStoreLate() && stalled.putIfAbsent(lane.range.sector(), lane) == null;
-        lane.stop(keepsRead);
+        lane.stop();
       }
     }
     for (DueLane.Range range : ranges) {

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.feed;
 
 import dev.leasehold.Limits;
+import dev.leasehold.internal.value.TableNames;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Text;
@@ -9,7 +10,11 @@ import dev.leasehold.store.Feeds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -18,7 +23,7 @@ import java.util.stream.Stream;
  */
 public final class ConsumerState {
   /** The reserved table of all consumers. */
-  public static final String TABLE = "leasehold.consumers";
+  public static final String TABLE = TableNames.CONSUMERS;
 
   private static final int FORMAT = 1;
 
@@ -31,7 +36,10 @@ public final class ConsumerState {
   static final class Part {
     Holder holder = Holder.NOBODY;
 
-    /** Who has asked for it. The holder hands it over once its handler has finished with it. */
+    /**
+     * Who has asked for it. The holder hands it over once its handler has finished with it. A
+     * holder that makes no progress names itself, which offers the part to any worker that would.
+     */
     Holder heir = Holder.NOBODY;
 
     /** The revision at which it got its holder. What was read under another is void. */
@@ -41,6 +49,14 @@ public final class ConsumerState {
 
     private Part(List<Cursor> cursors) {
       this.cursors = cursors;
+    }
+
+    boolean isOffered() {
+      return !heir.equals(Holder.NOBODY) && heir.equals(holder);
+    }
+
+    boolean isAskedFor() {
+      return !heir.equals(Holder.NOBODY) && !heir.equals(holder);
     }
 
     private Holder nextHolder() {
@@ -119,24 +135,50 @@ public final class ConsumerState {
     part.term = revision + 1;
   }
 
-  /** Takes every free part, and asks for more until nobody would have two more than this worker. */
-  void claimShare(Holder worker) {
+  /** Returns the parts that a worker holds or has asked for, and those that it may now ask for. */
+  Set<Integer> concerning(Holder worker) {
+    long share = shareOf(worker);
+    Set<Integer> found = new TreeSet<>();
+    for (int i = 0; i < parts.size(); i++) {
+      Part part = parts.get(i);
+      if (part.holder.equals(worker)
+          || part.heir.equals(worker)
+          || part.isOffered()
+          || shareOf(part.nextHolder()) > share + 1) {
+        found.add(i);
+      }
+    }
+    return found;
+  }
+
+  /**
+   * Takes every free part. Of those that a worker can serve, it asks for all that are offered, and
+   * for more until nobody would have two more than it.
+   */
+  void claimShare(Holder worker, IntPredicate canServe) {
     for (Part part : parts) {
       if (part.holder.equals(Holder.NOBODY)) {
         part.heir = worker;
         handOver(part);
       }
     }
+    List<Part> servable =
+        IntStream.range(0, parts.size()).filter(canServe).mapToObj(parts::get).toList();
+    servable.stream().filter(Part::isOffered).forEach(part -> askFor(part, worker));
     while (true) {
       Part spare =
-          parts.stream()
+          servable.stream()
               .max(Comparator.comparingLong(part -> shareOf(part.nextHolder())))
-              .orElseThrow();
-      if (shareOf(spare.nextHolder()) <= shareOf(worker) + 1) {
+              .orElse(null);
+      if (spare == null || shareOf(spare.nextHolder()) <= shareOf(worker) + 1) {
         return;
       }
-      spare.heir = spare.holder.equals(worker) ? Holder.NOBODY : worker;
+      askFor(spare, worker);
     }
+  }
+
+  private static void askFor(Part part, Holder worker) {
+    part.heir = part.holder.equals(worker) ? Holder.NOBODY : worker;
   }
 
   long shareOf(Holder worker) {

@@ -3,6 +3,7 @@ package dev.leasehold.internal.feed;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.FeedQuery;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,18 @@ public interface FeedCalls {
 
   /** Lists the members whose leases had not ended at some moment after this call. */
   void listMembers(Consumer<Set<Long>> reply);
+
+  /**
+   * Tells how this member's link to the store is for each of some parts, which it goes on watching.
+   */
+  void checkLinks(Set<Integer> parts, Consumer<Map<Integer, Link>> reply);
+
+  /** What a member knows of the shards of a part. */
+  enum Link {
+    ANSWERING,
+    UNKNOWN,
+    LOST
+  }
 
   /** A consumer's value, or null if it has none, and the cluster in which it was read. */
   record Stored(String clusterId, byte @Nullable [] value) {}

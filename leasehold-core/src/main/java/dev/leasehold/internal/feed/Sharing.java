@@ -2,6 +2,7 @@ package dev.leasehold.internal.feed;
 
 import dev.leasehold.internal.feed.ConsumerState.Holder;
 import dev.leasehold.internal.feed.ConsumerState.Part;
+import dev.leasehold.internal.feed.FeedCalls.Link;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Feeds;
 import java.util.Arrays;
@@ -11,11 +12,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's dealings with its consumer's key. In each round it reads the {@link ConsumerState},
  * asks the coordinator which of its workers still have a lease, and writes back its own cursors and
  * claims. No worker is thought dead for being quiet.
+ *
+ * <p>One that has lost the store offers its parts, and goes on holding them until a worker that
+ * reaches the store asks. So nothing moves while a shard is down for all.
  */
 final class Sharing {
   /** A crash repeats the work of about this long. */
@@ -23,9 +28,6 @@ final class Sharing {
 
   /** The gap while a part starts or changes hands, and the longest after a lost race. */
   private static final long QUICK_ROUND_NANOS = 200 * Timing.MILLISECOND_NANOS;
-
-  /** A whole fleet may stand by. Those that work take over from the dead meanwhile. */
-  private static final long STANDBY_ROUND_NANOS = 10 * Timing.SECOND_NANOS;
 
   /** An idle cursor is saved too, so that its age shows whether anyone is reading. */
   private static final long IDLE_SAVE_NANOS = 10 * Timing.SECOND_NANOS;
@@ -50,8 +52,15 @@ final class Sharing {
   /** The term of each part that is being delivered. */
   private final Map<Integer, Long> held = new HashMap<>();
 
+  /** What the last round learned of the parts that concern this worker. */
+  private Map<Integer, Link> links = Map.of();
+
+  /** The key's value as the last round left it. */
+  private byte @Nullable [] seen;
+
   private Stage stage = Stage.WORKING;
   private long round;
+  private boolean loading;
   private long nextRoundNanos = Long.MIN_VALUE;
   private long savedBatches;
   private long savedNanos;
@@ -90,15 +99,34 @@ final class Sharing {
       leave(false);
     } else if ((stage == Stage.LEAVING || (stage == Stage.WORKING && calls.isLeased()))
         && calls.clock().nanos() >= nextRoundNanos) {
-      begin();
+      if (loading) {
+        load();
+      } else {
+        begin();
+      }
     }
   }
 
   private void begin() {
     round++;
-    againAfter(FeedCalls.PATIENCE_NANOS);
+    load();
+  }
+
+  private void load() {
+    loading = true;
+    againAfter(ROUND_NANOS);
     Holder self = new Holder(calls.member(), number);
-    calls.load(key, inThisRound(stored -> loaded(stored, self)));
+    // A read of the store may never end, and a later one may find an owner. The first answer
+    // counts.
+    calls.load(
+        key,
+        inThisRound(
+            stored -> {
+              round++;
+              loading = false;
+              againAfter(FeedCalls.PATIENCE_NANOS);
+              loaded(stored, self);
+            }));
   }
 
   private void againAfter(long nanos) {
@@ -122,18 +150,57 @@ final class Sharing {
                 stored.clusterId(), random.nextLong(), calls.clock().historyMillis());
     state.adoptInto(stored.clusterId());
     follow(state, self);
-    if (stage == Stage.LEAVING
-        || state.workers().stream().allMatch(worker -> worker.member() == self.member())) {
-      plan(stored, state, self);
+    if (stage == Stage.LEAVING || !isShared(state, self)) {
+      checkLinks(stored, state, self);
     } else {
       // The list is newer than the state, so a worker that it lacks has not just joined.
       calls.listMembers(
           inThisRound(
               (Set<Long> living) -> {
                 state.dismiss(worker -> !living.contains(worker.member()));
-                plan(stored, state, self);
+                checkLinks(stored, state, self);
               }));
     }
+  }
+
+  private void checkLinks(FeedCalls.Stored stored, ConsumerState state, Holder self) {
+    calls.checkLinks(
+        state.concerning(self),
+        inThisRound(
+            (Map<Integer, Link> checked) -> {
+              links = checked;
+              plan(stored, state, self);
+            }));
+  }
+
+  private boolean canServe(int part) {
+    return links.get(part) == Link.ANSWERING;
+  }
+
+  private boolean isStopped(int part) {
+    return links.get(part) == Link.LOST;
+  }
+
+  /**
+   * Hands over what has been asked for, and offers, or no longer asks for, what is stopped here.
+   */
+  private void giveWay(ConsumerState state, Holder self) {
+    for (int i = 0; i < Feeds.PARTS; i++) {
+      Part part = state.parts.get(i);
+      if (!held.containsKey(i)) {
+        if (part.heir.equals(self) && isStopped(i)) {
+          part.heir = Holder.NOBODY;
+        }
+      } else if (!part.isAskedFor()) {
+        part.heir = isStopped(i) ? self : Holder.NOBODY;
+      } else if (!delivery.isBusyWith(i)) {
+        state.handOver(part);
+      }
+    }
+  }
+
+  private static boolean isShared(ConsumerState state, Holder self) {
+    return state.workers().stream().anyMatch(worker -> worker.member() != self.member());
   }
 
   /** Delivers the parts that a stored state gives to this worker, and no others. */
@@ -149,7 +216,7 @@ final class Sharing {
           delivery.begin(part.cursors, self.member());
         }
       }
-      delivery.setLeaving(i, stage != Stage.WORKING || !part.heir.equals(Holder.NOBODY));
+      delivery.setLeaving(i, stage != Stage.WORKING || part.isAskedFor());
     }
     delivery.advance();
   }
@@ -159,16 +226,16 @@ final class Sharing {
     if (leaves) {
       state.dismiss(self::equals);
     } else {
-      for (int i : held.keySet()) {
-        if (!state.parts.get(i).heir.equals(Holder.NOBODY) && !delivery.isBusyWith(i)) {
-          state.handOver(state.parts.get(i));
-        }
-      }
-      state.claimShare(self);
+      giveWay(state, self);
+      state.claimShare(self, this::canServe);
     }
     long batches = delivery.batches();
+    // Only a write takes the key from an owner that has lost the store, and so can offer nothing.
+    boolean isQuiet = isShared(state, self) && Arrays.equals(stored.value(), seen);
+    seen = stored.value();
     boolean hasNews =
-        batches != savedBatches
+        isQuiet
+            || batches != savedBatches
             || delivery.awaitsSave()
             || (!held.isEmpty() && calls.clock().nanos() - savedNanos > IDLE_SAVE_NANOS);
     // One that leaves always writes, so that no earlier claim of its own can land afterwards.
@@ -178,16 +245,18 @@ final class Sharing {
     }
     held.keySet().forEach(i -> state.parts.get(i).cursors = delivery.cursors(i));
     Runnable saved = delivery.beginSave();
+    byte[] revised = state.revised().toBytes();
     calls.replace(
         key,
         stored.value(),
-        state.revised().toBytes(),
+        revised,
         inThisRound(
             (Boolean replaced) -> {
               if (!replaced) {
                 lostRace();
                 return;
               }
+              seen = revised;
               saved.run();
               savedBatches = batches;
               savedNanos = calls.clock().nanos();
@@ -207,17 +276,16 @@ final class Sharing {
     }
   }
 
+  private boolean mayChangeHands(int i, Part part, Holder self) {
+    return part.holder.equals(self)
+        ? !part.heir.equals(Holder.NOBODY)
+        : part.heir.equals(self) || links.get(i) == Link.UNKNOWN;
+  }
+
   private void rest(ConsumerState state, Holder self) {
     boolean changesHands =
-        state.parts.stream()
-            .anyMatch(
-                part ->
-                    part.heir.equals(self)
-                        || (part.holder.equals(self) && !part.heir.equals(Holder.NOBODY)));
-    long nanos =
-        changesHands || delivery.isStarting()
-            ? QUICK_ROUND_NANOS
-            : held.isEmpty() ? STANDBY_ROUND_NANOS : ROUND_NANOS;
+        links.keySet().stream().anyMatch(i -> mayChangeHands(i, state.parts.get(i), self));
+    long nanos = changesHands || delivery.isStarting() ? QUICK_ROUND_NANOS : ROUND_NANOS;
     // Workers that began together would otherwise race in every round.
     againAfter(random.nextLong(nanos / 2, nanos));
   }

@@ -11,6 +11,7 @@ import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Invariant;
+import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
@@ -20,7 +21,9 @@ import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +48,10 @@ public final class Ownership {
   private final Budgets budgets;
   private final Alarms alarms;
   private final SilentOwners silentOwners;
+
+  /** The keys that have just been handed over for a stuck store, and to whom. */
+  private final Map<Key, Member> rescuers = new HashMap<>();
+
   private int takes;
 
   public Ownership(
@@ -359,6 +366,20 @@ public final class Ownership {
             state.key, epoch, entry.traffic == null ? 0 : entry.traffic.recentCalls()));
     turnAway(state.key, entry, heir, false);
     context.count(Counters.Counter.MOVES);
+    if (reason == Reason.STUCK_STORE) {
+      Key key = state.key;
+      rescuers.put(key, heir);
+      context.timers.set(
+          Timer.of(unused -> rescuers.remove(key, heir)), context.now() + Tuning.RESEND_NANOS);
+    }
+  }
+
+  /**
+   * Returns the member that is taking a key which was stuck here. The directory names this member
+   * until it has, and to acquire the key meanwhile would void the offer.
+   */
+  public @Nullable Member rescuerOf(Key key) {
+    return rescuers.isEmpty() ? null : rescuers.get(key);
   }
 
   /** Stops serving a key, and frees it. */

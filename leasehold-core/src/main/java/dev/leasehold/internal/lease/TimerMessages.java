@@ -38,7 +38,7 @@ public final class TimerMessages {
    * answered with {@link RunSectors}.
    *
    * @param held the sectors that the sender runs now
-   * @param unfit those that it cannot run on time
+   * @param unfit the {@link Unfitness} of the sender for each
    * @param commands the {@linkplain #digest digests} of those that it has registered
    * @param tables the hash codes of the names of those that it has opened
    */

@@ -32,6 +32,7 @@ public final class Context {
   public final Shards shards = new Shards();
   public final SteadyClock steadyClock;
   public final Troubles troubles;
+  public final Reach reach = new Reach(this);
 
   private final Clock clock;
   private final Address address;

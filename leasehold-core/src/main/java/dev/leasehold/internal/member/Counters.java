@@ -9,6 +9,7 @@ public final class Counters {
     OWNED_KEYS,
     OWNED_BYTES,
     STORE_STALL_MILLIS,
+    UNREACHED_MEMBERS,
     DIRECT_READS,
     WRITES,
     FORWARDS,

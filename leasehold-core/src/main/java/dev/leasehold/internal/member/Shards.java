@@ -33,6 +33,18 @@ public final class Shards {
     return known == null || count == 1 ? 0 : known.groupOf(key);
   }
 
+  /** Returns the shards that are believed to have the positions from one up to another. */
+  public List<Integer> between(long from, long to) {
+    count();
+    RangeMap known = map;
+    return known == null || count == 1 ? List.of(0) : known.owners(from, to);
+  }
+
+  /** Returns the number of the shard that is believed to have a position. */
+  public int at(long position) {
+    return between(position, position + 1).get(0);
+  }
+
   /** Returns the first position after this one that is believed to be in another shard. */
   public long borderAfter(long position) {
     count();

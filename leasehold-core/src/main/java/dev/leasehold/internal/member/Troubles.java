@@ -29,12 +29,22 @@ public final class Troubles {
    * nothing, since they may come from another shard, so the stall lasts until these reports stop.
    */
   public void storeIsLate(Key key, long sentNanos, long nowNanos) {
+    noteStall(key, sentNanos, nowNanos);
+  }
+
+  /** Hears the same of all that this member has asked of a shard. */
+  void shardIsLost(int shard, long sinceNanos, long nowNanos) {
+    noteStall(
+        context.shards.areBundled() ? "shard " + shard : "the database", sinceNanos, nowNanos);
+  }
+
+  private void noteStall(Object subject, long sentNanos, long nowNanos) {
     lateSinceNanos = isStoreLate() ? lateSinceNanos : sentNanos;
     long millis = (nowNanos - lateSinceNanos) / Timing.MILLISECOND_NANOS;
     context.counters.set(Counter.STORE_STALL_MILLIS, millis);
     context.timers.set(storeQuiet, nowNanos + Tuning.STUCK_STORE_NANOS);
     if (mayLog("", nowNanos)) {
-      LOG.warn("The store has left calls unanswered for {} ms, such as one on {}", millis, key);
+      LOG.warn("The store has left calls unanswered for {} ms, such as one on {}", millis, subject);
     }
   }
 

@@ -103,7 +103,7 @@ public final class Host implements Directory.Listener {
     recorder = new Recorder(context);
     timers = new TimerChanges(context);
     committer = new Committer(context, keys, agenda, jobs, ownership, budgets, recorder);
-    Repeats repeats = new Repeats(context, jobs, committer, ownership.storePace, mover);
+    Repeats repeats = new Repeats(context, jobs, committer, mover);
     Writer writer =
         new Writer(
             context,
@@ -270,6 +270,10 @@ public final class Host implements Directory.Listener {
         return new Result.Redirect(caller, false, false);
       }
     }
+    Member rescuer = entry == null ? ownership.rescuerOf(forward.key()) : null;
+    if (rescuer != null) {
+      return new Result.Redirect(rescuer, false, false);
+    }
     // The directory may name this member for a grant whose reply was lost. Taking the key heals
     // that.
     boolean elsewhere = entry == null || (!local && waitsForSilentOwner(entry));
@@ -363,19 +367,24 @@ public final class Host implements Directory.Listener {
 
   /** Starts to take a key if nobody has it, or once {@code silentOwner} has lost it. */
   public void take(Key key, @Nullable Member silentOwner) {
-    if (keys.get(key) == null && !agenda.isCrowded(key)) {
+    if (keys.get(key) == null && !agenda.isCrowded(key) && ownership.rescuerOf(key) == null) {
       ownership.take(key, silentOwner);
     }
   }
 
   /**
    * Whether this member could serve a key, and the calls like this one that others make on it. Once
-   * the call is overdue the first is enough, since the owner may have lost its store.
+   * the call is overdue it need only reach the store, since the owner may not. The same goes for a
+   * loan, which moves no key that its owner can serve.
    */
-  public boolean wantsKey(Ask ask, boolean overdue, long nowNanos) {
-    return !leaving
-        && mover.canTakeKeys(nowNanos)
-        && (overdue || !(ask instanceof Ask.Run run && !procedures.canRun(run)));
+  public boolean wantsKey(Key key, Ask ask, boolean overdue, long nowNanos) {
+    if (leaving) {
+      return false;
+    } else if (mover.canTake(key, nowNanos)) {
+      return overdue || !(ask instanceof Ask.Run run && !procedures.canRun(run));
+    }
+    // A read needs no owner. For any other call, the shard is probed before that is overdue.
+    return !ask.reads() && mover.canRescue(key, nowNanos) && (overdue || ask.borrows());
   }
 
   @Override

@@ -6,7 +6,6 @@ import dev.leasehold.internal.key.Draft;
 import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.Jobs;
 import dev.leasehold.internal.key.KeyState;
-import dev.leasehold.internal.key.StorePace;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
@@ -35,11 +34,9 @@ final class Repeats {
   private final Context context;
   private final Jobs jobs;
   private final Committer committer;
-  private final StorePace storePace;
   private final Mover mover;
 
-  Repeats(Context context, Jobs jobs, Committer committer, StorePace storePace, Mover mover) {
-    this.storePace = storePace;
+  Repeats(Context context, Jobs jobs, Committer committer, Mover mover) {
     this.mover = mover;
     this.context = context;
     this.jobs = jobs;
@@ -196,7 +193,7 @@ final class Repeats {
       if (context.isAbandoned()) {
         return;
       }
-      storePace.heard(shard);
+      context.reach.heard(shard);
       if (job.isAnswered()) {
         return;
       }

@@ -146,7 +146,7 @@ public final class Meetings {
   }
 
   private boolean mayInvite(Key key, long nowNanos) {
-    if (context.settings.movePolicy() == MovePolicy.NEVER_MOVE || !mover.canTakeKeys(nowNanos)) {
+    if (context.settings.movePolicy() == MovePolicy.NEVER_MOVE || !mover.canTake(key, nowNanos)) {
       return false;
     }
     return invited.contains(key)
@@ -182,7 +182,7 @@ public final class Meetings {
     entry.takeUses();
     Member host = invitation.host();
     // A member that is closing or slow has given the busiest key away, and the rest must follow.
-    int company = mover.canTakeKeys(nowNanos) ? traffic.company(nowNanos) : 0;
+    int company = mover.canTake(key, nowNanos) ? traffic.company(nowNanos) : 0;
     if (company <= invitation.company()) {
       if (traffic.invited(invitation.uses())) {
         agenda.open(key, keys.table(key.table()), entry).bequeath(host, Reason.TRAFFIC);

@@ -19,6 +19,7 @@ import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Key;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -41,6 +42,9 @@ public final class Mover {
   /** A member of this grade gives its busy keys to callers that are several times quicker. */
   private static final int SLOW_GRADE = 2;
 
+  /** The grade of a caller that wants a key only if it is stuck. */
+  private static final int RESCUE_GRADE = 100;
+
   private static final int TIMES_QUICKER = 3;
 
   /** A key is busy once it has had this many {@linkplain Traffic#recentCalls recent calls}. */
@@ -62,6 +66,9 @@ public final class Mover {
   /** The keys that leave in the next round, and for whom. */
   private final Map<Key, Member> earned = new LinkedHashMap<>();
 
+  /** Until when each shard counts as one at which this member's writes get stuck. */
+  private final Map<Integer, Long> stuckUntilNanos = new HashMap<>();
+
   private long secondNanos;
 
   /** Others' calls, counted as each key's traffic counts them. It may wrap. */
@@ -81,13 +88,18 @@ public final class Mover {
     this.ownership = ownership;
     rounds = new Rounds(context, Tuning.ROUND_MILLIS, this::handOverEarned);
     slowness = new Slowness(context);
-    probes = new ShardProbes(context, ownership.storePace);
+    probes = new ShardProbes(context);
   }
 
   /** Returns the load to report with a call. */
-  public int reportedLoad(long nowNanos) {
+  public int reportedLoad(Key key, boolean wantsKey, long nowNanos) {
     slowness.called();
-    return load(nowNanos) + slowness.grade() * LOAD_PER_GRADE;
+    int grade = wantsKey && !canTake(key, nowNanos) ? RESCUE_GRADE : slowness.grade();
+    return load(nowNanos) + grade * LOAD_PER_GRADE;
+  }
+
+  private static boolean wantsWorkingKey(PeerMessage.Forward forward) {
+    return forward.wantsKey() && forward.load() / LOAD_PER_GRADE != RESCUE_GRADE;
   }
 
   /** Whether a caller is quick, or no slower than this member. */
@@ -135,8 +147,22 @@ public final class Mover {
   }
 
   /** Whether this member could take a key now: it hears the coordinator, and the store is quick. */
-  public boolean canTakeKeys(long nowNanos) {
-    return !closing && nowNanos >= unhealthyUntilNanos && context.hearsCoordinator(nowNanos);
+  public boolean canTake(Key key, long nowNanos) {
+    return isOpen(nowNanos)
+        && nowNanos >= unhealthyUntilNanos
+        && !context.reach.isLate(context.shards.of(key), nowNanos);
+  }
+
+  /** Whether it could serve a key at all. A slow owner is better than one that has no store. */
+  public boolean canRescue(Key key, long nowNanos) {
+    int shard = context.shards.of(key);
+    return isOpen(nowNanos)
+        && nowNanos >= stuckUntilNanos.getOrDefault(shard, 0L)
+        && context.reach.confirms(shard, nowNanos);
+  }
+
+  private boolean isOpen(long nowNanos) {
+    return !closing && context.hearsCoordinator(nowNanos);
   }
 
   /** Counts another member's call, and arranges to hand it the key if it should have it. */
@@ -205,7 +231,7 @@ public final class Mover {
     if (behind) {
       traffic.startAgain(nowNanos);
     }
-    if (!forward.wantsKey()) {
+    if (!wantsWorkingKey(forward)) {
       return null;
     }
     if (closing) {
@@ -266,7 +292,7 @@ public final class Mover {
   public void lacksProcedure(
       Entry entry, Address from, PeerMessage.Forward forward, long nowNanos) {
     KeyState state = entry.state();
-    if (forward.wantsKey()
+    if (wantsWorkingKey(forward)
         && state != null
         && state.queue.borrowers() >= QUEUED_LOANS
         && context.settings.movePolicy() != MovePolicy.NEVER_MOVE) {
@@ -336,10 +362,7 @@ public final class Mover {
    * Does as {@link #timeOut} for a job whose look-up of its receipt is late. It has no commit yet.
    */
   public void lookUpIsLate(Job job, int shard, long sentNanos, long nowNanos) {
-    long waitedNanos = ownership.storePace.late(shard, sentNanos, nowNanos);
-    if (Math.max(waitedNanos, nowNanos - sentNanos) >= Tuning.SLOW_SERVER_NANOS) {
-      unhealthyUntilNanos = nowNanos + Tuning.UNHEALTHY_NANOS;
-    }
+    long waitedNanos = noteWait(shard, sentNanos, nowNanos);
     Entry entry = job.entry();
     if (waitedNanos <= Tuning.STUCK_STORE_NANOS || entry == null || !entry.loaded()) {
       return;
@@ -364,17 +387,17 @@ public final class Mover {
   public void timeOut(KeyState state, long nowNanos) {
     Batch sent = state.sent();
     Taking taking = state.taking();
-    long waitedNanos =
+    long ageNanos =
         sent != null
             ? nowNanos - sent.sentNanos()
             : taking == null ? 0 : taking.claimAgeNanos(nowNanos);
-    if (waitedNanos < Tuning.SLOW_SERVER_NANOS) {
+    if (ageNanos < Tuning.SLOW_SERVER_NANOS) {
       if (sent != null) {
         agenda.lookBy(state, sent.sentNanos() + Tuning.SLOW_SERVER_NANOS);
       }
       return;
     }
-    unhealthyUntilNanos = nowNanos + Tuning.UNHEALTHY_NANOS;
+    long waitedNanos = Math.max(ageNanos, noteWait(state.shard, nowNanos - ageNanos, nowNanos));
     agenda.lookAgainAfter(state, nowNanos + Tuning.SLOW_SERVER_NANOS / 4);
     if (waitedNanos > Tuning.STUCK_STORE_NANOS) {
       context.troubles.storeIsLate(state.key, nowNanos - waitedNanos, nowNanos);
@@ -383,6 +406,28 @@ public final class Mover {
         ownership.handOver(state, heir, Reason.STUCK_STORE);
       }
     }
+  }
+
+  /**
+   * Notes that a request is late, and returns for how long its shard has answered none. That counts
+   * earlier requests too, since each is given up with its call, or when its key is fenced.
+   */
+  private long noteWait(int shard, long sentNanos, long nowNanos) {
+    context.reach.awaits(shard, sentNanos);
+    long silentNanos = context.reach.silentNanos(shard, nowNanos);
+    long waitedNanos = Math.max(silentNanos, nowNanos - sentNanos);
+    if (waitedNanos >= Tuning.SLOW_SERVER_NANOS) {
+      unhealthyUntilNanos = nowNanos + Tuning.UNHEALTHY_NANOS;
+    }
+    // A store may answer reads and finish nobody's writes. Keys would then only go round.
+    if (waitedNanos >= Tuning.RESEND_NANOS) {
+      long forNanos =
+          waitedNanos > Tuning.STUCK_STORE_NANOS
+              ? Tuning.UNHEALTHY_NANOS
+              : Tuning.SLOW_SERVER_NANOS;
+      stuckUntilNanos.merge(shard, nowNanos + forNanos, Math::max);
+    }
+    return silentNanos;
   }
 
   /** Returns a member that waits for a stuck key, and would take it. */

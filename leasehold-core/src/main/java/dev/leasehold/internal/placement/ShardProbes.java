@@ -1,6 +1,5 @@
 package dev.leasehold.internal.placement;
 
-import dev.leasehold.internal.key.StorePace;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
@@ -16,21 +15,19 @@ import java.util.Map;
  */
 final class ShardProbes {
   private final Context context;
-  private final StorePace pace;
   private final Map<Integer, Probe> out = new HashMap<>();
 
-  ShardProbes(Context context, StorePace pace) {
+  ShardProbes(Context context) {
     this.context = context;
-    this.pace = pace;
   }
 
   /** Makes a move now, or once the shard has answered. If that is slow, the move is dropped. */
   void whenAnswering(Key key, Runnable move) {
     int shard = context.shards.of(key);
-    if (pace.heardSince(shard, context.now() - Tuning.SHARD_HEARD_NANOS)) {
+    if (context.reach.heardSince(shard, context.now() - Tuning.SHARD_HEARD_NANOS)) {
       move.run();
     } else {
-      out.computeIfAbsent(shard, unused -> new Probe(shard, key)).moves.put(key, move);
+      out.computeIfAbsent(shard, unused -> new Probe(shard)).moves.put(key, move);
     }
   }
 
@@ -39,19 +36,17 @@ final class ShardProbes {
     private final int shard;
     private final Call read;
 
-    Probe(int shard, Key key) {
+    Probe(int shard) {
       this.shard = shard;
-      read = context.store().read(key, unused -> answered());
+      read = context.reach.whenHeard(shard, this::answered);
       context.timers.set(this, context.now() + Tuning.SLOW_SERVER_NANOS);
     }
 
     private void answered() {
-      if (!context.isAbandoned()) {
-        context.timers.cancel(this);
-        out.remove(shard);
-        pace.heard(shard);
-        moves.values().forEach(Runnable::run);
-      }
+      context.timers.cancel(this);
+      out.remove(shard);
+      // The answer may be one that a key is in the middle of taking.
+      context.timers.set(Timer.of(unused -> moves.values().forEach(Runnable::run)), context.now());
     }
 
     @Override

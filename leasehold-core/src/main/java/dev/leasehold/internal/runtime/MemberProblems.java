@@ -20,6 +20,10 @@ record MemberProblems(Supervisor supervisor, Counters counters, List<Env> envs) 
     if (stallMillis > 0) {
       problems.add("The store has left its calls unanswered for " + stallMillis + " ms.");
     }
+    long unreached = counters.get(Counters.Counter.UNREACHED_MEMBERS);
+    if (unreached > 0) {
+      problems.add("It cannot reach " + unreached + " other members that have their leases.");
+    }
     envs.forEach(env -> problems.addAll(env.detours()));
     return List.copyOf(problems);
   }

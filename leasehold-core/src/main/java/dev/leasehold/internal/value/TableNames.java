@@ -6,6 +6,9 @@ import dev.leasehold.store.Feeds;
 
 /** The names under which a table can be opened. */
 public final class TableNames {
+  /** The reserved table of feeds' consumers. */
+  public static final String CONSUMERS = "leasehold.consumers";
+
   private TableNames() {}
 
   /** Returns the name, or throws {@link IllegalArgumentException}. */

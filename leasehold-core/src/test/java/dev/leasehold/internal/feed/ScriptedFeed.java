@@ -13,12 +13,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** One feed, one consumer's key and a coordinator, in memory and on a clock that a test moves. */
 final class ScriptedFeed implements Clock {
@@ -101,6 +103,7 @@ final class ScriptedFeed implements Clock {
     boolean runs = true;
     boolean leased = true;
     boolean hangs;
+    Link link = Link.ANSWERING;
     Predicate<FeedQuery.Entry> isPoison = entry -> false;
     Runnable finish;
     int count;
@@ -150,6 +153,9 @@ final class ScriptedFeed implements Clock {
 
     @Override
     public void read(FeedQuery query, Consumer<FeedQuery.Page> reply) {
+      if (link != Link.ANSWERING) {
+        return;
+      }
       FeedQuery.Page page = page(query);
       read += page.entries().size();
       replies.add(() -> reply.accept(page));
@@ -166,6 +172,11 @@ final class ScriptedFeed implements Clock {
       boolean matches = Arrays.equals(expected, stored);
       stored = matches ? value : stored;
       replies.add(() -> reply.accept(matches));
+    }
+
+    @Override
+    public void checkLinks(Set<Integer> parts, Consumer<Map<Integer, Link>> reply) {
+      replies.add(() -> reply.accept(parts.stream().collect(Collectors.toMap(i -> i, i -> link))));
     }
 
     @Override

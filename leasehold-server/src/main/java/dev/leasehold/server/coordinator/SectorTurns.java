@@ -2,6 +2,7 @@ package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.lease.TimerMessages;
 import dev.leasehold.internal.lease.TimerMessages.RunSectors;
+import dev.leasehold.internal.lease.Unfitness;
 import dev.leasehold.internal.member.Tuning;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -15,7 +16,9 @@ final class SectorTurns {
   private static final class Sector {
     long runner;
     long heardNanos;
-    boolean unfit;
+
+    /** Its runner's grade of {@link Unfitness}. */
+    int grade;
 
     /** The member that gets it at its runner's next offer; 0 if none does. */
     long heir;
@@ -48,14 +51,16 @@ final class SectorTurns {
         pass(sector, (claimable & 1 << i) != 0 ? member : 0, nowNanos);
       }
       if (sector.runner == member) {
-        sector.unfit = (unfit & 1 << i) != 0;
+        sector.grade = Unfitness.gradeIn(unfit, i);
         granted |= 1 << i;
       }
     }
     for (int i = 0; i < sectors.size(); i++) {
       Sector sector = sectors.get(i);
-      boolean canTake = ((unfit | granted) & 1 << i) == 0 && sector.runner != 0 && sector.heir == 0;
-      if (canTake && (sector.unfit || shareOf(sector.runner) > shareOf(member) + 1)) {
+      int grade = Unfitness.gradeIn(unfit, i);
+      boolean canTake = (granted & 1 << i) == 0 && sector.runner != 0 && sector.heir == 0;
+      boolean evensOut = grade == 0 && shareOf(sector.runner) > shareOf(member) + 1;
+      if (canTake && (grade < sector.grade || evensOut)) {
         sector.heir = member;
       }
     }
@@ -65,7 +70,7 @@ final class SectorTurns {
   private static void pass(Sector sector, long member, long nowNanos) {
     sector.runner = member;
     sector.heardNanos = nowNanos;
-    sector.unfit = false;
+    sector.grade = 0;
     sector.heir = 0;
   }
 

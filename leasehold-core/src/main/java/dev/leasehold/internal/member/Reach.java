@@ -1,0 +1,159 @@
+package dev.leasehold.internal.member;
+
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The member's one account of which shards answer it. Keys, a feed's parts and timers all go by it
+ * when they decide whether to leave, and whether to come.
+ *
+ * <p>A request that waits proves nothing, since it may wait for one key, and it ends with its call.
+ * So it only makes the member send the shard a <i>probe</i>: a read of a key that nobody uses,
+ * which stays out until the shard answers anything. A member that has given all of its work away
+ * thus still knows that it is cut off, and learns when it no longer is.
+ */
+public final class Reach {
+  private static final String PROBED_TABLE = "leasehold.probes";
+
+  /** A shard that has none of this many keys has been removed, and another answers in its place. */
+  private static final int MOST_PROBED_NAMES = 1 << 14;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Context context;
+
+  /** By their shards' numbers. */
+  private final List<Contact> contacts = new ArrayList<>();
+
+  Reach(Context context) {
+    this.context = context;
+  }
+
+  /** Hears any answer that a shard has given to this member itself. */
+  public void heard(int shard) {
+    contact(shard).heard();
+  }
+
+  /** Hears that a request which was sent at that time has no answer yet. */
+  public void awaits(int shard, long sentNanos) {
+    Contact contact = contact(shard);
+    contact.owes(sentNanos);
+    if (contact.probe == null) {
+      context.timers.setBy(contact, contact.owedNanos + Tuning.SLOW_SERVER_NANOS);
+    }
+  }
+
+  /** Probes a shard now, and runs an action at its next answer of any kind. */
+  public Call whenHeard(int shard, Runnable action) {
+    Contact contact = contact(shard);
+    contact.listeners.add(action);
+    contact.probe();
+    return () -> contact.listeners.remove(action);
+  }
+
+  public boolean heardSince(int shard, long nanos) {
+    return contact(shard).heardNanos >= nanos;
+  }
+
+  /** Returns for how long a shard has owed an answer, and given none. */
+  public long silentNanos(int shard, long nowNanos) {
+    return Math.max(0, nowNanos - contact(shard).owedNanos);
+  }
+
+  /** Whether a shard owes an answer that one in health would have given. No work should come. */
+  public boolean isLate(int shard, long nowNanos) {
+    return silentNanos(shard, nowNanos) >= Tuning.SLOW_SERVER_NANOS;
+  }
+
+  public boolean isAnyLate(long nowNanos) {
+    return contacts.stream().anyMatch(contact -> isLate(contact.shard, nowNanos));
+  }
+
+  /** Whether a shard has been silent for longer than an election. Work should leave. */
+  public boolean isLost(int shard, long nowNanos) {
+    return silentNanos(shard, nowNanos) > Tuning.STUCK_STORE_NANOS;
+  }
+
+  /**
+   * Whether a shard is known to answer, as it must be before this member takes work from one that
+   * has lost it: it may be down for all. It is probed, so that whoever asks again soon can know.
+   */
+  public boolean confirms(int shard, long nowNanos) {
+    if (!heardSince(shard, nowNanos - Tuning.SHARD_HEARD_NANOS)) {
+      contact(shard).probe();
+    }
+    return !isLate(shard, nowNanos)
+        && heardSince(shard, nowNanos - Tuning.RESEND_NANOS - Tuning.SLOW_SERVER_NANOS);
+  }
+
+  private Contact contact(int shard) {
+    while (contacts.size() <= shard) {
+      contacts.add(new Contact(contacts.size()));
+    }
+    return contacts.get(shard);
+  }
+
+  private final class Contact extends Timer {
+    final int shard;
+    final List<Runnable> listeners = new ArrayList<>();
+    long heardNanos = Long.MIN_VALUE;
+    long owedNanos = NEVER;
+    @Nullable Call probe;
+
+    Contact(int shard) {
+      this.shard = shard;
+    }
+
+    void owes(long sentNanos) {
+      owedNanos = Math.min(owedNanos, Math.max(sentNanos, heardNanos));
+    }
+
+    void heard() {
+      heardNanos = context.now();
+      if (owedNanos == NEVER || context.isAbandoned()) {
+        return;
+      }
+      owedNanos = NEVER;
+      context.timers.cancel(this);
+      if (probe != null) {
+        probe.cancel();
+        probe = null;
+      }
+      List<Runnable> told = List.copyOf(listeners);
+      listeners.clear();
+      for (Runnable listener : told) {
+        listener.run();
+      }
+    }
+
+    void probe() {
+      if (probe == null && context.hasStore()) {
+        owes(context.now());
+        probe = context.store().read(probedKey(), unused -> heard());
+        context.timers.set(this, owedNanos + Tuning.STUCK_STORE_NANOS);
+      }
+    }
+
+    private Key probedKey() {
+      for (int name = 0; ; name++) {
+        Key key = new Key(PROBED_TABLE, Integer.toString(name));
+        if (context.shards.of(key) == shard || name == MOST_PROBED_NAMES) {
+          return key;
+        }
+      }
+    }
+
+    @Override
+    protected void due(long nowNanos) {
+      if (probe == null) {
+        probe();
+      } else {
+        context.troubles.shardIsLost(shard, owedNanos, nowNanos);
+        context.timers.set(this, TimerWheel.looselyAfter(nowNanos + Tuning.SLOW_SERVER_NANOS));
+      }
+    }
+  }
+}
