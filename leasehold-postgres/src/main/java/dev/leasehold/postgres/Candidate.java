@@ -10,10 +10,10 @@ import java.util.concurrent.ThreadLocalRandom;
  * What a server has, compared with the cluster's anchor.
  *
  * @param anchor the one that would name this server. Its only call is the one that compared them.
- * @param horizonMillis the time before which requests may have lost their receipts
+ * @param isDeclared whether it was declared a restore after the cluster's last call
  * @param hasCalls whether it has all the calls of the cluster's anchor
  */
-record Candidate(Anchor anchor, long horizonMillis, boolean hasCalls) {
+record Candidate(Anchor anchor, boolean isDeclared, boolean hasCalls) {
   private static final String ACCEPT_RESTORE =
       " Check the URL. If this is a restore, and the later writes are to be given up, stop every"
           + " member and gateway, and CALL leasehold.after_restore().";
@@ -30,10 +30,27 @@ record Candidate(Anchor anchor, long horizonMillis, boolean hasCalls) {
             Columns.pairs(last.calls()));
     String[] words = answer.value().split(" ", -1);
     long id = ThreadLocalRandom.current().nextLong();
-    return new Candidate(
-        new Anchor(id, words[0], server.name(), Long.parseLong(words[1]), List.of(answer.call())),
-        Long.parseLong(words[2]),
-        Boolean.parseBoolean(words[3]));
+    Anchor anchor =
+        new Anchor(id, words[0], server.name(), Long.parseLong(words[1]), List.of(answer.call()));
+    // Only after_restore brings the horizon up to the present.
+    long horizonMillis = Long.parseLong(words[2]);
+    boolean isDeclared =
+        last.isRestoredBy(anchor)
+            && (horizonMillis >= last.databaseMillis() || isDeclaredAgain(session, server, last));
+    return new Candidate(anchor, isDeclared, Boolean.parseBoolean(words[3]));
+  }
+
+  private static boolean isDeclaredAgain(Session session, Server server, Anchor last)
+      throws SQLException {
+    return session
+        .callIn(
+            server,
+            Admission.ANY_COORDINATOR,
+            Boolean.class,
+            "restore_is_meant",
+            last.databaseMillis(),
+            System.currentTimeMillis())
+        .value();
   }
 
   Anchor.Call call() {
@@ -52,10 +69,13 @@ record Candidate(Anchor anchor, long horizonMillis, boolean hasCalls) {
   void requireSuccessorOf(Anchor last, int timesInUse) throws SQLException {
     Instant used = Instant.ofEpochMilli(last.databaseMillis());
     if (last.isRestoredBy(anchor)) {
-      // Only after_restore brings the horizon up to the present.
-      if (timesInUse > 0 || horizonMillis < last.databaseMillis()) {
+      if (timesInUse > 0 || !isDeclared) {
         throw new SQLException(
-            "This is not the database that the cluster used at " + used + "." + ACCEPT_RESTORE);
+            "This is not the database that the cluster used at "
+                + used
+                + "."
+                + ACCEPT_RESTORE
+                + " If you have, call it once more: by the two servers' clocks, that was too early.");
       }
     } else if (!hasCalls) {
       throw new SQLException(

@@ -117,6 +117,7 @@ final class Schema {
                   "json.sql",
                   "purge.sql",
                   "format-4.sql",
+                  "ageing.sql",
                   "history.sql",
                   "feeds.sql",
                   "timers.sql",

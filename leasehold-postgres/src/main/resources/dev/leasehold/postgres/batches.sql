@@ -115,6 +115,7 @@ DECLARE
   places tid[];
   unfit bigint[];
   earlier bigint[];
+  noted bigint;
 BEGIN
   IF current_setting('transaction_isolation') <> 'read committed' THEN
     COMMIT;
@@ -199,10 +200,11 @@ BEGIN
       ON CONFLICT DO NOTHING;
   END IF;
   IF cardinality(undos) > 0 THEN
+    noted := leasehold.noted_millis();
     INSERT INTO leasehold.records (version, era, filed_millis, time_millis, table_id, place, procedure_version, kind,
                                    argument_status, key, request, procedure, argument, undo, partners, partner_numbers)
       SELECT r.version, t.era,
-             greatest((SELECT leasehold.now_millis()), r.time, t.horizon_millis + 1, (
+             greatest(leasehold.filing_millis(noted, r.time), r.time, t.horizon_millis + 1, (
                SELECT filed_millis FROM leasehold.records last
                WHERE key = leasehold.record_key(r.name) AND table_id = t.id AND last.version < r.version
                ORDER BY last.version DESC, last.place DESC LIMIT 1)),

@@ -27,6 +27,13 @@ $$;
 CREATE OR REPLACE FUNCTION leasehold.lowest_epoch(ticket bigint[]) RETURNS bigint LANGUAGE sql IMMUTABLE
 AS $$ SELECT greatest(ticket[4] - 1, 0) << 52 $$;
 
+-- It names the server, so that it counts in no copy.
+CREATE OR REPLACE FUNCTION leasehold.grant_of(generation integer) RETURNS text LANGUAGE plpgsql STABLE
+AS $$
+BEGIN
+  RETURN format('adopt=%s@%s', generation, leasehold.server());
+END $$;
+
 -- For an operator, after rebuild-coordinator: says that this is the cluster's database, and no copy of it.
 -- It grants a generation once only, since a second coordinator would issue the same epochs again.
 CREATE OR REPLACE PROCEDURE leasehold.adopt(generation integer) LANGUAGE plpgsql
@@ -45,7 +52,8 @@ BEGIN
       'refused, stop them, set generation=%1$s in the cluster file, and run rebuild-coordinator.', noted[1]);
   END IF;
   PERFORM leasehold.set_coordinator_note(
-    ARRAY(SELECT word FROM unnest(noted) word WHERE NOT starts_with(word, 'adopt=')) || ('adopt=' || generation));
+    ARRAY(SELECT word FROM unnest(noted) word WHERE NOT starts_with(word, 'adopt='))
+      || leasehold.grant_of(generation));
 END $$;
 
 -- Takes a coordinator, or refuses it. From then on enter_3 refuses the calls made under any other.
@@ -69,7 +77,7 @@ BEGIN
     PERFORM pg_advisory_xact_lock(1818583411, 16);
     noted := leasehold.coordinator_note();
     IF generation > noted[1]::integer THEN
-      IF NOT (generation <= 1 OR is_anchored OR 'adopt=' || generation = ANY (noted)) THEN
+      IF NOT (generation <= 1 OR is_anchored OR leasehold.grant_of(generation) = ANY (noted)) THEN
         RAISE SQLSTATE 'LH002' USING MESSAGE = format(
           'The coordinator has been rebuilt, and cannot tell the cluster''s database from a copy. '
           'Run CALL leasehold.adopt(%s) in the right one.', generation);
@@ -82,7 +90,7 @@ BEGIN
         'they are to take over, stop all coordinators, set generation=%1$s in the cluster file, and run '
         'rebuild-coordinator.', noted[1], generation);
     END IF;
-    PERFORM leasehold.set_coordinator_note(own);
+    PERFORM leasehold.set_coordinator_note(array_remove(own || leasehold.doubt(), NULL));
   END IF;
   COMMIT;
 END $$;

@@ -1,7 +1,7 @@
 -- A feed's setting is in history_tables, under the feed's name.
 
 CREATE TABLE leasehold.feed_entries (
-  -- By the database's clock or the writer's, whichever is later.
+  -- By the time of ageing.sql.
   filed_millis bigint   NOT NULL,
   feed_id      integer  NOT NULL,
   part         smallint NOT NULL,

@@ -85,7 +85,7 @@ CREATE OR REPLACE FUNCTION leasehold.file_entries(
   versions bigint[], times bigint[], bodies bytea[]) RETURNS void LANGUAGE plpgsql
 AS $$
 DECLARE
-  now constant bigint := leasehold.now_millis();
+  noted constant bigint := leasehold.noted_millis();
   batch constant bigint := pg_current_xact_id()::text::bigint << 32;
   round bytea;
   ids integer[];
@@ -100,7 +100,7 @@ BEGIN
   END IF;
   round := int8send(leasehold.join_round());
   INSERT INTO leasehold.feed_entries (filed_millis, feed_id, part, place, key, body)
-    SELECT greatest(now, e.time), ids[e.feed], e.part,
+    SELECT leasehold.filing_millis(noted, e.time), ids[e.feed], e.part,
            int8send(eras[e.feed]) || round || int8send(e.version) || int8send(batch | e.n), e.key, e.body
     FROM (SELECT unnest(commits), unnest(feed_indexes), unnest(parts), unnest(keys), unnest(versions),
                  unnest(times), unnest(bodies), generate_subscripts(commits, 1))
@@ -169,6 +169,9 @@ DECLARE
   entry record;
   start bytea;
   last bytea;
+  -- What was filed before the time went back is older than that moment, whatever its date.
+  old_round constant bigint := (SELECT CASE WHEN purged_millis <= due THEN purged_era ELSE 0 END
+                                FROM leasehold.history_tables WHERE name = '\xff');
 BEGIN
   SELECT * INTO t FROM leasehold.history_tables WHERE name = feed;
   marks := t.dropped;
@@ -180,7 +183,8 @@ BEGIN
       WHERE feed_id = t.id AND part = p AND place > start AND place < int8send(t.era) || int8send(bound)
       ORDER BY place
     LOOP
-      EXIT WHEN max_rows <= 0 OR max_bytes <= 0 OR entry.filed_millis > due AND entry.place > int8send(t.era);
+      EXIT WHEN max_rows <= 0 OR max_bytes <= 0
+        OR entry.filed_millis > due AND entry.place > int8send(t.era) || int8send(old_round);
       last := entry.place;
       max_rows := max_rows - 1;
       max_bytes := max_bytes - entry.size;

@@ -14,7 +14,7 @@ BEGIN
   PERFORM pg_advisory_xact_lock(1818583411, 6);
   UPDATE leasehold.store SET format = 4 WHERE only_row AND format < 4;
   IF FOUND THEN
-    INSERT INTO leasehold.history_tables (name, id) VALUES ('\xff', 0);
+    INSERT INTO leasehold.history_tables (name, id, horizon_millis) VALUES ('\xff', 0, leasehold.now_millis());
     INSERT INTO leasehold.records (version, era, filed_millis, time_millis, table_id, place, procedure_version,
                                    kind, argument_status, key, procedure, undo)
       VALUES (0, 0, 0, 0, 0, 0, 0, 0, 0, '', '', '');

@@ -71,6 +71,7 @@ DECLARE
   due bigint;
   gone record;
   bound bigint;
+  counted int8multirange;
 BEGIN
   CALL leasehold.close_round(bound);
   COMMIT;
@@ -80,10 +81,11 @@ BEGIN
   IF leasehold.has_format_4() AND pg_try_advisory_xact_lock(1818583411, 5)
     AND pg_try_advisory_xact_lock(1818583411, 6)
   THEN
+    counted := leasehold.count_time(caller_now_millis, bound);
     -- In a fixed order, one table with very much to drop would keep the others' records past their time.
     FOR t IN SELECT * FROM leasehold.history_tables WHERE name < '\xff' ORDER BY random() LOOP
       step := greatest(1, least(10000, t.keep_millis / 8));
-      due := (least(caller_now_millis, leasehold.now_millis()) - t.keep_millis) / step * step;
+      due := leasehold.due_millis(counted, t.keep_millis) / step * step;
       IF leasehold.is_feed(t.name) THEN
         SELECT * INTO max_rows, max_bytes
           FROM leasehold.purge_feed(t.name, due, bound, from_start, max_rows, max_bytes) AS left_over(count, bytes);

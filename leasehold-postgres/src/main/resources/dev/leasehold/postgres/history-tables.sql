@@ -19,7 +19,7 @@ CREATE TABLE leasehold.history_tables (
 CREATE TABLE leasehold.records (
   version           bigint   NOT NULL,
   era               bigint   NOT NULL,
-  -- By the database's clock, but never before the key's previous record.
+  -- By the time of ageing.sql, but never before its own or the key's previous record.
   filed_millis      bigint   NOT NULL,
   time_millis       bigint   NOT NULL,
   table_id          integer  NOT NULL,

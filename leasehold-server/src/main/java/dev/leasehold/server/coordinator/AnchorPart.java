@@ -16,6 +16,7 @@ import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.disk.Blocks;
+import dev.leasehold.server.fence.Generation;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
@@ -158,6 +159,7 @@ final class AnchorPart implements LeasePart {
     private List<Caller> toTell = new ArrayList<>();
     private boolean confirming;
     private int unanswered;
+    private long firstAnchorNanos = Long.MAX_VALUE;
     private Anchor beforeRestore = Anchor.NONE;
     private List<Long> membersBeforeRestore = List.of();
 
@@ -168,11 +170,25 @@ final class AnchorPart implements LeasePart {
       } else if (body instanceof MoveAnchor move
           && move.coordinator().equals(coordinator())
           && move.expected().equals(anchor)
+          && earlierLeasesAreOver()
           && (!anchor.isRestoredBy(move.next()) || endLeases())) {
         log.append(new AnchorEntry.Move(anchor, move.next()).toBytes(), () -> tell(caller));
       } else {
         toTell.add(caller);
       }
+    }
+
+    /**
+     * Until a database is adopted, it vouches for the folders from before the rebuild, which may
+     * have run again. A process asks for the first anchor only once that has ended.
+     */
+    private boolean earlierLeasesAreOver() {
+      if (!anchor.isNone() || coordinator().generation() <= Generation.FIRST) {
+        return true;
+      }
+      long now = env.clock().nanos();
+      firstAnchorNanos = Math.min(firstAnchorNanos, now + MandateLeader.EARLIER_LEASES_NANOS);
+      return now >= firstAnchorNanos;
     }
 
     /**

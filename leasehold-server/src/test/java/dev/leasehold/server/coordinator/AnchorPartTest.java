@@ -119,6 +119,22 @@ class AnchorPartTest {
   }
 
   @Test
+  void aRebuiltCoordinatorWaitsOutTheLeasesThatRanWhenItsDatabaseWasAdopted() {
+    script = new Script(s -> new LeaseRole(s, s, Script.LAYOUT, 2, event -> {}));
+    script.run(10_000, true);
+    MoveAnchor first = new MoveAnchor(view().coordinator(), Anchor.NONE, ORIGINAL);
+    for (int millis = 0; millis <= 3000; millis += 500) {
+      script.call(first);
+      script.run(500, true);
+      assertThat(view().anchor()).isEqualTo(Anchor.NONE);
+    }
+    script.run(1500, true);
+    script.call(first);
+    script.quorum();
+    assertThat(view().anchor()).isEqualTo(ORIGINAL);
+  }
+
+  @Test
   void afterAnOutageLeasesAreRenewedOnceTheDatabaseHasTakenALaterCall() {
     Renew renew = join();
     Stamp early = view().stamp();

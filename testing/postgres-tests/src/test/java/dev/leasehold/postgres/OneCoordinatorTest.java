@@ -108,6 +108,19 @@ class OneCoordinatorTest {
   }
 
   @Test
+  void aCopyThatIsMadeAfterAdoptDoesNotHaveItsGrant() throws Exception {
+    SERVER.sql("create database adopted");
+    call(first, "adopted");
+    SERVER.sql("adopted", "call leasehold.adopt(2)");
+    SERVER.shutAndCopy("adopted", "stale");
+    SERVER.allowConnections("adopted");
+    call(rebuilt, "adopted");
+
+    assertThatThrownBy(() -> call(new TestMemory(2, 70), "stale"))
+        .hasMessageContaining("leasehold.adopt(2)");
+  }
+
+  @Test
   void aRebuiltCoordinatorTakesNoEmptyDatabase() {
     assertThatThrownBy(() -> call(rebuilt)).hasMessageContaining("empty");
   }
@@ -151,7 +164,11 @@ class OneCoordinatorTest {
   }
 
   private static void call(TestMemory memory) throws SQLException {
-    try (Session session = session(memory)) {
+    call(memory, "postgres");
+  }
+
+  private static void call(TestMemory memory, String database) throws SQLException {
+    try (Session session = SERVER.session(memory, () -> database)) {
       session.heartbeat();
     }
   }

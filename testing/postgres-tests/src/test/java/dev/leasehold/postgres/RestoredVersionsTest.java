@@ -1,8 +1,12 @@
 package dev.leasehold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.internal.protocol.Anchor;
+import dev.leasehold.internal.protocol.AnchorKeeper.View;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -45,6 +49,33 @@ class RestoredVersionsTest {
     call(memory);
 
     assertThat(raised).isGreaterThanOrEqualTo(startMicros).isEqualTo(lowestVersion());
+  }
+
+  @Test
+  void aRestoreAfterAFastClockIsServedOnceItIsDeclaredAgain() throws Exception {
+    TestMemory memory = new TestMemory(1, 50);
+    call(memory);
+    SERVER.sql(ADD_ROWS);
+    long fastMillis = System.currentTimeMillis() + 3_600_000;
+    View view = memory.view();
+    var report =
+        new Anchor.Report(view.anchor().id(), new Anchor.Call(1, 1), List.of(), fastMillis);
+    assertThat(memory.record(report, view.stamp()).get()).isTrue();
+
+    SERVER.sql("call leasehold.after_restore()");
+    assertThatThrownBy(() -> call(memory)).hasMessageContaining("after_restore");
+    assertThatThrownBy(() -> call(memory)).hasMessageContaining("after_restore");
+    SERVER.sql("call leasehold.after_restore()");
+    memory.beforeMove.set(
+        () -> {
+          throw new IllegalStateException("killed");
+        });
+    assertThatThrownBy(() -> call(memory)).hasMessage("killed");
+    call(memory);
+
+    assertThat(lowestVersion()).isGreaterThan(fastMillis * 1000);
+    assertThat(SERVER.sql("select horizon_millis <= leasehold.now_millis() from leasehold.store"))
+        .containsExactly("t");
   }
 
   @Test
