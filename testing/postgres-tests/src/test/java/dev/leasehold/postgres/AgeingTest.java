@@ -76,7 +76,10 @@ class AgeingTest {
         update leasehold.records set filed_millis = filed_millis - (%1$s);
         update leasehold.feed_entries set filed_millis = filed_millis - (%1$s);
         update leasehold.history_tables
-          set horizon_millis = horizon_millis - (%1$s), purged_millis = purged_millis - (%1$s) where id = 0
+          set horizon_millis = horizon_millis - (%1$s), purged_millis = purged_millis - (%1$s),
+            dropped[1] = (select range_agg(int8range(lower(s) - (%1$s), upper(s) - (%1$s)))::text::bytea
+                          from unnest(encode(dropped[1], 'escape')::int8multirange) s)
+          where id = 0
         """
             .formatted(seconds * 1000));
     try (Session session = SERVER.session()) {

@@ -115,7 +115,9 @@ final class TestServer
     List<Database.Connector> hosts = new ArrayList<>();
     hosts.add(() -> DriverManager.getConnection(postgres.url(name.get())));
     if (servers > 1) {
-      hosts.add(source(postgres.standbyPort())::getConnection);
+      PGSimpleDataSource standby = source(postgres.standbyPort());
+      standby.setDatabaseName(name.get());
+      hosts.add(standby::getConnection);
     }
     Database database = new Database(new Primary(hosts, false), "", false);
     database.guardWith(new Admission(database, memory, memory, CLUSTER));
