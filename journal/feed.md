@@ -35,8 +35,8 @@ Events have no switch. With one, an event emitted before `keepFor` would be drop
 | The coordinator assigns parts | New log steps and messages, and the cursors must be in the store anyway |
 | **One key holds all holders and cursors** | Chosen. One compare-and-set both checks the holder and moves the cursor, and the key's epoch fences it |
 
-A part passes in two ways only. Its holder hands it to one who has asked, after its last batch, so a deployment repeats nothing. Or the coordinator no longer lists the holder's member.
-The price is that a handler which hangs keeps its parts, and that nothing is handled while the coordinator is down. A restored cluster gives members' ids out again, so the key names its cluster.
+A part passes in two ways, unless its holder [makes no progress](reach.md). Its holder hands it to one who has asked, after its last batch, so a deployment repeats nothing. Or the coordinator no longer lists the holder's member.
+The price is that nothing is handled while the coordinator is down. A restored cluster gives members' ids out again, so the key names its cluster.
 
 The handler has one thread, so plain code is safe. More subscriptions give more threads, by the same sharing. Pages of several parts make one batch, or a handler of 50 ms would take 0.8 s to come round.
 After a failure each part goes alone, so that a bad item holds up a sixteenth of the keys.
@@ -47,7 +47,7 @@ An item's id has its time besides its version. After `trust-disk` versions come 
 
 ## A handler that hangs
 
-It keeps its parts, and no design can do better without being told how long a handler may take. One that hangs and one that is loading a warehouse look the same until the second returns.
+Up to 0.10.0 it kept its parts. One that hangs and one that is loading a warehouse look the same until the second returns.
 
 | Option | Why not |
 |---|---|
@@ -55,7 +55,12 @@ It keeps its parts, and no design can do better without being told how long a ha
 | Interrupt it, or start another thread | The same guess. A read of a socket ignores interrupts, and a second thread breaks "one call at a time" |
 | Hand on only the parts that are not in its batch | Safe, but under steady traffic a batch has pages of nearly all. Slow handlers would pass parts to and fro, and each time lose what they had read ahead |
 
-The service knows its own bound. `lag()` shows the wait, and `close()` hands the parts on whether or not the handler returns.
+0.11.0 takes the first option after all, since a repeat is within the promise, and items that age out behind a hung handler are lost. Two of its three faults have answers:
+
+- A worker waits 30 s, or four times its longest batch that was handled. So if every handler is slow, each learns that from its first batch, and cursors move.
+- A part that leaves in the middle of a batch is marked as suspect until it has caught up. Its pages go to the handler alone, and a second handler that hangs on it keeps it. So one item stops two subscriptions and one part. With only two subscriptions that is the whole feed, where it was half.
+
+The third remains: a first batch of over 30 s is handled twice at once.
 
 ## A reader's first place
 

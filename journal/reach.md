@@ -48,3 +48,12 @@ In `UnfitMemberTest` two members write two keys for 30 s while the store is down
 A store that answers reads and finishes nobody's writes still moves them: 9 times before, and 7 now. Such a key cannot be read at its owner anyway.
 
 Sectors still pass to members that stand by while the store is down for all, at most once to each, since those have not asked the store anything. Probes from a whole fleet would cost more than that does.
+
+## Left open
+
+**An owner that renews and answers nobody,** not even the directory, keeps its keys for 2 s of patience, five recalls and a lease. For its keys to take writes within 3.5 s, its renewals would have to be refused from the first complaint on, until it answered the directory.
+That was not built. [A starved fleet](starved-fleet.md) lost 11 to 81 of 250 members under a rule that was more patient, and a member that loses its lease drops all of its keys.
+
+**A member that is cut off from most owners** gets none of their keys, and its writes to them fail. A recall for it would take each key from all the others, who could not reach it in turn. Passing calls on through a third process would mend that.
+
+`KnownIssuesTest` shows both.

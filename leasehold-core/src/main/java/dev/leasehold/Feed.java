@@ -72,6 +72,9 @@ public interface Feed<T> {
     /**
      * Takes 1 to 500 items. They count as done when this returns. If it throws, they come again
      * after a pause of up to 10 s, perhaps in other batches, and a sixteenth of the keys waits.
+     *
+     * <p>If it takes over 30 s, and four times as long as it ever has, it is taken to hang. Another
+     * subscription then gets these items and later ones, while this call may still be running.
      */
     void handle(List<T> items) throws Exception;
 

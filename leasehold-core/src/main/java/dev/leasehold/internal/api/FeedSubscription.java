@@ -22,6 +22,7 @@ final class FeedSubscription implements Feed.Subscription {
   private volatile long lagMillis;
   private volatile boolean off;
   private volatile boolean failing;
+  private volatile boolean hangs;
   private int races;
 
   /** How long into the close the worker last had to begin its save anew. */
@@ -48,6 +49,7 @@ final class FeedSubscription implements Feed.Subscription {
     }
     off = worker.isOff();
     failing = worker.isFailing();
+    hangs = worker.hangs();
     lagMillis = worker.lagMillis();
     if (worker.racesAtLeaving() != races) {
       races = worker.racesAtLeaving();
@@ -66,6 +68,8 @@ final class FeedSubscription implements Feed.Subscription {
   @Nullable String problem() {
     if (off) {
       return handler + " waits, since they have been turned off.";
+    } else if (hangs) {
+      return handler + " is held up by a handler that does not return.";
     }
     return failing ? handler + " is held up by a handler that throws. Its log says why." : null;
   }

@@ -27,6 +27,12 @@ public final class ConsumerState {
 
   private static final int FORMAT = 1;
 
+  /**
+   * Is flipped in a suspect part's stored term, which then seems later than the revision. Releases
+   * before 0.11.0 only compare terms, and keep them as they are.
+   */
+  private static final long SUSPECT = Long.MIN_VALUE;
+
   /** Names a worker. Once its member's lease has ended, it is gone for good. */
   public record Holder(long member, long number) {
     public static final Holder NOBODY = new Holder(0, 0);
@@ -44,6 +50,9 @@ public final class ConsumerState {
 
     /** The revision at which it got its holder. What was read under another is void. */
     long term;
+
+    /** Whether a handler has hung on items of it that have not been handled since. */
+    boolean suspect;
 
     List<Cursor> cursors;
 
@@ -200,7 +209,7 @@ public final class ConsumerState {
         Wire.putNumber(out, worker.member);
         Wire.putNumber(out, worker.number);
       }
-      out.writeLong(part.term);
+      out.writeLong(part.suspect ? part.term ^ SUSPECT : part.term);
     }
     return out.toArray();
   }
@@ -217,7 +226,9 @@ public final class ConsumerState {
       Part part = new Part(Wire.getList(in, Cursor::get));
       part.holder = new Holder(Wire.getNumber(in), Wire.getNumber(in));
       part.heir = new Holder(Wire.getNumber(in), Wire.getNumber(in));
-      part.term = in.readLong();
+      long term = in.readLong();
+      part.suspect = !part.holder.equals(Holder.NOBODY) && revision + 1 - term < 0;
+      part.term = part.suspect ? term ^ SUSPECT : term;
       state.parts.add(part);
     }
     return state;

@@ -25,6 +25,11 @@ final class Delivery {
   private static final long HOLD_BACK_NANOS =
       Timing.surelyAfter(Timing.SHOW_OLD_VALUE_MILLIS * Timing.MILLISECOND_NANOS);
 
+  /** A batch is taken to hang after this long, or some times as long as any that was handled. */
+  private static final long HUNG_NANOS = 30 * Timing.SECOND_NANOS;
+
+  private static final int TIMES_THE_LONGEST = 4;
+
   private final String feed;
   private final FeedCalls calls;
   private final Recipient recipient;
@@ -36,6 +41,8 @@ final class Delivery {
   private long member;
 
   private boolean busy;
+  private long busySinceNanos;
+  private long patienceNanos = HUNG_NANOS;
   private boolean off;
   private long batches;
 
@@ -58,6 +65,14 @@ final class Delivery {
   /** Stops or resumes a part's batches. One that has begun goes on. */
   void setLeaving(int part, boolean leaving) {
     of(part).forEach(reader -> reader.leaving = leaving);
+  }
+
+  void setSuspect(int part, boolean suspect) {
+    of(part).forEach(reader -> reader.suspect = suspect);
+  }
+
+  boolean hangs() {
+    return busy && calls.clock().nanos() - busySinceNanos > patienceNanos;
   }
 
   boolean isBusy() {
@@ -110,10 +125,17 @@ final class Delivery {
   }
 
   long lagMillis() {
+    return lagMillis(readers.stream());
+  }
+
+  /** Whether a part has been handled beyond any item that is old enough to have hung a handler. */
+  boolean hasCaughtUp(int part) {
+    return lagMillis(of(part)) < HUNG_NANOS / 2 / Timing.MILLISECOND_NANOS;
+  }
+
+  private long lagMillis(Stream<RangeReader> ranges) {
     long nowMillis = calls.clock().historyMillis();
-    return readers.stream()
-        .mapToLong(reader -> nowMillis - reader.handled.upToMillis())
-        .reduce(0, Math::max);
+    return ranges.mapToLong(reader -> nowMillis - reader.handled.upToMillis()).reduce(0, Math::max);
   }
 
   /** Has the ranges that were at their end ask again, all at once, which a store can batch. */
@@ -185,7 +207,7 @@ final class Delivery {
     long missedMillis = Long.MAX_VALUE;
     for (RangeReader reader : readers) {
       // One that has failed goes alone, so that a bad item holds up no other range.
-      boolean alone = reader.pauseNanos > 0;
+      boolean alone = reader.pauseNanos > 0 || reader.suspect;
       if (reader.leaving || reader.awaitsSave || (alone && !from.isEmpty())) {
         continue;
       }
@@ -213,6 +235,7 @@ final class Delivery {
     }
     if (!from.isEmpty()) {
       busy = true;
+      busySinceNanos = nowNanos;
       readers.removeAll(from);
       readers.addAll(from);
       recipient.take(
@@ -226,6 +249,8 @@ final class Delivery {
     busy = false;
     if (handled) {
       batches++;
+      long tookNanos = calls.clock().nanos() - busySinceNanos;
+      patienceNanos = Math.max(patienceNanos, TIMES_THE_LONGEST * tookNanos);
       from.forEach(RangeReader::succeeded);
     } else {
       from.forEach(reader -> reader.failed(calls.clock().nanos()));

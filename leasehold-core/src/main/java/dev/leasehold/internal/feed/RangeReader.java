@@ -40,6 +40,9 @@ final class RangeReader {
    */
   boolean awaitsSave;
 
+  /** Whether another worker's handler has hung on its part. */
+  boolean suspect;
+
   /** How many of its first pages the handler has now. */
   int taken;
 
@@ -62,6 +65,7 @@ final class RangeReader {
     RangeReader rest = new RangeReader(read.within(position, read.to()));
     moveTo(read);
     rest.leaving = leaving;
+    rest.suspect = suspect;
     rest.awaitsSave = awaitsSave;
     read = read.within(read.from(), position);
     handled = read;

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * claims. No worker is thought dead for being quiet.
  *
  * <p>One that has lost the store offers its parts, and goes on holding them until a worker that
- * reaches the store asks. So nothing moves while a shard is down for all.
+ * reaches the store asks. So nothing moves while a shard is down for all. One whose handler hangs
+ * does the same, but keeps a part on which another has hung before, or one item could stop them
+ * all.
  */
 final class Sharing {
   /** A crash repeats the work of about this long. */
@@ -174,11 +176,11 @@ final class Sharing {
   }
 
   private boolean canServe(int part) {
-    return links.get(part) == Link.ANSWERING;
+    return links.get(part) == Link.ANSWERING && !delivery.hangs();
   }
 
   private boolean isStopped(int part) {
-    return links.get(part) == Link.LOST;
+    return links.get(part) == Link.LOST || delivery.hangs();
   }
 
   /**
@@ -191,11 +193,21 @@ final class Sharing {
         if (part.heir.equals(self) && isStopped(i)) {
           part.heir = Holder.NOBODY;
         }
-      } else if (!part.isAskedFor()) {
-        part.heir = isStopped(i) ? self : Holder.NOBODY;
-      } else if (!delivery.isBusyWith(i)) {
-        state.handOver(part);
+      } else {
+        giveWay(state, i, part);
       }
+    }
+  }
+
+  private void giveWay(ConsumerState state, int i, Part part) {
+    boolean busy = delivery.isBusyWith(i);
+    part.suspect &= !delivery.hasCaughtUp(i);
+    boolean staysHere = busy && (part.suspect || !delivery.hangs());
+    if (!part.isAskedFor()) {
+      part.heir = isStopped(i) && !staysHere ? part.holder : Holder.NOBODY;
+    } else if (!staysHere) {
+      part.suspect |= busy;
+      state.handOver(part);
     }
   }
 
@@ -216,6 +228,7 @@ final class Sharing {
           delivery.begin(part.cursors, self.member());
         }
       }
+      delivery.setSuspect(i, part.suspect);
       delivery.setLeaving(i, stage != Stage.WORKING || part.isAskedFor());
     }
     delivery.advance();

@@ -62,6 +62,11 @@ public final class Worker {
     return delivery.isOff();
   }
 
+  /** Whether its recipient has had one batch for so long that others may take its parts. */
+  public boolean hangs() {
+    return delivery.hangs();
+  }
+
   /** Whether some keys wait behind a batch that has failed. */
   public boolean isFailing() {
     return delivery.isFailing();

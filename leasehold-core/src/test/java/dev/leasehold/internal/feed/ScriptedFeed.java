@@ -105,6 +105,7 @@ final class ScriptedFeed implements Clock {
     boolean hangs;
     Link link = Link.ANSWERING;
     Predicate<FeedQuery.Entry> isPoison = entry -> false;
+    Predicate<FeedQuery.Entry> hangsOn = entry -> false;
     Runnable finish;
     int count;
     int read;
@@ -131,7 +132,7 @@ final class ScriptedFeed implements Clock {
             }
             done.accept(succeeds);
           };
-      if (!hangs) {
+      if (!hangs && batch.stream().noneMatch(hangsOn)) {
         replies.add(finish);
       }
     }

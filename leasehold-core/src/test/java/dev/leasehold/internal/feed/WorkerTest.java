@@ -59,8 +59,11 @@ class WorkerTest {
   }
 
   @Test
-  void aPartStaysWithASlowHandlerForAsLongAsItsLeaseHolds() {
+  void aPartStaysWithAHandlerThatIsKnownToBeSlow() {
     first.hangs = true;
+    feed.publish(200);
+    feed.runSeconds(160);
+    first.finish.run();
     feed.publish(200);
     feed.runSeconds(1);
     Member second = feed.start(2);
@@ -75,6 +78,59 @@ class WorkerTest {
     feed.runSeconds(1);
     assertThat(second.count).isPositive();
     assertThat(first.worker.lagMillis()).isLessThan(500);
+    assertEachCameOnceAndInOrder();
+  }
+
+  @Test
+  void aHungHandlersPartsLeaveAfterHalfAMinuteAndComeBackIfItReturns() {
+    first.hangs = true;
+    feed.publish(200);
+    feed.runSeconds(1);
+    Member second = feed.start(2);
+    feed.runSeconds(28);
+    assertThat(second.count).isZero();
+    feed.runSeconds(4);
+    assertThat(first.worker.hangs()).isTrue();
+    assertEachCameOnceAndInOrder();
+
+    first.hangs = false;
+    first.finish.run();
+    feed.runSeconds(3);
+    ConsumerState state = ConsumerState.of(feed.stored);
+    assertThat(state.workers()).map(state::shareOf).containsExactly(8L, 8L);
+    assertThat(state.parts).noneMatch(part -> part.suspect);
+    assertThat(feed.handled).hasSize(400);
+  }
+
+  @Test
+  void anItemThatHangsEveryHandlerStopsOnlyTwoAndItsPart() {
+    List<Member> all = List.of(first, feed.start(2), feed.start(3), feed.start(4));
+    all.forEach(member -> member.hangsOn = entry -> entry.version() == 7);
+    feed.runSeconds(5);
+    feed.publish(1000);
+    feed.runSeconds(600);
+
+    int part = feed.entries.get(7).key().slot(Feeds.PARTS);
+    assertThat(all).filteredOn(member -> member.worker.hangs()).hasSize(2);
+    assertThat(feed.handled)
+        .containsExactlyInAnyOrderElementsOf(
+            feed.entries.stream().filter(entry -> entry.key().slot(Feeds.PARTS) != part).toList());
+  }
+
+  @Test
+  void anOfferedPartGoesOnlyToAWorkerThatIsKnownToReachTheStore() {
+    Member second = feed.start(2);
+    feed.runSeconds(3);
+    first.link = FeedCalls.Link.LOST;
+    second.link = FeedCalls.Link.UNKNOWN;
+    feed.publish(200);
+    feed.runSeconds(20);
+    ConsumerState state = ConsumerState.of(feed.stored);
+    assertThat(state.workers()).map(state::shareOf).containsExactly(8L, 8L);
+
+    second.link = FeedCalls.Link.ANSWERING;
+    feed.runSeconds(7);
+    assertThat(first.count).isZero();
     assertEachCameOnceAndInOrder();
   }
 

@@ -5,10 +5,12 @@ import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.lease.DirectoryMessages.Recall;
+import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Network;
+import dev.leasehold.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,32 @@ class KnownIssuesTest extends Stage {
 
     expectedToFail(
         "its keys take writes within a lease", world.now() - startNanos < 3500 * MILLISECOND);
+  }
+
+  /** The directory recalls nothing for a member that waits for most owners. */
+  @Test
+  void keysAcrossACutLinkFromMostOwners() {
+    World own = new World(1, null);
+    try (Cluster fleet = new Cluster(own, Mix.plain(4, 3))) {
+      Service caller = fleet.services.get(3);
+      for (int key = 0; key < 3; key++) {
+        fleet.await(fleet.services.get(key), fleet.request(Kind.PUT, Temper.WILLING, key), null);
+        fleet.await(fleet.services.get(key), fleet.request(Kind.PREFER, Temper.WILLING, key), null);
+        Answer before = fleet.await(caller, fleet.request(Kind.PUT, Temper.WILLING, key), null);
+        assertThat(before.settled()).isTrue();
+      }
+      fleet.network.separate(
+          List.of(caller.machine()), fleet.memberMachines().subList(0, 3), 60 * SECOND);
+
+      List<Answer> answers = new ArrayList<>();
+      for (int key = 0; key < 3; key++) {
+        caller.call(fleet.request(Kind.PUT, Temper.WILLING, key), null, answers::add);
+      }
+      own.runFor(4 * SECOND);
+
+      assertThat(answers).hasSize(3);
+      expectedToFail("they take writes within a lease", answers.stream().allMatch(Answer::settled));
+    }
   }
 
   @Test
