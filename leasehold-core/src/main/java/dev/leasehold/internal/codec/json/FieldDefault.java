@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -240,10 +241,18 @@ public final class FieldDefault {
   }
 
   /** The first field keeps it for all of its class. */
-  private String digestMaker() {
+  private @Nullable String digestMaker() {
     String known = maker;
     if (known == null) {
-      known = Long.toHexString(new ClassFiles().digestOf(Set.copyOf(creators().toList())));
+      ClassFiles files = ClassFiles.initialisingNothing();
+      try {
+        known =
+            creators()
+                .map(each -> ConversionCode.of(files, each.getDeclaringClass(), each).digest())
+                .collect(Collectors.joining());
+      } catch (RuntimeException | LinkageError needsAnAbsentClass) {
+        return null;
+      }
       maker = known;
     }
     return known;
