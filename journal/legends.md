@@ -44,7 +44,7 @@ A type with no such part, as most records, is not parsed. Any other is parsed on
 An enum behind a converter adds a fact for each constant.
 
 A form is a digest of code, so the entry's false refusals now reach payloads: a tidied serializer needs `@Retired` while old payloads remain, unless a table has accepted it.
-A text that is itself JSON followed by a legend loses that white space in `argument()`, and as an event.
+A text that is itself JSON followed by a legend loses that white space in `argument()`.
 
 ## The simulation
 

@@ -29,6 +29,6 @@ final class Results {
         keeper >= 0 && keeper < keys.size()
             ? new PastSource(gate, schemas, keys.get(keeper).table(), keys.get(keeper)::toString)
             : new PastSource(gate, schemas, Source.NO_TABLE, () -> "a result").asOnlyCopy();
-    return schemas.read(codec, result, source);
+    return schemas.readForProcedure(codec, result, source);
   }
 }

@@ -69,6 +69,9 @@ public final class Comparison {
   /** Says which fields of which of the read objects are not compared. */
   private @Nullable BiPredicate<Object, Field> passedOver;
 
+  /** Whether the second value may hold an initialiser's hash map, which decodes as a linked one. */
+  private boolean hasDefaults;
+
   private Comparison(Function<Class<?>, Field[]> kept, boolean orderCounts) {
     this.kept = kept;
     this.orderCounts = orderCounts;
@@ -110,6 +113,7 @@ public final class Comparison {
       boolean inOrder,
       BiPredicate<Object, Field> passedOver) {
     Comparison comparison = new Comparison(kept, inOrder);
+    comparison.hasDefaults = true;
     comparison.passedOver = passedOver;
     return comparison.compare(one, other, 0) == null;
   }
@@ -353,8 +357,9 @@ public final class Comparison {
     if (structure.view != Views.Sort.NONE) {
       views.add(written);
     }
-    CollectionRules before = CollectionRules.of(written, structure);
     CollectionRules after = CollectionRules.of(read, other);
+    CollectionRules before =
+        hasDefaults && after.isUnordered() ? after : CollectionRules.of(written, structure);
     String difference = before.lostIn(after, structure.frozen || other.frozen);
     if (difference != null || !sameOrder(before.sorting(), after.sorting(), depth)) {
       return difference != null

@@ -8,6 +8,7 @@ import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters.Counter;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.peer.Cause;
+import dev.leasehold.internal.schema.Legend;
 import dev.leasehold.internal.value.Intent;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Attachment;
@@ -17,6 +18,7 @@ import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.HistoryRecord.Partner;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ public final class Recorder {
   private static final byte[] NO_CHANGE = {};
 
   private final Context context;
+  private WeakReference<@Nullable Shortened> lastShortened = new WeakReference<>(null);
   private final KeptTables histories;
   private final KeptTables feeds;
 
@@ -120,7 +123,10 @@ public final class Recorder {
     }
     History.Id id = new History.Id(open.version, open.records.size());
     // Each key's record has the argument, and all must fit into one message.
-    boolean fits = cause.argument().size() * (partners.size() + 1L) <= Limits.MAX_VALUE_BYTES;
+    int room = Limits.MAX_VALUE_BYTES / (partners.size() + 1);
+    Value argument =
+        cause.argument().size() <= room ? cause.argument() : shortened(cause.argument());
+    boolean fits = argument.size() <= room;
     boolean withoutTimers = !usedTimers && cause.kind() == History.Kind.PROCEDURE;
     boolean whole = WholeValues.isDue(id, before.size(), withoutTimers);
     HistoryRecord record =
@@ -132,7 +138,7 @@ public final class Recorder {
             cause.procedure().name(),
             cause.procedure().version(),
             fits ? ArgumentStatus.KEPT : ArgumentStatus.TOO_LARGE,
-            fits ? cause.argument().bytes() : null,
+            fits ? argument.bytes() : null,
             partners,
             withoutTimers
                 ? Undo.withoutTimers(before.bytes(), after.bytes(), whole)
@@ -140,6 +146,19 @@ public final class Recorder {
     open.add(record);
     return bytes + record.bytes();
   }
+
+  /** A transaction's keys are recorded one after another, and share the work. */
+  @SuppressWarnings("ReferenceEquality")
+  private Value shortened(Value argument) {
+    Shortened last = lastShortened.get();
+    if (last == null || last.whole != argument) {
+      last = new Shortened(argument, Legend.shorten(argument));
+      lastShortened = new WeakReference<>(last);
+    }
+    return last.lean;
+  }
+
+  private record Shortened(Value whole, Value lean) {}
 
   /** Adds an event of a write that has been applied. */
   public void emit(OpenRecords open, RequestId request, String topic, byte[] event) {

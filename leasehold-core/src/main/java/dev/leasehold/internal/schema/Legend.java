@@ -79,6 +79,32 @@ public record Legend(int type, List<Fact> facts) {
         : Value.of(split.json);
   }
 
+  /** Returns what {@link #strip} turns into another codec's bytes, however they end. */
+  public static Value shield(Value bytes) {
+    return strip(bytes).size() == bytes.size()
+        ? bytes
+        : bytes.followedBy(new Legend(0, List.of()).toBytes());
+  }
+
+  /**
+   * Returns a payload without the facts that a field is unset, of which each object may have some.
+   * A build that lacks such a field then takes it for set, and so loses nothing.
+   */
+  public static Value shorten(Value payload) {
+    byte[] bytes = payload.bytes();
+    Split split = bytes == null ? null : split(bytes);
+    Legend legend = split == null ? null : split.legend;
+    if (split == null || legend == null || !isJson(split.json)) {
+      return payload;
+    }
+    int unset = subjectOf(Meanings.UNSET);
+    List<Fact> needed =
+        legend.facts.stream()
+            .filter(fact -> fact.subject != unset || fact.meaning != meaningOf("true"))
+            .toList();
+    return Value.of(split.json).followedBy(new Legend(legend.type, needed).toBytes());
+  }
+
   /** Another codec's bytes may end with a player's text. */
   private static boolean isJson(byte[] bytes) {
     try {

@@ -27,11 +27,17 @@ final class LegendCheck {
   private final boolean namesPackings;
   private final Map<About, Set<Integer>> written = new HashMap<>();
 
-  LegendCheck(PayloadType type, byte[] json, Legend legend) {
+  /**
+   * Takes one payload.
+   *
+   * @param isProcedures whether its procedure names the type, which is then a build of the writer's
+   *     whatever it is called
+   */
+  LegendCheck(PayloadType type, byte[] json, Legend legend, boolean isProcedures) {
     this.type = type;
     this.json = json;
     own = new Meanings(type, json);
-    isSameType = legend.type() == type.name;
+    isSameType = isProcedures || legend.type() == type.name;
     namesPackings = legend.facts().contains(Legend.NAMES_PACKINGS);
     for (Legend.Fact fact : legend.facts()) {
       written
@@ -57,18 +63,48 @@ final class LegendCheck {
         throw refusal(meaning);
       }
     }
-    // A name in the code may change freely, unless another field or subtype now has the old one.
+    for (Meaning constant : own.namesakes) {
+      // No legend has a constant that is stored under its own name.
+      if (isSameType && meantBy(constant).isEmpty() && !own.isMeantToChange(constant)) {
+        throw refusal(constant);
+      }
+    }
     for (Meanings.Naming naming : own.namings) {
-      Set<Integer> said = writtenAt(naming.own().offset(), naming.own().subject());
-      Set<Integer> meant = said.isEmpty() ? Set.of(Legend.meaningOf(naming.stored())) : said;
+      Set<Integer> meant = nameAt(naming.own().offset(), naming.own().subject(), naming.stored());
       if (meant.stream().noneMatch(naming.own()::is)
-          && type.namesBeside(naming.line()).stream()
-              .map(Legend::meaningOf)
-              .anyMatch(meant::contains)
+          && isAnother(naming, meant)
           && !own.isMeantToChange(naming.own())) {
         throw refusal(naming.own());
       }
     }
+  }
+
+  /** Returns the writer's name in the code for a field or a subtype. */
+  private Set<Integer> nameAt(int offset, String subject, String stored) {
+    Set<Integer> said = writtenAt(offset, subject);
+    return said.isEmpty() ? Set.of(Legend.meaningOf(Meanings.plainName(stored))) : said;
+  }
+
+  /** Whether a field or a subtype that the writer called otherwise has more than a new name. */
+  private boolean isAnother(Meanings.Naming naming, Set<Integer> meant) {
+    if (hasAny(type.namesBeside(naming.line()), meant)) {
+      return true;
+    } else if (naming.line().isField()) {
+      return own.stored.fields.stream()
+          .filter(field -> field.span().start() == naming.own().offset())
+          .flatMap(field -> field.holder().parts().stream())
+          .flatMap(other -> nameAt(other.start(), naming.own().subject(), other.name()).stream())
+          .anyMatch(naming.own()::is);
+    }
+    // As in a table, the id must spell one of the two names, or have the former as an alias.
+    return isSameType
+        && !naming.isAsStored()
+        && !hasAny(Set.of(naming.stored()), meant)
+        && !hasAny(naming.line().aliases(), meant);
+  }
+
+  private static boolean hasAny(Set<String> names, Set<Integer> meant) {
+    return names.stream().map(Meanings::plainName).map(Legend::meaningOf).anyMatch(meant::contains);
   }
 
   private static CodecException refusal(Meaning meaning) {
@@ -108,12 +144,16 @@ final class LegendCheck {
     }
     IdentityHashMap<Outline, Map<String, Guest>> guests = new IdentityHashMap<>();
     for (Meanings.Stranger field : own.strangers) {
-      if (!type.build.retired(field.place()).contains(field.name())
+      Set<String> retired = type.build.retired(field.place());
+      Map<String, Guest> ofClass =
+          guests.computeIfAbsent(type.build.outline(field.place()), unused -> new HashMap<>());
+      Set<Integer> column = writtenAt(field.span().start(), Meanings.COLUMN);
+      if (retired.stream().map(Legend::meaningOf).anyMatch(column::contains)) {
+        ofClass.put(field.name(), Guest.DROPPED);
+      } else if (!retired.contains(field.name())
           && isUnset(field.span())
           && !perhapsRenamed.contains(field.above())) {
-        guests
-            .computeIfAbsent(type.build.outline(field.place()), unused -> new HashMap<>())
-            .put(field.name(), new Guest(field.span().json(json)));
+        ofClass.putIfAbsent(field.name(), new Guest(field.span().json(json)));
       }
     }
     return outline -> guests.getOrDefault(outline, Map.of());

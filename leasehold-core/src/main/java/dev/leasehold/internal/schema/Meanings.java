@@ -25,6 +25,9 @@ final class Meanings {
   /** The subject that says whether a stored field is unset, unless its being null or 0 does. */
   static final String UNSET = "unset";
 
+  /** The subject that names the field in a place of an array. */
+  static final String COLUMN = "field";
+
   private static final Pattern PUNCTUATION = Pattern.compile("\\p{Punct}");
   private static final String FORM = "form of ";
 
@@ -75,6 +78,9 @@ final class Meanings {
   final List<Meaning> all = new ArrayList<>();
   final StoredFields stored;
 
+  /** Those of the constants that are stored under another one's name in the code. */
+  final List<Meaning> namesakes = new ArrayList<>();
+
   private final PayloadType type;
   private final Set<List<String>> seen = new HashSet<>();
 
@@ -83,7 +89,7 @@ final class Meanings {
 
   Meanings(PayloadType type, byte[] json) {
     this.type = type;
-    stored = new StoredFields(type.entry, json, this::see);
+    stored = new StoredFields(type.entry, json, this::see, new TellingElements(type.entry));
     for (StoredFields.Field field : stored.fields) {
       if (field.line() == null) {
         strangers.add(
@@ -165,7 +171,7 @@ final class Meanings {
     }
     if (line.step() == Step.COLUMN) {
       Outline.Member field = type.column(line);
-      add(part, path, "field" + inside, field.name(), field.aliases());
+      add(part, path, COLUMN + inside, field.name(), field.aliases());
     }
   }
 
@@ -175,13 +181,18 @@ final class Meanings {
         .flatMap(text -> Stream.ofNullable(type.entry.find(place, Step.CONSTANT, text)))
         .filter(Line::isCode)
         .forEach(
-            constant ->
-                add(
-                    part,
-                    path,
-                    "constant " + constant.name() + inside,
-                    String.join("", constant.kinds()),
-                    constant.aliases()));
+            constant -> {
+              int before = all.size();
+              add(
+                  part,
+                  path,
+                  "constant " + constant.name() + inside,
+                  String.join("", constant.kinds()),
+                  constant.aliases());
+              if (all.size() > before && type.hasConstantNamed(place, constant.name())) {
+                namesakes.add(all.get(before));
+              }
+            });
   }
 
   private void addDefault(Line field, String path, Span holder, String inside) {

@@ -47,6 +47,11 @@ public final class OpenSchemas implements Payloads {
     return PayloadType.withLegend(codec, encoded);
   }
 
+  @Override
+  public Value shield(Value event) {
+    return Legend.shield(event);
+  }
+
   private void requireNoHeldField(Codec<?> codec, Value payload, ScratchCells cells) {
     byte[] bytes = payload.bytes();
     if (bytes != null && codec instanceof JsonCodec<?> json) {
@@ -70,11 +75,11 @@ public final class OpenSchemas implements Payloads {
   public <A> @Nullable A open(
       Codec<A> codec, Value argument, @Nullable Source timer, ScratchCells cells) {
     if (timer != null) {
-      return read(codec, argument, timer);
+      return readForProcedure(codec, argument, timer);
     }
     requireNoHeldField(codec, argument, cells);
     return codec instanceof JsonCodec<A> json && needsDecoding(argument)
-        ? new Reading(json, argument).json.decodeWhole(json)
+        ? new Reading(json, argument, true).json.decodeWhole(json)
         : argument.decodeWhole(codec);
   }
 
@@ -86,8 +91,17 @@ public final class OpenSchemas implements Payloads {
    *     than its writer
    */
   public <T> @Nullable T read(Codec<T> codec, Value payload, Source source) {
+    return read(codec, payload, source, false);
+  }
+
+  /** The same with a procedure's own codec, which no other service's class stands in for. */
+  public <T> @Nullable T readForProcedure(Codec<T> codec, Value payload, Source source) {
+    return read(codec, payload, source, true);
+  }
+
+  private <T> @Nullable T read(Codec<T> codec, Value payload, Source source, boolean isProcedures) {
     if (codec instanceof JsonCodec<T> json && needsDecoding(payload)) {
-      Reading reading = new Reading(json, payload);
+      Reading reading = new Reading(json, payload, isProcedures);
       return reading.json.decode(json.withGuests(reading::guestsOf), source);
     }
     return payload.decode(codec, source);
@@ -101,11 +115,13 @@ public final class OpenSchemas implements Payloads {
   private final class Reading {
     final Value json;
     private final JsonCodec<?> codec;
+    private final boolean isProcedures;
     private final Legend.Split split;
     private @Nullable Function<Outline, Map<String, Guest>> unsetByLegend;
 
-    Reading(JsonCodec<?> codec, Value payload) {
+    Reading(JsonCodec<?> codec, Value payload, boolean isProcedures) {
       this.codec = codec;
+      this.isProcedures = isProcedures;
       split = Legend.split(Objects.requireNonNull(payload.bytes()));
       json = Value.restore(split.json(), null, payload.traits());
       Legend legend = split.legend();
@@ -117,7 +133,7 @@ public final class OpenSchemas implements Payloads {
     }
 
     private LegendCheck check(Legend legend) {
-      return new LegendCheck(PayloadType.of(codec), split.json(), legend);
+      return new LegendCheck(PayloadType.of(codec), split.json(), legend, isProcedures);
     }
 
     /** A decoding asks only once it has met a field that it does not know. */

@@ -5,10 +5,12 @@ import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.KotlinClasses;
 import dev.leasehold.internal.codec.json.Outline;
+import dev.leasehold.internal.codec.json.Takes;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
 import dev.leasehold.internal.value.Value;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -30,6 +32,9 @@ public final class PayloadType {
 
   /** A legend has only so many of these for one enum. Any insertion or removal moves the last. */
   private static final int LAST_ORDINALS = 16;
+
+  private static final Set<String> KINDS_WITH_ZERO =
+      Set.of("number", "float", "boolean", "any", "converted");
 
   /** As the entry of a table to which each field had been added. */
   final SchemaEntry entry;
@@ -131,17 +136,37 @@ public final class PayloadType {
         .collect(Collectors.toSet());
   }
 
+  /** Whether one of a place's constants has some text as its name in the code. */
+  boolean hasConstantNamed(int place, String text) {
+    return entry.at(place).stream()
+        .anyMatch(
+            line ->
+                line.step() == Step.CONSTANT
+                    && text.equalsIgnoreCase(String.join("", line.kinds())));
+  }
+
   private boolean needsNoFact(Line line) {
     String inCode = nameInCode(line);
     if (inCode != null && !inCode.equals(Meanings.plainName(line.name()))) {
       return false;
     }
     return switch (line.step()) {
-      case FIELD -> Meanings.isZero(line.unset()) && !line.notes().contains(Note.LEFT_OUT);
+      case FIELD -> hasOneZero(line) && !line.notes().contains(Note.LEFT_OUT);
       case COLUMN -> false;
       case FORM -> Set.of(Forms.PLAIN, Forms.UNPACKED).containsAll(line.kinds());
       default -> !line.isCode();
     };
+  }
+
+  /**
+   * Whether a field is unset just if it is null, 0 or false. An {@code Integer} has two of those.
+   */
+  private boolean hasOneZero(Line field) {
+    if ("null".equals(field.unset())) {
+      return Collections.disjoint(field.kinds(), KINDS_WITH_ZERO);
+    }
+    Line takes = entry.find(placeOf(field), Step.TAKES, field.name());
+    return Meanings.isZero(field.unset()) && takes != null && !takes.kinds().contains(Takes.NULL);
   }
 
   private int placeOf(Line line) {

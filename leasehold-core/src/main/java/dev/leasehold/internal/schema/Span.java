@@ -21,16 +21,28 @@ import org.jspecify.annotations.Nullable;
 record Span(
     String name, JsonToken token, int from, int start, int end, String text, List<Span> parts) {
 
+  /** Says which scalars of an array become its parts. */
+  interface Elements {
+    Elements ALL = (earlier, text) -> true;
+
+    boolean keeps(List<Span> earlier, String text);
+  }
+
   static Span of(byte[] json) throws IOException {
+    return of(json, Elements.ALL);
+  }
+
+  static Span of(byte[] json, Elements elements) throws IOException {
     try (JsonParser in = JsonCodec.FACTORY.createParser(json)) {
       if (in.nextToken() == null) {
         throw new JsonParseException(in, "It is empty");
       }
-      return read(in, "", 0);
+      return read(in, "", 0, elements);
     }
   }
 
-  private static Span read(JsonParser in, String name, int from) throws IOException {
+  private static Span read(JsonParser in, String name, int from, Elements elements)
+      throws IOException {
     JsonToken token = in.currentToken();
     int start = offset(in);
     if (token.isScalarValue()) {
@@ -49,8 +61,10 @@ record Span(
       if (in.hasToken(JsonToken.FIELD_NAME)) {
         partName = in.currentName();
         in.nextToken();
+      } else if (in.currentToken().isScalarValue() && !elements.keeps(parts, in.getText())) {
+        continue;
       }
-      parts.add(read(in, partName, partFrom));
+      parts.add(read(in, partName, partFrom, elements));
     }
     return new Span(name, token, from, start, offset(in) + 1, "", parts);
   }

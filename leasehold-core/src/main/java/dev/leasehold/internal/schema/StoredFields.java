@@ -70,19 +70,27 @@ public final class StoredFields {
   }
 
   StoredFields(SchemaEntry entry, byte[] bytes, @Nullable Visitor visitor) {
+    this(entry, bytes, visitor, Span.Elements.ALL);
+  }
+
+  StoredFields(SchemaEntry entry, byte[] bytes, @Nullable Visitor visitor, Span.Elements elements) {
     this.visitor = visitor;
     this.entry = entry;
     this.bytes = bytes;
     Line root = entry.find(SchemaEntry.TOP, Step.VALUE, "");
-    Span value = root == null ? null : parse(bytes);
+    Span value = root == null ? null : parse(bytes, elements);
     if (value != null) {
       enter(root, "", value, List.of());
     }
   }
 
   static @Nullable Span parse(byte[] bytes) {
+    return parse(bytes, Span.Elements.ALL);
+  }
+
+  private static @Nullable Span parse(byte[] bytes, Span.Elements elements) {
     try {
-      return Span.of(bytes);
+      return Span.of(bytes, elements);
     } catch (IOException notJson) {
       return null;
     }

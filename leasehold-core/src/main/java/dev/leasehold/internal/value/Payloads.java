@@ -28,6 +28,11 @@ public interface Payloads {
    */
   Value seal(Codec<?> codec, Value encoded, ScratchCells cells);
 
+  /** Returns an event that has no legend as it is stored, so that no consumer cuts one off it. */
+  default Value shield(Value event) {
+    return event;
+  }
+
   /**
    * Decodes an argument.
    *

@@ -5,6 +5,7 @@ import dev.leasehold.Command;
 import dev.leasehold.Limits;
 import dev.leasehold.Topic;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.wire.Text;
 import dev.leasehold.store.Key;
 import java.time.Instant;
@@ -77,7 +78,8 @@ final class RunContext {
 
   <E> void emit(int cell, Topic<E> topic, E event) {
     Value encoded = ScratchCells.encodePayload(topic.codec(), event);
-    byte[] bytes = seal(topic.codec(), encoded).bytes();
+    Value sealed = seal(topic.codec(), event, encoded);
+    byte[] bytes = (sealed.size() > encoded.size() ? sealed : cells.shield(sealed)).bytes();
     Objects.requireNonNull(bytes, "An event must not be null");
     add(new Intent.Emit(cell, topic.name(), bytes));
   }
@@ -87,12 +89,15 @@ final class RunContext {
     Text.check("A procedure's name", command.name(), Limits.MAX_NAME_BYTES);
     Value encoded = ScratchCells.encodePayload(command.argument(), argument);
     if (encoded.size() > Limits.MAX_TIMER_ARGUMENT_BYTES) {
+      encoded = Value.encode(command.argument(), argument); // It may fit without its defaults.
+    }
+    if (encoded.size() > Limits.MAX_TIMER_ARGUMENT_BYTES) {
       throw new IllegalArgumentException(
           "A timer's argument may hold at most %d bytes, not %d"
               .formatted(Limits.MAX_TIMER_ARGUMENT_BYTES, encoded.size()));
     }
     Key sender = name.isEmpty() ? key(cell) : null;
-    Value sealed = seal(command.argument(), encoded);
+    Value sealed = seal(command.argument(), argument, encoded);
     byte[] body = new TimerBody(command.version(), dueMillis, sealed, sender, "").toBytes();
     add(new Intent.SetTimer(cell, target, name, dueMillis, 0, command.name(), body));
   }
@@ -101,9 +106,14 @@ final class RunContext {
     return legendBytes;
   }
 
-  private Value seal(Codec<?> codec, Value encoded) {
+  /** Defaults that are spelt out count as a part of the legend. */
+  private <T> Value seal(Codec<T> codec, @Nullable T payload, Value encoded) {
     Value sealed = cells.seal(codec, encoded);
-    int legend = sealed.size() - encoded.size();
+    int own =
+        payload != null && codec instanceof JsonCodec<T> json && !json.writesPayloadsAlike()
+            ? json.write(payload).length
+            : encoded.size();
+    int legend = sealed.size() - Math.min(own, encoded.size());
     if (legendBytes + legend > MOST_COMMIT_BYTES) {
       throw new IllegalStateException(LEGENDS_TOO_LARGE);
     }

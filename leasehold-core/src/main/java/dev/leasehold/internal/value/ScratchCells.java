@@ -98,7 +98,14 @@ public final class ScratchCells implements Cells {
 
   /** Encodes an argument, a result or an event. */
   public static <T> Value encodePayload(Codec<T> codec, @Nullable T payload) {
-    return Value.encode(codec instanceof JsonCodec<T> json ? json.forPayloads() : codec, payload);
+    if (codec instanceof JsonCodec<T> json && !json.writesPayloadsAlike()) {
+      try {
+        return Value.encode(json.forPayloads(), payload);
+      } catch (CodecException | IllegalArgumentException unreadableOrTooLarge) {
+        // Its defaults are left out as in a table, and the legend has their digests.
+      }
+    }
+    return Value.encode(codec, payload);
   }
 
   Value seal(Codec<?> codec, Value encoded) {
@@ -108,6 +115,10 @@ public final class ScratchCells implements Cells {
       unsealed = e;
       throw e;
     }
+  }
+
+  Value shield(Value event) {
+    return payloads.shield(event);
   }
 
   /** Gives each key the time to live of its caller's view, or 0 for none. */
@@ -186,7 +197,9 @@ public final class ScratchCells implements Cells {
       keeper = cell.holds(result) && !cell.expiresSooner() ? cell.index : keeper;
     }
     Value encoded = encodePayload(procedure.result(), result);
-    return keeper >= 0 && procedure.result() instanceof JsonCodec
+    return keeper >= 0
+            && cells[keeper].codec instanceof JsonCodec
+            && procedure.result() instanceof JsonCodec
         ? KeptResults.marked(encoded, keeper)
         : seal(procedure.result(), encoded);
   }

@@ -11,6 +11,8 @@ import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
@@ -21,6 +23,8 @@ import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.KeptResults;
 import dev.leasehold.internal.value.Value;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -226,5 +230,109 @@ class LegendTest {
   void aTextThatOnlyEndsLikeOneKeepsItsEnd() {
     String text = text(written(new Zero(0)).bytes()).replace("{'number':0}", "5 swords");
     assertThat(text(Legend.strip(Value.of(json(text))).bytes())).isEqualTo(text);
+  }
+
+  record Wand(String item, Integer uses, Boolean bound) {}
+
+  static class Staff {
+    public String item;
+    public Integer uses = 0;
+  }
+
+  @Test
+  void aZeroOrANullIsSetUnlessItIsTheDefault() {
+    assertThat(read(new Wand("a", null, null), Order.class)).isEqualTo(new Order("a"));
+    assertRefused(new Wand("a", 0, null), Order.class, "[uses]");
+    assertRefused(new Wand("a", null, false), Order.class, "[bound]");
+    Staff staff = new Staff();
+    assertThat(read(staff, Order.class)).isEqualTo(new Order(null));
+    staff.uses = null;
+    assertRefused(staff, Order.class, "[uses]");
+  }
+
+  private <T> T readForProcedure(Object payload, Class<T> reader) {
+    return schemas.readForProcedure(Codecs.json(reader), written(payload), Source.ONLY_COPY);
+  }
+
+  private void assertProcedureRefuses(Object payload, Class<?> reader) {
+    assertThatThrownBy(() -> readForProcedure(payload, reader))
+        .hasMessageContaining("another sense");
+  }
+
+  record PlainDay(LocalDate day) {}
+
+  @Test
+  void aProceduresClassKeepsItsFormsUnderAnyName() {
+    LocalDate day = LocalDate.of(2027, 1, 2);
+    assertProcedureRefuses(new DayFirst(day), AnyText.class);
+    assertProcedureRefuses(new PlainDay(day), DayFirst.class);
+    assertThat(readForProcedure(new GrownOrder(), Order.class)).isEqualTo(new Order("sword"));
+  }
+
+  sealed interface OnlyGems {
+    @JsonTypeName("1")
+    record Gems(int count) implements OnlyGems {}
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  @JsonSubTypes(
+      @JsonSubTypes.Type(
+          value = Ducats.class,
+          names = {"1", "Gold"}))
+  interface Money {}
+
+  record Ducats(int count) implements Money {}
+
+  enum Arm {
+    SWORD
+  }
+
+  enum SplitArm {
+    @JsonProperty("LONG")
+    SWORD,
+    @JsonProperty("SWORD")
+    DAGGER
+  }
+
+  enum RenamedArm {
+    @JsonProperty("SWORD")
+    BLADE
+  }
+
+  record Moved(@JsonProperty("a") int gems) {}
+
+  @Test
+  void soIsAStoredNameThatHasPassedOn() {
+    Coin[] gold = {new Coin.Gold(1)};
+    assertProcedureRefuses(gold, OnlyGems[].class);
+    assertThat(readForProcedure(gold, Money[].class)).containsExactly(new Ducats(1));
+    assertProcedureRefuses(Arm.values(), SplitArm[].class);
+    assertThat(readForProcedure(Arm.values(), RenamedArm[].class))
+        .containsExactly(RenamedArm.BLADE);
+    assertThat(readForProcedure(SplitArm.values(), SplitArm[].class)).isEqualTo(SplitArm.values());
+    assertProcedureRefuses(new Brief(100, 0), Moved.class);
+  }
+
+  @JsonFormat(shape = Shape.ARRAY)
+  @Retired("tax")
+  record UntaxedPrice(int gold, int gems) {}
+
+  @Test
+  void aRetiredPlaceIsDropped() {
+    LongerPrice[] prices = {
+      new LongerPrice(1, 2, 3), new LongerPrice(1, 2, 0), new LongerPrice(1, 2, 4)
+    };
+    assertThat(read(prices, UntaxedPrice[].class)).hasSize(3).containsOnly(new UntaxedPrice(1, 2));
+  }
+
+  @Test
+  void aLongArrayIsNotHeldWholeAndEachOfItsCodesStillCounts() {
+    List<Kind> all = new ArrayList<>(Collections.nCopies(100_000, Kind.SWORD));
+    all.add(Kind.SHIELD);
+    assertRefused(new Kinds(all), InsertedKinds.class, "constant 1 is DAGGER");
+    Codec<Kinds> codec = Codecs.json(Kinds.class);
+    Meanings found =
+        new Meanings(PayloadType.of((JsonCodec<?>) codec), codec.encode(new Kinds(all)));
+    assertThat(found.stored.collections.get(0).parts()).hasSize(4);
   }
 }

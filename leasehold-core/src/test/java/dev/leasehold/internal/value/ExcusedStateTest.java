@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -365,5 +366,24 @@ class ExcusedStateTest {
     for (String items : List.of("sword", "bow,sword", "sword,bow,axe", "")) {
       assertMatches(codec, json(vault), json(vault.replace("sword,bow", items)), false);
     }
+  }
+
+  static final class Skilled {
+    public int gold;
+    public Map<String, Integer> skills = new HashMap<>();
+    public Map<String, Integer> shared = new ConcurrentHashMap<>();
+    public Map<String, Integer> gifts = Map.of("a", 1, "b", 2);
+    public Set<String> tags = new HashSet<>();
+  }
+
+  @Test
+  void aValueThatLacksAMapMatchesWhatItReadsAs() {
+    Codec<Skilled> codec = Codecs.json(Skilled.class);
+    String read = "{'gold':5,'skills':{},'shared':{},'gifts':{'a':1,'b':2},'tags':[]}";
+    assertMatches(codec, json("{'gold':5}"), json(read), true);
+    assertMatches(
+        codec, json("{'gold':5}"), json(read.replace("'a':1,'b':2", "'b':2,'a':1")), true);
+    assertMatches(codec, json("{'gold':5}"), json(read.replace("[]", "['vip']")), false);
+    assertMatches(codec, json("{'gold':6}"), json(read), false);
   }
 }
