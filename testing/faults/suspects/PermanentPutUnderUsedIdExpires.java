@@ -3,7 +3,7 @@
 // own.
 //
 // Promise: docs/guide.md: a plain put makes a key permanent, and another request under a used id
-// throws RequestIdReusedException.
+// is told that it did not run.
 // Cause: TableCalls.setting leaves the time to live out of the request's Arguments.
 public class PermanentPutUnderUsedIdExpires {
   static final String GAME =
@@ -34,7 +34,7 @@ public class PermanentPutUnderUsedIdExpires {
           var time = java.time.Instant.now();
           one.require("briefly ticket-1 " + time, "banned");
           String heard = two.ask("forever ticket-" + (control ? 2 : 1) + " " + time);
-          if (heard.startsWith("RequestIdReusedException"))
+          if (heard.matches("(RequestIdReused|UnverifiedRetry)Exception.*"))
             return Edition.verdict(false, "a lasting ban or a refusal", "a refusal");
           Edition.need(heard.startsWith("ok "), "the second put");
           Rig.sleep(6000);

@@ -6,6 +6,7 @@ import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestIdReusedException;
+import dev.leasehold.UnverifiedRetryException;
 import dev.leasehold.UpdateFailedException;
 import org.springframework.http.HttpStatus;
 import org.springframework.http.ProblemDetail;
@@ -50,6 +51,12 @@ class Outcomes {
         ProblemDetail.forStatusAndDetail(HttpStatus.UNPROCESSABLE_CONTENT, e.getMessage());
     problem.setProperty("firstOutcome", e.firstOutcome());
     return problem;
+  }
+
+  /** The id's first request took effect. Only the client knows whether this is the same one. */
+  @ExceptionHandler
+  ProblemDetail unverified(UnverifiedRetryException e) {
+    return ProblemDetail.forStatusAndDetail(HttpStatus.GONE, e.getMessage());
   }
 
   @ExceptionHandler(AlreadyAppliedException.class)

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A write ends in one of these ways: it returns (applied and durable), or it throws {@link
  * RefusedException}, {@link UpdateFailedException}, {@link NotAppliedException} or {@link
  * OutcomeUnknownException}. Only the last leaves open whether it happened. A retry can also throw
- * {@link AlreadyAppliedException} or {@link RequestIdReusedException}, which say that it has run.
- * An argument past one of the {@link Limits} throws {@link IllegalArgumentException} at once, from
- * asynchronous calls too.
+ * {@link AlreadyAppliedException}, {@link RequestIdReusedException} or {@link
+ * UnverifiedRetryException}, which say that its id has run. An argument past one of the {@link
+ * Limits} throws {@link IllegalArgumentException} at once, from asynchronous calls too.
  */
 public interface Leasehold extends AutoCloseable {
   /** Returns a builder with safe defaults. Only the coordinators' addresses are required. */

@@ -10,6 +10,7 @@ public abstract sealed class LeaseholdException extends RuntimeException
         UpdateFailedException,
         AlreadyAppliedException,
         RequestIdReusedException,
+        UnverifiedRetryException,
         PartlyAppliedException,
         CodecException {
   private static final long serialVersionUID = 1;

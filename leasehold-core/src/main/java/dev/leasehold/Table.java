@@ -105,10 +105,10 @@ public interface Table<V> {
   }
 
   /**
-   * Removes the key, and also the results and reasons that are kept for retries of its earlier
-   * requests. No command, query or new backup shows them afterwards. Such a retry still does not
-   * run twice; one that was applied throws {@link AlreadyAppliedException}. What a transaction
-   * returned is kept with each of its keys, until all are erased.
+   * Removes the key, and also the arguments, results and reasons that are kept for retries of its
+   * earlier requests. No command, query or new backup shows them afterwards. Such a retry still
+   * does not run twice; one that was applied throws {@link UnverifiedRetryException}. What a
+   * transaction was given and returned is kept with each of its keys, until all are erased.
    *
    * <p>It also removes the key's {@link History} and its items in every {@link Feed}, and then the
    * arguments of its transactions from other keys' histories. If it ends as unknown, call it again,

@@ -151,8 +151,7 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
       byte[] value = write.row().value();
       bytes += write.row().ledger().length + (value == null ? 0 : value.length);
       for (Receipt receipt : write.archive()) {
-        byte[] result = receipt.result();
-        bytes += RECEIPT_BYTES + (result == null ? 0 : result.length);
+        bytes += RECEIPT_BYTES + receipt.dataBytes();
       }
       for (int i = 0; i < write.attachments().size(); i++) {
         bytes += write.attachments().get(i).bytes();

@@ -12,10 +12,17 @@ import org.jspecify.annotations.Nullable;
  *     marks that only members read
  * @param result the encoded result if it was applied, and otherwise the reason in UTF-8
  * @param proof further digests, by which a retry is known after a deploy has changed its arguments'
- *     bytes; or 0. If a store drops it, such a retry hears its first outcome with no result.
+ *     bytes; or 0
+ * @param call what was asked, with the arguments if they are small, in a form that only members
+ *     read; or null. If a store drops it, another request under the id may pass for a retry.
  */
 public record Receipt(
-    RequestId id, long fingerprint, Outcome outcome, byte @Nullable [] result, long proof) {
+    RequestId id,
+    long fingerprint,
+    Outcome outcome,
+    byte @Nullable [] result,
+    long proof,
+    byte @Nullable [] call) {
   /** The fingerprint of a receipt whose key was erased. No request has it. */
   public static final long ERASED = 1L << 40;
 
@@ -26,9 +33,25 @@ public record Receipt(
     this(id, fingerprint, outcome, result, 0);
   }
 
+  /** A receipt that does not say what was asked. */
+  public Receipt(
+      RequestId id, long fingerprint, Outcome outcome, byte @Nullable [] result, long proof) {
+    this(id, fingerprint, outcome, result, proof, null);
+  }
+
+  /** Returns this receipt with another call. */
+  public Receipt withCall(byte @Nullable [] other) {
+    return new Receipt(id, fingerprint, outcome, result, proof, other);
+  }
+
+  /** Returns the size of its result and its call. */
+  public int dataBytes() {
+    return (result == null ? 0 : result.length) + (call == null ? 0 : call.length);
+  }
+
   /** Returns this receipt with another proof. */
   public Receipt withProof(long other) {
-    return other == proof ? this : new Receipt(id, fingerprint, outcome, result, other);
+    return other == proof ? this : new Receipt(id, fingerprint, outcome, result, other, call);
   }
 
   /** Returns the result of a compare-and-set that has found another value. */

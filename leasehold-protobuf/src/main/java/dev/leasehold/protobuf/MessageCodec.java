@@ -10,6 +10,7 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.TextFormat;
 import com.google.protobuf.UnknownFieldSet;
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.NumberedFields;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.UnknownFields;
@@ -29,7 +30,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One type of message in its binary form. */
-final class MessageCodec<M extends Message> implements Schema<M> {
+final class MessageCodec<M extends Message> implements Schema<M>, NumberedFields {
   private final M prototype;
   private final Parser<M> parser;
   private final Parser<M> parserOfKnown;
@@ -163,6 +164,16 @@ final class MessageCodec<M extends Message> implements Schema<M> {
                         UnknownFieldSet.newBuilder().addField(number, field).build()),
                     String::concat));
     return contents;
+  }
+
+  @Override
+  public byte[] canonical(byte[] bytes) {
+    return packed == null ? bytes : packed.sorted(this, bytes);
+  }
+
+  @Override
+  public boolean contradict(byte[] one, byte[] other) {
+    return MessageComparison.contradict(parseAll(one), parseAll(other));
   }
 
   Message parseAll(byte[] bytes) {

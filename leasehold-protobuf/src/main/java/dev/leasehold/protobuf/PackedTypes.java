@@ -3,6 +3,7 @@ package dev.leasehold.protobuf;
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.leasehold.internal.codec.Schema.Reading;
 import dev.leasehold.internal.codec.UnknownFields;
@@ -43,6 +44,35 @@ final class PackedTypes {
       UnknownNumbers.all(codec.parseAll(bytesIn(any))).forEach(to::add);
     }
     return codec != null;
+  }
+
+  /** Returns a message's bytes with the maps of all that is packed in it sorted, at any depth. */
+  @SuppressWarnings("unchecked") // A builder makes messages of its own type.
+  <M extends Message> byte[] sorted(MessageCodec<M> codec, byte[] bytes) {
+    return codec.write((M) sorted(codec.parseAll(bytes)));
+  }
+
+  private Message sorted(Message message) {
+    Descriptor type = message.getDescriptorForType();
+    Message.Builder sorted = message.toBuilder();
+    MessageCodec<?> codec = isAny(type) ? byName.get(nameIn(message)) : null;
+    if (codec != null) {
+      byte[] bytes = sorted(codec, bytesIn(message));
+      sorted.setField(type.findFieldByNumber(Any.VALUE_FIELD_NUMBER), ByteString.copyFrom(bytes));
+    }
+    message
+        .getAllFields()
+        .forEach(
+            (field, value) -> {
+              if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+                sorted.setField(
+                    field,
+                    value instanceof List<?> all
+                        ? all.stream().map(each -> sorted((Message) each)).toList()
+                        : sorted((Message) value));
+              }
+            });
+    return sorted.buildPartial();
   }
 
   private static String nameIn(Message any) {

@@ -6,6 +6,7 @@ import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestIdReusedException;
+import dev.leasehold.UnverifiedRetryException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
@@ -105,7 +106,9 @@ final class CallMeters implements CallListener {
     } else if (failure instanceof OutcomeUnknownException) {
       return Outcome.UNKNOWN;
     }
-    return failure instanceof AlreadyAppliedException || failure instanceof RequestIdReusedException
+    return failure instanceof AlreadyAppliedException
+            || failure instanceof RequestIdReusedException
+            || failure instanceof UnverifiedRetryException
         ? Outcome.REPEATED
         : Outcome.FAILED;
   }

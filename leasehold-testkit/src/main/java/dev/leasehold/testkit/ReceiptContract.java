@@ -60,6 +60,22 @@ abstract class ReceiptContract extends RowContract {
   }
 
   @Test
+  void aCallIsKeptUntilItsKeyIsErased() throws Exception {
+    StoreClient store = connect(LONG);
+    RequestId id = RequestId.of("order", Instant.now());
+    Receipt asked = new Receipt(id, 7, Receipt.Outcome.APPLIED, null, 0, bytes("1 Quay Street"));
+    Write write = firstWrite(store, ada, "sword");
+    assertThat(store.commit(commit(archiving(write, asked)))).isTrue();
+    assertThat(store.findReceipt(ada, id).receipt()).usingRecursiveComparison().isEqualTo(asked);
+
+    assumeTrue(store.store().canErase());
+    Write last = next(write, null);
+    Write erasing = new Write(ada, last.epoch(), last.row(), List.of(), last.margins(), true);
+    assertThat(store.commit(commit(erasing))).isTrue();
+    assertThat(store.findReceipt(ada, id).receipt()).isEqualTo(asked.erased());
+  }
+
+  @Test
   void aCallersReceiptIsFoundByItsNameWhateverTheTime() throws Exception {
     StoreClient store = connect(LONG);
     Instant now = Instant.now();

@@ -14,6 +14,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.RequestOutcome;
 import dev.leasehold.Table;
+import dev.leasehold.UnverifiedRetryException;
 import dev.leasehold.testkit.Fault;
 import java.time.Duration;
 import java.time.Instant;
@@ -176,6 +177,42 @@ class RetryTest extends ClusterTest {
   }
 
   @Test
+  void anotherTimeToLiveIsNeitherASuccessNorAnotherRequest() {
+    a.banks().expiringAfter(Duration.ofHours(1)).put("k", 1L, order);
+    for (Game game : List.of(a, b)) {
+      Table<Long> banks = game.banks();
+      banks.expiringAfter(Duration.ofHours(1)).put("k", 1L, order);
+      for (Table<Long> view : List.of(banks, banks.expiringAfter(Duration.ofHours(2)))) {
+        assertThatThrownBy(() -> view.put("k", 1L, order))
+            .isInstanceOf(UnverifiedRetryException.class)
+            .hasMessageContaining("took effect");
+        assertThatThrownBy(() -> view.put("k", 2L, order))
+            .isInstanceOf(RequestIdReusedException.class);
+      }
+      a.banks().release("k");
+    }
+  }
+
+  record Sum(long gold) {}
+
+  record NotedSum(long gold, String note) {}
+
+  private <A> Long deposit(Game game, Class<A> type, A sum) {
+    Command<Long, A, Long> deposit =
+        new Command<>("deposit", 1, Codecs.json(type), Codecs.int64(), (bank, unused) -> 7L);
+    return game.banks().apply("k", deposit, sum, order);
+  }
+
+  @Test
+  void anOldBuildComparesItsArgumentWithTheOneInTheStore() {
+    deposit(a, NotedSum.class, new NotedSum(5, null));
+    a.banks().release("k");
+    assertThat(deposit(b, Sum.class, new Sum(5))).isEqualTo(7);
+    assertThatThrownBy(() -> deposit(b, Sum.class, new Sum(500)))
+        .isInstanceOf(RequestIdReusedException.class);
+  }
+
+  @Test
   void afterAnEraseAConditionalWriteStillSaysWhetherItWrote() {
     RequestId late = RequestId.of("late", Instant.now());
     RequestId put = RequestId.of("put", Instant.now());
@@ -185,10 +222,10 @@ class RetryTest extends ClusterTest {
     a.banks().erase("k");
     for (Game game : List.of(a, b)) {
       assertThatThrownBy(() -> game.banks().putIfAbsent("k", 1L, order))
-          .isInstanceOf(AlreadyAppliedException.class);
+          .isInstanceOf(UnverifiedRetryException.class);
       assertThat(game.banks().putIfAbsent("k", 2L, late)).isFalse();
       assertThatThrownBy(() -> game.banks().put("k", 3L, put))
-          .isInstanceOf(AlreadyAppliedException.class);
+          .isInstanceOf(UnverifiedRetryException.class);
       assertThat(game.leasehold().outcomeOf(late, game.banks().key("k")))
           .isEqualTo(RequestOutcome.REFUSED);
       assertThat(game.banks().get("k")).isNull();
@@ -212,7 +249,7 @@ class RetryTest extends ClusterTest {
               () -> banks.erase("k", order));
       for (ThrowingCallable other : others) {
         assertThatThrownBy(other)
-            .isInstanceOf(AlreadyAppliedException.class)
+            .isInstanceOf(UnverifiedRetryException.class)
             .hasMessageContaining("erased");
       }
       assertThat(banks.get("k")).isEqualTo(2);
@@ -232,7 +269,7 @@ class RetryTest extends ClusterTest {
     a.banks().put("k", 100L);
     for (Game game : List.of(a, b)) {
       assertThatThrownBy(() -> game.banks().apply("k", ADD, 5L, order))
-          .isInstanceOf(AlreadyAppliedException.class);
+          .isInstanceOf(UnverifiedRetryException.class);
       assertThatThrownBy(() -> game.banks().apply("k", ADD, -9L, refused))
           .isInstanceOf(RefusedException.class)
           .hasMessageContaining("erased");

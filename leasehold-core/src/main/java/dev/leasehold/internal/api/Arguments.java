@@ -1,182 +1,49 @@
 package dev.leasehold.internal.api;
 
 import dev.leasehold.Codec;
-import dev.leasehold.CodecException;
-import dev.leasehold.internal.call.EarlierReceipt.Verdict;
+import dev.leasehold.RequestId;
 import dev.leasehold.internal.codec.ArgumentForm;
-import dev.leasehold.internal.codec.Digest;
-import dev.leasehold.internal.codec.json.JsonArgumentForms;
 import dev.leasehold.internal.codec.json.JsonCodec;
-import dev.leasehold.internal.protocol.Encodings;
-import dev.leasehold.internal.protocol.Fingerprints;
-import dev.leasehold.internal.protocol.FormMark;
+import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.schema.PayloadType;
+import dev.leasehold.internal.value.ScratchCells;
 import dev.leasehold.internal.value.Value;
-import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.LongPredicate;
-import java.util.zip.CRC32C;
+import java.util.function.Supplier;
 
 /**
  * What tells a request from another under the same id.
  *
- * @param call the procedure's name, or one for a table's own call
+ * @param call the procedure's name, or one that starts with "=" for a table's own call
  * @param codec of the values
+ * @param livesMillis empty, or each key's time to live
  */
-record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values) {
-  /** Returns a fingerprint by which equal arguments match, in every JVM of one build. */
-  long fingerprint() {
-    ArgumentForm form = form();
-    List<Value> canonical = new ArrayList<>(values.size());
-    for (Value value : values) {
-      Value contents = form.runsCode() ? value.contentsIfEncodingVaries(codec) : null;
-      canonical.add(contents != null ? contents : value.canonical(codec));
-    }
-    return new FormMark(markOf(form.digest()), form.equals(ArgumentForm.FIXED))
-        .fingerprint(checksum(canonical));
+record Arguments(
+    String call, List<Key> keys, Codec<?> codec, List<Value> values, List<Long> livesMillis) {
+  /** Returns the stamp of this request under a caller's id. */
+  Stamp stamp(RequestId id) {
+    ArgumentSums sums = new ArgumentSums(this);
+    return new Stamp(id, true, sums.fingerprint(), null, sums.proof(), KeptCall.of(this).toBytes());
   }
 
-  /** Whether another build could give these very arguments another fingerprint. */
-  boolean hadOtherForms() {
-    return !form().equals(ArgumentForm.FIXED);
+  /** Whether its codec is a table's, which no deploy replaces with one of another format. */
+  boolean isOfTable() {
+    return call.startsWith("=");
   }
 
-  /**
-   * Returns the rest of what a receipt keeps, or 0 if the fingerprint will do. The high half is a
-   * digest of the call. The low half is one of the arguments' Java state, which outlasts many
-   * changes of form, and bytes that follow a hashed order, the time or a setting.
-   */
-  long proof() {
-    return hadOtherForms()
-        ? (long) callDigest() << Integer.SIZE | Integer.toUnsignedLong(stateDigest())
-        : 0;
+  boolean hasValues() {
+    return values.stream().anyMatch(value -> value.bytes() != null);
   }
 
-  /** Says what a receipt proves, given that its fingerprint does not match this request's. */
-  Verdict judge(long stored, long proof) {
-    if (FormMark.isIn(stored)) {
-      FormMark first = FormMark.in(stored);
-      if (first.isFixed() || (proof != 0 && (int) (proof >> Integer.SIZE) != callDigest())) {
-        return Verdict.OTHER;
-      } else if (first.digest() == markOf(form().digest())) {
-        return inSameForm(proof);
-      }
-      // If the first form is this one less some fields, those that both have can be compared.
-      List<List<Value>> shared = earlierBytes(form -> markOf(form) == first.digest(), false);
-      if (!shared.contains(List.of())) {
-        return anyMatches(stored, shared, List.of()) ? Verdict.RETRY : inSameForm(proof);
-      } else if (proof != 0 && (int) proof == stateDigest()) {
-        return Verdict.RETRY;
-      }
-    }
-    return anyMatches(stored, earlierBytes(any -> true, true), List.of())
-        ? Verdict.RETRY
-        : Verdict.UNCOMPARED;
+  ArgumentForm form() {
+    return hasValues() ? ArgumentForm.of(codec) : ArgumentForm.FIXED;
   }
 
-  private Verdict inSameForm(long proof) {
-    if (!form().runsCode()) {
-      return Verdict.OTHER;
-    } else if (proof == 0) {
-      return Verdict.UNCOMPARED;
-    }
-    return (int) proof == stateDigest() ? Verdict.RETRY : Verdict.OTHER;
-  }
-
-  private ArgumentForm form() {
-    for (Value value : values) {
-      if (value.bytes() != null) {
-        return ArgumentForm.of(codec);
-      }
-    }
-    return ArgumentForm.FIXED;
-  }
-
-  private int markOf(long form) {
-    return (int) Digest.mix(call.hashCode(), form);
-  }
-
-  private int stateDigest() {
-    long state = 0;
-    for (Value value : values) {
-      state = Digest.mix(state, stateOf(value));
-    }
-    return (int) state;
-  }
-
-  private long stateOf(Value value) {
-    try {
-      return value.digestOfState(codec).orElseGet(() -> checksum(List.of(value.canonical(codec))));
-    } catch (CodecException unreadable) {
-      // Whoever needs the argument reports that.
-      return checksum(List.of(value));
-    }
-  }
-
-  /** Covers what no form changes, and is never 0. */
-  private int callDigest() {
-    long digest = Digest.ofText(call);
-    for (Key key : keys) {
-      digest = Digest.mix(Digest.mix(digest, key.table().hashCode()), key.name().hashCode());
-    }
-    for (Value value : values) {
-      digest = Digest.mix(digest, value.bytes() == null ? 0 : 1);
-    }
-    return (int) digest | 1;
-  }
-
-  /**
-   * Returns, for each value, what builds with fewer fields or other names may have summed.
-   *
-   * @param isUnknownForm the first build may have had other names. It may also have had every
-   *     field, and left out those that were unset
-   */
-  private List<List<Value>> earlierBytes(LongPredicate isWantedForm, boolean isUnknownForm) {
-    List<List<Value>> all = new ArrayList<>();
-    for (Value value : values) {
-      List<Value> found = new ArrayList<>();
-      byte[] bytes = value.bytes();
-      if (bytes == null) {
-        found.add(value);
-      } else if (codec instanceof JsonCodec<?> json
-          && value.contentsIfEncodingVaries(json) == null) {
-        Object object = Objects.requireNonNull(value.decode(json));
-        JsonArgumentForms.narrower(json, object, bytes, isWantedForm, isUnknownForm)
-            .forEach(each -> found.add(Value.of(each)));
-        if (isUnknownForm) {
-          JsonArgumentForms.underAliases(json, object).forEach(each -> found.add(Value.of(each)));
-        }
-      }
-      all.add(found);
-    }
-    return all;
-  }
-
-  private boolean anyMatches(long stored, List<List<Value>> choices, List<Value> chosen) {
-    if (chosen.size() == choices.size()) {
-      return Fingerprints.holdsSum(stored, checksum(chosen));
-    }
-    for (Value next : choices.get(chosen.size())) {
-      List<Value> more = new ArrayList<>(chosen);
-      more.add(next);
-      if (anyMatches(stored, choices, more)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private long checksum(List<Value> parts) {
-    CRC32C crc = new CRC32C();
-    crc.update(
-        Wire.toBytes(
-            out -> {
-              Wire.putString(out, call);
-              Wire.putList(out, keys, Encodings::putKey);
-              Wire.putList(out, parts, Value::put);
-            }));
-    return crc.getValue();
+  /** Returns an encoded argument as other builds are given it. */
+  static <A> Value asPayload(Codec<A> codec, Supplier<A> argument, Value encoded) {
+    boolean isAlike = !(codec instanceof JsonCodec<A> json) || json.writesPayloadsAlike();
+    return PayloadType.withLegend(
+        codec, isAlike ? encoded : ScratchCells.encodePayload(codec, argument.get()));
   }
 }

@@ -138,7 +138,7 @@ public final class Gate {
 
   Stamp stamp(
       @Nullable RequestId id, String call, List<Key> keys, Codec<?> codec, Value... values) {
-    return stamp(id, new Arguments(call, keys, codec, List.of(values)));
+    return stamp(id, new Arguments(call, keys, codec, List.of(values), List.of()));
   }
 
   Stamp stamp(@Nullable RequestId id, Arguments arguments) {
@@ -157,8 +157,7 @@ public final class Gate {
               + id
               + " is that of a recorded write to this key, which took effect. This call cannot be compared with it, and has not run");
     }
-    return new Stamp(
-        RecordedIds.unmarked(id), true, arguments.fingerprint(), null, arguments.proof());
+    return arguments.stamp(RecordedIds.unmarked(id));
   }
 
   /** Whether this process has registered other code under a procedure's name and version. */

@@ -22,7 +22,6 @@ import dev.leasehold.internal.call.WriteCall;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.OutdatedTypes.Excuse;
 import dev.leasehold.internal.codec.Source;
-import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.key.WrittenTables;
 import dev.leasehold.internal.peer.Ask;
@@ -31,12 +30,10 @@ import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.peer.Terms;
-import dev.leasehold.internal.schema.PayloadType;
 import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Sameness;
-import dev.leasehold.internal.value.ScratchCells;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Text;
 import dev.leasehold.store.Key;
@@ -197,7 +194,8 @@ final class TableCalls<V> {
   }
 
   private WriteRequest setting(Key key, Value value, @Nullable RequestId id) {
-    Arguments arguments = new Arguments("=set", List.of(key), codec, List.of(value));
+    List<Long> lives = value.bytes() == null ? List.of() : lives();
+    Arguments arguments = new Arguments("=set", List.of(key), codec, List.of(value), lives);
     Stamp stamp = gate.stamp(id, arguments);
     if (value.bytes() == null || (lifeMillis == 0 && !codec.keepsUnknownFields())) {
       return new WriteRequest(Change.setting(key, codec, stamp, value), arguments);
@@ -237,7 +235,12 @@ final class TableCalls<V> {
     Value after = Value.encode(codec, value);
     requireRoomForExpiry(after);
     Arguments arguments =
-        new Arguments("=compareAndSet", List.of(key), codec, List.of(before, after));
+        new Arguments(
+            "=compareAndSet",
+            List.of(key),
+            codec,
+            List.of(before, after),
+            after.bytes() == null ? List.of() : lives());
     Stamp stamp = gate.stamp(id, arguments);
     Value pair = Puts.pair(before, Sameness.hasOrder(codec, expected), after);
     Puts puts = table.puts();
@@ -267,13 +270,12 @@ final class TableCalls<V> {
 
   <A, R> PreparedCall<Value, R> apply(
       String name, Procedure<A, R> command, A argument, @Nullable RequestId id) {
-    List<Long> lives = lifeMillis == 0 ? List.of() : List.of(lifeMillis);
     return invoke(
         "apply",
         command,
         List.of(key(name)),
         new WrittenTables(List.of(table)),
-        lives,
+        lives(),
         argument,
         id);
   }
@@ -288,7 +290,7 @@ final class TableCalls<V> {
       A argument,
       @Nullable RequestId id) {
     Text.check("A procedure's name", procedure.name(), Limits.MAX_NAME_BYTES);
-    WriteRequest request = request(id, () -> calling(procedure, keys, tables, argument, id));
+    WriteRequest request = request(id, () -> calling(procedure, keys, tables, lives, argument, id));
     return write(
         call,
         procedure.name(),
@@ -301,16 +303,17 @@ final class TableCalls<V> {
       Procedure<A, R> procedure,
       List<Key> keys,
       WrittenTables tables,
+      List<Long> lives,
       A argument,
       @Nullable RequestId id) {
     Value encoded = Value.encode(procedure.argument(), argument);
     Arguments arguments =
-        new Arguments(procedure.name(), keys, procedure.argument(), List.of(encoded));
+        new Arguments(procedure.name(), keys, procedure.argument(), List.of(encoded), lives);
     Stamp stamp = gate.stamp(id, arguments);
     Terms terms =
         gate.hasNamesakeOf(procedure) ? null : Terms.of(procedure.argument(), tables.codecs());
     Signature signature = terms == null ? null : Signature.of(procedure, terms);
-    Value sent = asPayload(procedure.argument(), argument, encoded);
+    Value sent = Arguments.asPayload(procedure.argument(), () -> argument, encoded);
     Logic logic =
         gate.settings.procedures().contains(procedure)
             ? Logic.ofRegistered(procedure, sent)
@@ -319,15 +322,6 @@ final class TableCalls<V> {
         Change.running(keys, codec, stamp, signature, sent, tables.settingNoHeldField(logic))
             .by(Cause.calling(Signature.of(procedure, Terms.NONE), sent)),
         arguments);
-  }
-
-  /**
-   * Returns an argument as it is sent. Its fingerprint is of {@code encoded}, as in every release.
-   */
-  private static <A> Value asPayload(Codec<A> codec, A argument, Value encoded) {
-    boolean isAlike = !(codec instanceof JsonCodec<A> json) || json.writesPayloadsAlike();
-    return PayloadType.withLegend(
-        codec, isAlike ? encoded : ScratchCells.encodePayload(codec, argument));
   }
 
   PreparedCall<Scan.Page, Page<Page.Item<V>>> scan(
@@ -393,6 +387,10 @@ final class TableCalls<V> {
         Function.identity());
   }
 
+  private List<Long> lives() {
+    return lifeMillis == 0 ? List.of() : List.of(lifeMillis);
+  }
+
   private Change running(
       Key key, Stamp stamp, @Nullable Signature procedure, Value argument, Logic logic) {
     Logic checked = new WrittenTables(List.of(table)).settingNoHeldField(logic);
@@ -426,12 +424,15 @@ final class TableCalls<V> {
               change.plain() instanceof Ask.Erase
                   ? Erasure.of(router, change, thread, done)
                   : new WriteCall(router, change, thread, done);
-          if (change.stamp().supplied() && arguments != null && arguments.hadOtherForms()) {
+          if (change.stamp().supplied() && arguments != null) {
             call.earlierReceipt =
                 new EarlierReceipt(
                     first ->
                         OutdatedTypes.excusing(
-                            Excuse.ALL, () -> arguments.judge(first.fingerprint(), first.proof())));
+                            Excuse.ALL,
+                            () ->
+                                new RetryCheck(arguments, change.stamp(), table.schemas)
+                                    .judge(first)));
           }
           return gate.failsFast ? FailFast.guard(call) : call;
         },

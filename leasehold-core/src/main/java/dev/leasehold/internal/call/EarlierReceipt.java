@@ -15,18 +15,17 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks an owner's word that an id was reused. The owner has only seen two fingerprints differ,
- * which a deploy can bring about too. This reads the receipt, and so can never make the request
- * run.
+ * Checks an owner's word that an id was reused. The owner has only seen two encodings differ, which
+ * a deploy can bring about too. This reads the receipt, and so can never make the request run.
  */
 public final class EarlierReceipt {
-  /** What the fingerprint of a receipt proves of a request that does not match it. */
+  /** What a receipt proves of a request that does not match it. */
   public enum Verdict {
     /** It is another request. */
     OTHER,
-    /** It is the same call on the same keys, and a digest of its arguments matches. */
+    /** It is the same call on the same keys, with the same arguments. */
     RETRY,
-    /** Nothing, since another build or an earlier release made the receipt in another form. */
+    /** Nothing: a retry and another request could both differ from it in this way. */
     UNCOMPARED
   }
 
@@ -89,6 +88,9 @@ public final class EarlierReceipt {
   }
 
   private Verdict verdictOn(Receipt receipt) {
+    if (receipt.fingerprint() == Receipt.ERASED) {
+      return Verdict.UNCOMPARED;
+    }
     try {
       return verdicts.apply(receipt);
     } catch (CodecException cannotBeWrittenAgain) {

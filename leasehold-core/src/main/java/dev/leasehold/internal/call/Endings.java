@@ -2,6 +2,7 @@ package dev.leasehold.internal.call;
 
 import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.RequestIdReusedException;
+import dev.leasehold.UnverifiedRetryException;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.receipt.Receipts;
@@ -11,6 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells a write's caller that its request id has run before, when the first result cannot be. */
 public final class Endings {
+  private static final String UNCOMPARED =
+      "The two differ only where a deploy, a setting or a codec could make a retry differ too";
+  private static final String ERASED =
+      "The key has been erased since, so neither its arguments nor its result are kept";
+  private static final String REPLACED =
+      "Its result is no longer kept, since the key has been changed";
+
   private Endings() {}
 
   /** Whether the result is one for {@link #tell}. */
@@ -32,6 +40,11 @@ public final class Endings {
     }
     Result.ResultGone gone = (Result.ResultGone) result;
     // An erased receipt has no fingerprint, so a caller's name may stand for any other request.
+    boolean isErased = gone.digest().bytes() == null;
+    if (gone.equals(EarlierReceipt.WITHHELD) || (isErased && !stamp.id().generated())) {
+      caller.fail(new UnverifiedRetryException(stamp.id(), isErased ? ERASED : UNCOMPARED));
+      return;
+    }
     Value known =
         change.ifApplied() != null && stamp.id().generated()
             ? change.ifApplied()
@@ -42,16 +55,8 @@ public final class Endings {
     }
     caller.fail(
         new AlreadyAppliedException(
-            "Request " + stamp.id() + " took effect, once. " + whyNoResult(gone), null));
-  }
-
-  private static String whyNoResult(Result.ResultGone gone) {
-    if (gone.equals(EarlierReceipt.WITHHELD)) {
-      return "An earlier release or another build ran it, whose receipt cannot show whether this is the same call";
-    }
-    return gone.digest().bytes() == null
-        ? "The key has been erased since, so neither its arguments nor its result are kept"
-        : "Its result is no longer kept, since the key has been changed";
+            "Request " + stamp.id() + " took effect, once. " + (isErased ? ERASED : REPLACED),
+            null));
   }
 
   /** Returns which of this call's own results the receipt stands for, if that can be told. */

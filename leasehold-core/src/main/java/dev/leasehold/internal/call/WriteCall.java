@@ -17,6 +17,7 @@ import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.FailureText;
@@ -57,7 +58,7 @@ public final class WriteCall extends PendingCall {
   /** Whether it may end {@linkplain FailFast long before its deadline} with a copy unanswered. */
   boolean failsFast;
 
-  /** Null unless earlier releases gave its request another fingerprint. */
+  /** Null unless its caller gave the id, and a retry could be encoded otherwise. */
   public @Nullable EarlierReceipt earlierReceipt;
 
   private Change change;
@@ -630,6 +631,6 @@ public final class WriteCall extends PendingCall {
 
   @Override
   public String toString() {
-    return "the function of request " + change.stamp().id() + " on " + key;
+    return "the function of " + RecordedIds.inMessage(change.stamp().id()) + " on " + key;
   }
 }

@@ -14,9 +14,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,8 @@ public final class Digest {
   private boolean skipsUnset;
   private boolean declared;
   private boolean encodesMessages;
+  private boolean takesFractionsByBits;
+  private Predicate<Field> countsIfUnset = field -> false;
 
   private Digest(Function<Class<?>, Field[]> kept, int levels) {
     this.kept = kept;
@@ -59,21 +64,34 @@ public final class Digest {
   public static OptionalLong ofFieldsInUse(
       @Nullable Object value, Function<Class<?>, Field[]> kept, boolean declared) {
     // Stored receipts hold the digests of the messages that can be read by their fields.
-    OptionalLong byFields = ofFieldsInUse(value, kept, declared, false);
-    return byFields.isPresent() ? byFields : ofFieldsInUse(value, kept, declared, true);
+    OptionalLong byFields = new Digest(kept, MAX_DEPTH).inUse(value, declared, false);
+    return byFields.isPresent()
+        ? byFields
+        : new Digest(kept, MAX_DEPTH).inUse(value, declared, true);
   }
 
-  private static OptionalLong ofFieldsInUse(
+  private OptionalLong inUse(@Nullable Object value, boolean declared, boolean encodesMessages) {
+    this.encodesMessages = encodesMessages;
+    this.declared = declared;
+    skipsUnset = true;
+    long sum = of(value, 0);
+    return whole ? OptionalLong.of(sum) : OptionalLong.empty();
+  }
+
+  /**
+   * As {@link #ofFieldsInUse}, but the same on every JDK, however that prints a fraction.
+   *
+   * @param hasDefault says of which fields null or zero is a value like any other
+   */
+  public static OptionalLong ofState(
       @Nullable Object value,
       Function<Class<?>, Field[]> kept,
       boolean declared,
-      boolean encodesMessages) {
+      Predicate<Field> hasDefault) {
     Digest digest = new Digest(kept, MAX_DEPTH);
-    digest.encodesMessages = encodesMessages;
-    digest.skipsUnset = true;
-    digest.declared = declared;
-    long sum = digest.of(value, 0);
-    return digest.whole ? OptionalLong.of(sum) : OptionalLong.empty();
+    digest.takesFractionsByBits = true;
+    digest.countsIfUnset = hasDefault;
+    return digest.inUse(value, declared, true);
   }
 
   /** Digests the top levels of a value, leaving out what cannot be read. */
@@ -108,6 +126,10 @@ public final class Digest {
         // A constant's body is a class whose full name is a number that the compiler gives it.
         Class<?> type = skipsUnset ? constant.getDeclaringClass() : value.getClass();
         return mix(ofText(nameOf(type)), ofText(constant.name()));
+      } else if (takesFractionsByBits && (value instanceof Double || value instanceof Float)) {
+        return mix(5, Double.doubleToLongBits(((Number) value).doubleValue()));
+      } else if (takesFractionsByBits && value instanceof OptionalDouble held && held.isPresent()) {
+        return mix(1, of(held.getAsDouble(), depth));
       }
       return mix(ofText(nameOf(value.getClass())), ofText(value.toString()));
     }
@@ -121,7 +143,7 @@ public final class Digest {
       long sum = ofText(nameOf(value.getClass()));
       for (Field field : kept.apply(value.getClass())) {
         Object part = Structure.read(field, value);
-        if (!skipsUnset || !isUnset(field, part)) {
+        if (!skipsUnset || !isUnset(field, part) || countsIfUnset.test(field)) {
           sum += mix(ofText(field.getName()), of(part, depth + 1));
         }
       }
@@ -131,7 +153,11 @@ public final class Digest {
       whole &= structure.compared.length == 0 || structure.ownClass == null;
       return ofParts(value, Structure.parts(value), depth + 1);
     }
-    if (value.getClass().isArray()) {
+    if (takesFractionsByBits && (value instanceof double[] || value instanceof float[])) {
+      return IntStream.range(0, Array.getLength(value))
+          .mapToLong(i -> of(Array.get(value, i), depth))
+          .reduce(2, Digest::mix);
+    } else if (value.getClass().isArray()) {
       return ofText(Arrays.deepToString(new Object[] {value}));
     }
     if (value instanceof Number || value instanceof URI || value instanceof Locale) {
@@ -171,7 +197,8 @@ public final class Digest {
         || !Arrays.stream(type.getInterfaces()).allMatch(Structure::isOfJdk);
   }
 
-  private static boolean isUnset(Field field, @Nullable Object part) {
+  /** Whether a field holds null, or is primitive and zero. */
+  public static boolean isUnset(Field field, @Nullable Object part) {
     return Objects.equals(Array.get(Array.newInstance(field.getType(), 1), 0), part);
   }
 

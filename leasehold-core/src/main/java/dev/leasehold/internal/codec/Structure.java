@@ -165,6 +165,11 @@ public final class Structure {
     return List.of(state);
   }
 
+  /** Returns the fields that must read back, and those that its class serializes itself. */
+  public Field[] comparedOrSerialized() {
+    return Stream.concat(Stream.of(compared), Stream.of(serialized)).toArray(Field[]::new);
+  }
+
   /** Returns all fields that a program declared, transient ones too. */
   public List<Field> declared() {
     return Arrays.stream(fields).filter(field -> !field.isSynthetic()).toList();

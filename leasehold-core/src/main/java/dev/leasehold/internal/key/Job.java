@@ -8,6 +8,7 @@ import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.receipt.Archived;
 import dev.leasehold.internal.value.Effect;
@@ -397,7 +398,12 @@ public final class Job extends Timer {
   @Override
   public String toString() {
     return ask() instanceof Ask.Run run
-        ? "'" + run.procedure().name() + "' of request " + run.stamp().id() + " on " + key()
+        ? "'"
+            + run.procedure().name()
+            + "' of "
+            + RecordedIds.inMessage(run.stamp().id())
+            + " on "
+            + key()
         : "a call on " + key();
   }
 

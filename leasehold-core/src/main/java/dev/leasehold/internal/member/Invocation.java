@@ -2,6 +2,7 @@ package dev.leasehold.internal.member;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.Arrays;
@@ -44,6 +45,6 @@ public record Invocation(
 
   @Override
   public String toString() {
-    return "'" + function + "' of request " + id + " on " + keys;
+    return "'" + function + "' of " + RecordedIds.inMessage(id) + " on " + keys;
   }
 }

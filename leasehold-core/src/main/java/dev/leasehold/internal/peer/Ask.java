@@ -83,6 +83,9 @@ public sealed interface Ask {
     Stamp stamp();
 
     Cause cause();
+
+    /** Returns the same write with another stamp. */
+    Write stamped(Stamp other);
   }
 
   /**
@@ -105,6 +108,11 @@ public sealed interface Ask {
       implements Write {
     static final int KIND = 64;
     static final int LIVING_KIND = 67;
+
+    @Override
+    public Write stamped(Stamp other) {
+      return new Run(other, procedure, argument, keys, loans, livesMillis, logic);
+    }
 
     @Override
     public Cause cause() {
@@ -201,13 +209,12 @@ public sealed interface Ask {
     Swap withImpliedCause() {
       long follows = intents.isEmpty() ? after : NO_WRITE;
       return new Swap(
-          stamp.withoutProof(),
-          follows,
-          endsReservation,
-          outcome,
-          value,
-          result,
-          implied(value, result));
+          stamp, follows, endsReservation, outcome, value, result, implied(value, result));
+    }
+
+    @Override
+    public Write stamped(Stamp other) {
+      return new Swap(other, after, endsReservation, outcome, value, result, cause, intents);
     }
 
     private static Cause implied(Value value, Value result) {
@@ -257,6 +264,11 @@ public sealed interface Ask {
     static final int KIND = 70;
 
     @Override
+    public Write stamped(Stamp other) {
+      return new Restore(other, version, value, state);
+    }
+
+    @Override
     public Cause cause() {
       return new Cause(History.Kind.RESTORE, Signature.NONE, state);
     }
@@ -273,6 +285,11 @@ public sealed interface Ask {
   /** Deletes the value, and the results in the key's receipts. */
   record Erase(Stamp stamp) implements Write {
     static final int KIND = 66;
+
+    @Override
+    public Write stamped(Stamp other) {
+      return new Erase(other);
+    }
 
     @Override
     public Cause cause() {
@@ -297,6 +314,11 @@ public sealed interface Ask {
     @Override
     public Stamp stamp() {
       return NO_REQUEST;
+    }
+
+    @Override
+    public Write stamped(Stamp other) {
+      return this;
     }
 
     @Override

@@ -153,9 +153,15 @@ public sealed interface PeerMessage extends Message {
       return after == 0 && startByMillis == ANY_TIME && !retry ? SHORT_TAG : TAG;
     }
 
-    /** An owner that is asked for a procedure which nobody has leaves the call to its caller. */
     @Override
     public @Nullable Message at(Level level) {
+      return !level.has(Level.V0_11) && ask instanceof Ask.Write write && write.stamp().supplied()
+          ? asking(write.stamped(write.stamp().forOlder(level))).withAskAt(level)
+          : withAskAt(level);
+    }
+
+    /** An owner that is asked for a procedure which nobody has leaves the call to its caller. */
+    private @Nullable Message withAskAt(Level level) {
       if (level.has(Level.V0_9)) {
         return this;
       } else if (!alsoAfter.isEmpty()
@@ -164,23 +170,13 @@ public sealed interface PeerMessage extends Message {
       } else if (ask instanceof Ask.Run run && run.procedure().isBeyond(level)) {
         return asking(
             new Ask.Run(
-                run.stamp().withoutProof(),
+                run.stamp(),
                 Signature.NONE,
                 Value.ABSENT,
                 run.keys(),
                 run.loans(),
                 List.of(),
                 null));
-      } else if (ask instanceof Ask.Run run && run.stamp().proof() != 0) {
-        return asking(
-            new Ask.Run(
-                run.stamp().withoutProof(),
-                run.procedure(),
-                run.argument(),
-                run.keys(),
-                run.loans(),
-                run.livesMillis(),
-                run.logic()));
       } else if (ask instanceof Ask.Swap swap) {
         return asking(swap.withImpliedCause());
       }

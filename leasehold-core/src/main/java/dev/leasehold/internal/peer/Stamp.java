@@ -6,6 +6,7 @@ import dev.leasehold.internal.codec.FieldRefusal;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Receipt;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +18,20 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint of the arguments if the id was supplied; see {@link Fingerprints}
  * @param timer null unless the write runs or postpones a timer. Only level 0.9 reads that.
  * @param proof see {@link Receipt#proof}
+ * @param call see {@link Receipt#call}
  */
 public record Stamp(
-    RequestId id, boolean supplied, long fingerprint, @Nullable DueTimer timer, long proof) {
+    RequestId id,
+    boolean supplied,
+    long fingerprint,
+    @Nullable DueTimer timer,
+    long proof,
+    byte @Nullable [] call) {
   private static final int SUPPLIED = 1;
   private static final int HAS_TIMER = 2;
   private static final int HAS_PROOF = 3;
   private static final int HAS_HUNG_TIMER = 4;
+  private static final int HAS_CALL = 5;
 
   /**
    * A timer of the write's key. The write commits only while the store has it, with this token.
@@ -42,16 +50,20 @@ public record Stamp(
   }
 
   public Stamp(RequestId id, boolean supplied, long fingerprint, @Nullable DueTimer timer) {
-    this(id, supplied, fingerprint, timer, 0);
+    this(id, supplied, fingerprint, timer, 0, null);
   }
 
   public Receipt receipt(Receipt.Outcome outcome, byte @Nullable [] result) {
-    return new Receipt(id, fingerprint, outcome, result, proof);
+    return new Receipt(id, fingerprint, outcome, result, proof, call);
   }
 
-  /** Returns what an owner before level 0.9 can read. */
-  Stamp withoutProof() {
-    return new Stamp(id, supplied, fingerprint, timer);
+  public int callBytes() {
+    return call == null ? 0 : call.length;
+  }
+
+  /** Returns what an owner of a level before 0.11 can read. */
+  Stamp forOlder(Level level) {
+    return new Stamp(id, supplied, fingerprint, timer, level.has(Level.V0_9) ? proof : 0, null);
   }
 
   /**
@@ -78,11 +90,15 @@ public record Stamp(
     out.writeByte(
         timer != null
             ? timer.form()
-            : stamp.proof != 0 ? HAS_PROOF : stamp.supplied ? SUPPLIED : 0);
+            : stamp.call != null
+                ? HAS_CALL
+                : stamp.proof != 0 ? HAS_PROOF : stamp.supplied ? SUPPLIED : 0);
     Wire.putNumber(out, stamp.fingerprint);
     if (timer != null) {
       Wire.putString(out, timer.name);
       Wire.putNumber(out.writeLong(timer.token), timer.setForMillis);
+    } else if (stamp.call != null) {
+      Wire.putBytes(out.writeLong(stamp.proof), stamp.call);
     } else if (stamp.proof != 0) {
       out.writeLong(stamp.proof);
     }
@@ -93,12 +109,13 @@ public record Stamp(
     int form = in.readUnsignedByte();
     return new Stamp(
         id,
-        form == SUPPLIED || form == HAS_PROOF,
+        form == SUPPLIED || form == HAS_PROOF || form == HAS_CALL,
         Wire.getNumber(in),
         form == HAS_TIMER || form == HAS_HUNG_TIMER
             ? new DueTimer(
                 Wire.getString(in), in.readLong(), Wire.getNumber(in), form == HAS_HUNG_TIMER)
             : null,
-        form == HAS_PROOF ? in.readLong() : 0);
+        (form == HAS_PROOF || form == HAS_CALL) ? in.readLong() : 0,
+        form == HAS_CALL ? Wire.getBytes(in) : null);
   }
 }

@@ -16,6 +16,8 @@ public final class Encodings {
   /** Stands where a receipt's outcome would. */
   private static final int PROOF_FOLLOWS = 0x80;
 
+  private static final int PROOF_AND_CALL_FOLLOW = 0x81;
+
   private Encodings() {}
 
   public static void putKey(Buffer out, Key key) {
@@ -45,12 +47,13 @@ public final class Encodings {
         : new RequestId(Wire.getString(in), 0, 0, issuedAtMillis);
   }
 
-  /** Only level 0.9 can read one that has a proof. */
+  /** Only level 0.9 can read one that has a proof, and only level 0.11 one that has a call. */
   public static void putReceipt(Buffer out, Receipt receipt) {
     putRequestId(out, receipt.id());
     Wire.putNumber(out, receipt.fingerprint());
-    if (receipt.proof() != 0) {
-      out.writeByte(PROOF_FOLLOWS).writeLong(receipt.proof());
+    if (receipt.call() != null || receipt.proof() != 0) {
+      out.writeByte(receipt.call() != null ? PROOF_AND_CALL_FOLLOW : PROOF_FOLLOWS);
+      putReceiptTail(out, receipt);
     }
     out.writeByte(receipt.outcome().ordinal());
     Wire.putOptionalBytes(out, receipt.result());
@@ -60,32 +63,44 @@ public final class Encodings {
     RequestId id = getRequestId(in);
     long fingerprint = Wire.getNumber(in);
     long proof = 0;
-    if (in.readUnsignedByte() == PROOF_FOLLOWS) {
+    int next = in.readUnsignedByte();
+    if (next == PROOF_FOLLOWS || next == PROOF_AND_CALL_FOLLOW) {
       proof = in.readLong();
     } else {
       in.readerIndex(in.readerIndex() - 1);
     }
-    return new Receipt(id, fingerprint, getOutcome(in), Wire.getOptionalBytes(in), proof);
+    byte[] call = next == PROOF_AND_CALL_FOLLOW ? Wire.getBytes(in) : null;
+    return new Receipt(id, fingerprint, getOutcome(in), Wire.getOptionalBytes(in), proof, call);
   }
 
-  /** Writes a receipt that ends its bytes. Its proof is last, where earlier releases ignore it. */
+  /** Writes a receipt that ends its bytes, so that earlier releases ignore its tail. */
   public static void putStoredReceipt(Buffer out, Receipt receipt) {
-    putReceipt(out, receipt.withProof(0));
-    putLastProof(out, receipt);
+    putReceiptHead(out, receipt);
+    putReceiptTail(out, receipt);
   }
 
   public static Receipt getStoredReceipt(Buffer in) {
-    return withLastProof(getReceipt(in), in);
+    return withReceiptTail(getReceipt(in), in);
   }
 
-  public static void putLastProof(Buffer out, Receipt receipt) {
-    if (receipt.proof() != 0) {
+  /** Writes the parts of a receipt that every release reads. */
+  public static void putReceiptHead(Buffer out, Receipt receipt) {
+    putReceipt(out, receipt.withProof(0).withCall(null));
+  }
+
+  /** Writes its proof and its call, as far as it has them. */
+  public static void putReceiptTail(Buffer out, Receipt receipt) {
+    byte[] call = receipt.call();
+    if (call != null) {
+      Wire.putBytes(out.writeLong(receipt.proof()), call);
+    } else if (receipt.proof() != 0) {
       out.writeLong(receipt.proof());
     }
   }
 
-  public static Receipt withLastProof(Receipt receipt, Buffer in) {
-    return in.isReadable() ? receipt.withProof(in.readLong()) : receipt;
+  public static Receipt withReceiptTail(Receipt head, Buffer in) {
+    Receipt proven = in.isReadable() ? head.withProof(in.readLong()) : head;
+    return in.isReadable() ? proven.withCall(Wire.getBytes(in)) : proven;
   }
 
   public static Receipt.Outcome getOutcome(Buffer in) {

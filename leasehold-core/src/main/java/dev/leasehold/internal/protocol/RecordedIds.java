@@ -3,6 +3,7 @@ package dev.leasehold.internal.protocol;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.store.Key;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -24,6 +25,16 @@ public final class RecordedIds {
   /** Returns the id of a write that was applied to a key, as users may have it. */
   public static RequestId shown(RequestId id, Key key) {
     return id.generated() ? named(markOf(key), id) : id;
+  }
+
+  /**
+   * Names a request that has not ended. The library's id is left out: its receipt goes once the
+   * call is answered, so a retry under it would run again.
+   */
+  public static String inMessage(RequestId id) {
+    return id.generated()
+        ? "a request of " + Instant.ofEpochMilli(id.issuedAtMillis())
+        : "request " + id;
   }
 
   /** Returns an id as it is sent and stored. */

@@ -122,7 +122,6 @@ public final class ArchiveCache {
   }
 
   private static long weight(Receipt receipt) {
-    byte[] result = receipt.result();
-    return RECEIPT_BYTES + (result == null ? 0L : result.length);
+    return (long) RECEIPT_BYTES + receipt.dataBytes();
   }
 }

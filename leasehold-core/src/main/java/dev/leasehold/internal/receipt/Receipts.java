@@ -41,8 +41,7 @@ public final class Receipts {
    * @param present the key's newest value, which may still be what an update returned
    */
   public static Result replay(Stamp stamp, Receipt receipt, Value present) {
-    if (!IssueTimes.match(stamp.id(), receipt.id())
-        || !Fingerprints.match(stamp.fingerprint(), receipt.fingerprint())) {
+    if (!IssueTimes.match(stamp.id(), receipt.id()) || !asksAlike(stamp, receipt)) {
       return new Result.Reused(receipt.effect());
     }
     Value kept = Value.of(receipt.result());
@@ -55,6 +54,13 @@ public final class Receipts {
     return isDigestOf(kept, present)
         ? new Result.Done(receipt.outcome(), present, null)
         : new Result.ResultGone(kept);
+  }
+
+  /** If not, the caller compares the two, since only it has the argument's codec. */
+  private static boolean asksAlike(Stamp stamp, Receipt receipt) {
+    return (stamp.call() != null && receipt.call() != null)
+        ? Arrays.equals(stamp.call(), receipt.call())
+        : Fingerprints.match(stamp.fingerprint(), receipt.fingerprint());
   }
 
   /**
@@ -110,7 +116,8 @@ public final class Receipts {
             Fingerprints.markDigest(receipt.fingerprint()),
             receipt.outcome(),
             digest(ExpiryHeader.strip(result)),
-            receipt.proof());
+            receipt.proof(),
+            receipt.call());
   }
 
   /** Two checksums with different polynomials, which processors compute at memory speed. */

@@ -36,6 +36,7 @@ final class BuildFields {
 
   private final Map<List<Object>, Field> fields = new HashMap<>();
   private final Map<List<EnumConstant>, Integer> enums = new HashMap<>();
+  private volatile @Nullable ArgumentFields asArgument;
 
   /** It may run the constructors of the codec's classes. */
   BuildFields(JsonCodec<?> codec) {
@@ -46,6 +47,15 @@ final class BuildFields {
     top.addAll(Forms.linesOf("", codec.form()));
     top.add(takes("", root.takes(), Takes.reads(codec, "null")));
     entry = new SchemaEntry(places, Rollout.NONE);
+  }
+
+  ArgumentFields asArgument() {
+    ArgumentFields known = asArgument;
+    if (known == null) {
+      known = new ArgumentFields(this);
+      asArgument = known;
+    }
+    return known;
   }
 
   @Nullable Outline outline(int place) {

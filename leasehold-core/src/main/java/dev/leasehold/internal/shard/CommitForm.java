@@ -65,7 +65,8 @@ public enum CommitForm {
 
   /** Whether a process or a group of this level knows the commit's form. */
   public static boolean isReadable(Commit commit, Level level) {
-    return level.has(Level.V0_9) || !(commit.hasAttachments() || Proofs.anyIn(commit));
+    return (level.has(Level.V0_9) || !commit.hasAttachments())
+        && OlderReceipts.areReadable(commit, level);
   }
 
   /**
@@ -83,9 +84,16 @@ public enum CommitForm {
                         && Feeds.tableOf(published.feed()) != null));
   }
 
-  /** Returns a commit without its attachments, and without its receipts' proofs. */
-  public static Commit detached(Commit given) {
-    Commit commit = Proofs.removeFrom(given);
+  public static boolean canReduceTo(Level level, Commit commit) {
+    return level.has(Level.V0_9) || canDetach(commit);
+  }
+
+  /** Returns a commit without the attachments and the parts of receipts that a level lacks. */
+  public static Commit reducedTo(Level level, Commit given) {
+    Commit commit = OlderReceipts.at(level, given);
+    if (level.has(Level.V0_9)) {
+      return commit;
+    }
     Invariant.check(canDetach(commit), "no event or timer is left out of a commit");
     return commit.withOnly(
         commit.writes().stream().map(write -> write.withOnly(List.of())).toList());

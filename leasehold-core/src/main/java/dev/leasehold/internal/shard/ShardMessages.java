@@ -121,7 +121,9 @@ public final class ShardMessages {
       if (CommitForm.isReadable(commit, level)) {
         return this;
       }
-      return CommitForm.canDetach(commit) ? new CommitWrites(CommitForm.detached(commit)) : null;
+      return CommitForm.canReduceTo(level, commit)
+          ? new CommitWrites(CommitForm.reducedTo(level, commit))
+          : null;
     }
 
     @Override
@@ -196,7 +198,7 @@ public final class ShardMessages {
 
     @Override
     public Message at(Level level) {
-      return level.has(Level.V0_9) ? this : new ReceiptFound(Proofs.removeFrom(lookup));
+      return level.has(Level.V0_11) ? this : new ReceiptFound(OlderReceipts.at(level, lookup));
     }
 
     @Override

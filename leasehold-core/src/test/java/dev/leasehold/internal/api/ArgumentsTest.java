@@ -22,10 +22,15 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
+import dev.leasehold.RequestId;
 import dev.leasehold.internal.call.EarlierReceipt.Verdict;
-import dev.leasehold.internal.protocol.Fingerprints;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.receipt.Receipts;
+import dev.leasehold.internal.schema.OpenSchemas;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
@@ -57,6 +62,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Which arguments make a call the retry of another. */
 class ArgumentsTest {
+  private static final RequestId ID = RequestId.of("order", Instant.EPOCH);
+
   static final class OldBuild {
     record Item(String kind) {}
 
@@ -127,7 +134,8 @@ class ArgumentsTest {
         boolean same = before.length() == after.length();
         Arguments noted = of(noted(after));
         assertThat(isRetry(oldOrder(before), noted)).as("%s and %s", before, after).isEqualTo(same);
-        assertThat(!same || isRetry(oldOrder(before), newOrder(after))).isTrue();
+        assertThat(verdict(oldOrder(before), newOrder(after)))
+            .isEqualTo(same ? Verdict.RETRY : Verdict.OTHER);
       }
     }
   }
@@ -315,6 +323,7 @@ class ArgumentsTest {
     Set<Coins> parts = Set.of(new Coins(1, null), new Coins(2, null), new Coins(3, null));
     assertThat(isRetry(before, of(new Gold(5, parts)))).isTrue();
     requireAllDiffer(of(new Gold(5, parts)), of(new Gold(6, parts)));
+    requireAllDiffer(before, of(new Gold(6, parts)));
   }
 
   record CountFirst(int count, String item, List<ItemFirst> extras) {}
@@ -332,7 +341,9 @@ class ArgumentsTest {
     List<CountFirst> extras = List.of(new CountFirst(1, "bow", null));
     List<ItemFirst> same = List.of(new ItemFirst(null, "bow", 1));
     assertThat(isRetry(before, of(new Later.CountFirst(same, "axe", 2)))).isTrue();
+    // The first holds a label where this one has no such field.
     requireUncompared(before, of(new ItemFirst(extras, "axe", 2)));
+    requireAllDiffer(before, of(new ItemFirst(extras, "axe", 1)));
     requireAllDiffer(
         of(new ItemFirst(extras, "axe", 2)),
         of(new ItemFirst(extras, "axe", 1)),
@@ -428,7 +439,7 @@ class ArgumentsTest {
   void aFieldThatTellsSubtypesApartCountsThoughItIsUnset() {
     Codec<Deal> deals = Codecs.json(Deal.class);
     requireAllDiffer(of(deals, new Buy()), of(deals, new Sell()));
-    requireUncompared(of(deals, new Buy()), of(new Typed("buy")));
+    assertThat(isRetry(of(deals, new Buy()), of(new Typed("buy")))).isTrue();
   }
 
   static class Gem {
@@ -469,7 +480,8 @@ class ArgumentsTest {
   @Test
   void theElementsOfAMapThatIsShownAsAListMayGainAField() {
     Arguments before = filled(new OldPouch(), Gem::new, "Aa", "BB");
-    requireUncompared(before, filled(new NewPouch(), CutGem::new, "BB", "Aa"));
+    assertThat(isRetry(before, filled(new NewPouch(), CutGem::new, "BB", "Aa"))).isTrue();
+    requireAllDiffer(before, filled(new NewPouch(), CutGem::new, "BB", "C"));
     requireAllDiffer(
         filled(new NewPouch(), CutGem::new, "BB", "Aa"),
         filled(new NewPouch(), CutGem::new, "BB", "C"));
@@ -517,6 +529,7 @@ class ArgumentsTest {
   @Test
   void aClassThatIsStoredAsAnArrayMayGainALastField() {
     assertThat(isRetry(of(new Flat(1, 0)), of(new Later.Flat(1, 0, 0)))).isTrue();
+    assertThat(isRetry(of(new Flat(1, 0)), of(new Solid(1, 0, 0)))).isTrue();
     requireAllDiffer(of(new Solid(1, 0, 0)), of(new Solid(0, 1, 0)), of(new Solid(1, 0, 1)));
   }
 
@@ -531,7 +544,7 @@ class ArgumentsTest {
   void thatLastFieldMayDefaultToAnObject() {
     Marked marked = new Marked();
     marked.x = 1;
-    requireUncompared(of(new Flat(1, 0)), of(marked));
+    assertThat(isRetry(of(new Flat(1, 0)), of(marked))).isTrue();
   }
 
   static final class TaggedGem extends Gem {
@@ -613,7 +626,7 @@ class ArgumentsTest {
 
   record NewPrice(NewMoney money, long amount) {}
 
-  record Cost(NewMoney money, @JsonAlias("amount") long units, String note) {}
+  record Cost(NewMoney money, @JsonAlias("amount") long units, String memo) {}
 
   record Charge(NewMoney money, @JsonAlias("a") long amount, String note) {}
 
@@ -633,11 +646,11 @@ class ArgumentsTest {
             of(new Charge(NewMoney.GOLD, 5, "only this build has a note")),
             of(new CheckedPrice(NewMoney.GOLD, 5, null)));
     for (Arguments first : builds) {
-      assertThat(builds)
-          .noneMatch(retry -> verdict(first.fingerprint(), first.proof(), retry) == Verdict.OTHER);
+      assertThat(builds).noneMatch(retry -> verdict(first, retry) == Verdict.OTHER);
     }
-    requireUncompared(builds.get(0), builds.get(1));
-    assertThat(builds.subList(3, 5)).allMatch(retry -> isRetry(builds.get(1), retry));
+    assertThat(List.of(1, 2, 4)).allMatch(at -> isRetry(builds.get(0), builds.get(at)));
+    assertThat(isRetry(builds.get(1), builds.get(4))).isTrue();
+    requireUncompared(builds.get(1), builds.get(3));
   }
 
   @Test
@@ -691,9 +704,9 @@ class ArgumentsTest {
     assertThat(isRetry(first, of(new Included.Sale(1, "Ada", null)))).isTrue();
     assertThat(isRetry(first, of(new Apart.Sale(null, 1, "Ada", 0)))).isTrue();
     assertThat(isRetry(of(new Apart.Sale(null, 1, "Ada", 0)), first)).isTrue();
-    requireUncompared(first, of(new Included.Sale(5, "Ada", null)));
-    requireUncompared(first, of(new Apart.Sale(null, 5, "Ada", 0)));
-    requireUncompared(of(new Apart.Sale(null, 5, "Ada", 0)), first);
+    requireAllDiffer(first, of(new Included.Sale(5, "Ada", null)));
+    requireAllDiffer(first, of(new Apart.Sale(null, 5, "Ada", 0)));
+    requireAllDiffer(of(new Apart.Sale(null, 5, "Ada", 0)), first);
   }
 
   @Test
@@ -746,7 +759,7 @@ class ArgumentsTest {
   @Test
   void aFieldThatAGetterStoresCountsHoweverItIsMarked() {
     requireAllDiffer(extras("1/1", 1), extras("5/1", 1), extras("1/5", 1), extras("1/1", 5));
-    assertThat(extras("1/1", 1).proof()).isEqualTo(extras("01/1", 1).proof());
+    assertThat(extras("1/1", 1).stamp(ID).proof()).isEqualTo(extras("01/1", 1).stamp(ID).proof());
   }
 
   @Test
@@ -762,10 +775,11 @@ class ArgumentsTest {
     Arguments buy = of(new OldPrice(OldMoney.COIN, 5));
     Arguments renamed = of(new NewPrice(NewMoney.GOLD, 5));
     requireAllDiffer(
-        new Arguments("=update", buy.keys(), buy.codec(), List.of()),
+        new Arguments("=update", buy.keys(), buy.codec(), List.of(), List.of()),
         buy,
-        new Arguments("refund", buy.keys(), renamed.codec(), renamed.values()),
-        new Arguments("buy", List.of(new Key("gold", "bob")), renamed.codec(), renamed.values()));
+        new Arguments("refund", buy.keys(), renamed.codec(), renamed.values(), List.of()),
+        new Arguments(
+            "buy", List.of(new Key("gold", "bob")), renamed.codec(), renamed.values(), List.of()));
   }
 
   @Test
@@ -828,34 +842,44 @@ class ArgumentsTest {
 
   @Test
   void aReceiptThatHasLostItsProofLetsNothingPassForARetry() {
-    long stored = of(new OldPrice(OldMoney.COIN, 5)).fingerprint();
+    long stored = of(new OldPrice(OldMoney.COIN, 5)).stamp(ID).fingerprint();
     assertThat(verdict(stored, of(new OldPrice(OldMoney.COIN, 6)))).isEqualTo(Verdict.OTHER);
     assertThat(verdict(stored, of(new NewPrice(NewMoney.GOLD, 6)))).isEqualTo(Verdict.UNCOMPARED);
   }
 
+  /** Judges by the fingerprint alone, as an earlier release has stored it. */
   private static Verdict verdict(long stored, Arguments later) {
-    return verdict(stored, 0, later);
+    return verdict(new Receipt(ID, stored, Receipt.Outcome.APPLIED, null), later);
+  }
+
+  static Verdict verdict(Arguments first, Arguments later) {
+    return verdict(receiptOf(first), later);
   }
 
   /** Does as an owner does, and then as the caller that it has answered. */
-  private static Verdict verdict(long stored, long proof, Arguments later) {
-    return Fingerprints.match(stored, later.fingerprint())
-        ? Verdict.RETRY
-        : later.judge(stored, proof);
+  static Verdict verdict(Receipt receipt, Arguments later) {
+    Stamp stamp = later.stamp(ID);
+    return Receipts.replay(stamp, receipt, Value.ABSENT) instanceof Result.Reused
+        ? new RetryCheck(later, stamp, new OpenSchemas()).judge(receipt)
+        : Verdict.RETRY;
+  }
+
+  static Receipt receiptOf(Arguments first) {
+    return first.stamp(ID).receipt(Receipt.Outcome.APPLIED, null);
   }
 
   private static boolean isRetry(Arguments first, Arguments later) {
-    return verdict(first.fingerprint(), first.proof(), later) == Verdict.RETRY;
+    return verdict(first, later) == Verdict.RETRY;
   }
 
   private static void requireUncompared(Arguments first, Arguments later) {
-    assertThat(verdict(first.fingerprint(), first.proof(), later)).isEqualTo(Verdict.UNCOMPARED);
+    assertThat(verdict(first, later)).isEqualTo(Verdict.UNCOMPARED);
   }
 
   private static void requireAllDiffer(Arguments... requests) {
     for (int i = 0; i < requests.length; i++) {
       for (int j = 0; j < i; j++) {
-        assertThat(verdict(requests[j].fingerprint(), requests[j].proof(), requests[i]))
+        assertThat(verdict(requests[j], requests[i]))
             .as("%d after %d", i, j)
             .isEqualTo(Verdict.OTHER);
       }
@@ -887,12 +911,12 @@ class ArgumentsTest {
   }
 
   @SuppressWarnings("unchecked") // It is the value's own class.
-  private static <V> Arguments of(V value) {
+  static <V> Arguments of(V value) {
     return of(Codecs.json((Class<V>) value.getClass()), value);
   }
 
-  private static <V> Arguments of(Codec<V> codec, V value) {
+  static <V> Arguments of(Codec<V> codec, V value) {
     List<Key> keys = List.of(new Key("gold", "ada"));
-    return new Arguments("buy", keys, codec, List.of(Value.encode(codec, value)));
+    return new Arguments("buy", keys, codec, List.of(Value.encode(codec, value)), List.of());
   }
 }

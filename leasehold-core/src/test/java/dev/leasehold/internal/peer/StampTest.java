@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.peer.Stamp.DueTimer;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Wire;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,15 @@ class StampTest {
   void aCallersWrite() {
     check(new Stamp(ID, false, 0), "0102030000");
     check(new Stamp(ID, true, 5), "0102030105");
-    check(new Stamp(ID, true, 5, null, 6), "01020303050000000000000006");
+    check(new Stamp(ID, true, 5, null, 6, null), "01020303050000000000000006");
+  }
+
+  @Test
+  void aCallersWriteFromLevel011() {
+    Stamp stamp = new Stamp(ID, true, 5, null, 6, new byte[] {7});
+    check(stamp, "010203050500000000000000060107");
+    check(stamp.forOlder(Level.V0_9), "01020303050000000000000006");
+    check(stamp.forOlder(Level.V0_8), "0102030105");
   }
 
   @Test
@@ -36,6 +45,8 @@ class StampTest {
 
   private static void check(Stamp stamp, String hex) {
     assertThat(HexFormat.of().formatHex(Wire.toBytes(out -> Stamp.put(out, stamp)))).isEqualTo(hex);
-    assertThat(Stamp.get(new Buffer(HexFormat.of().parseHex(hex)))).isEqualTo(stamp);
+    assertThat(Stamp.get(new Buffer(HexFormat.of().parseHex(hex))))
+        .usingRecursiveComparison()
+        .isEqualTo(stamp);
   }
 }

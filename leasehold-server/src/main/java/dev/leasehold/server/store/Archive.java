@@ -102,7 +102,7 @@ final class Archive {
     boolean erased = mark != null && version < Wire.getNumber(new Buffer(mark));
     // The mark of an expired receipt may have been purged.
     boolean expired = receipt.id().issuedAtMillis() <= horizonMillis;
-    return erased || expired ? receipt.erased() : Encodings.withLastProof(receipt, in);
+    return erased || expired ? receipt.erased() : Encodings.withReceiptTail(receipt, in);
   }
 
   private static byte[] markKey(Key key) {
@@ -112,9 +112,9 @@ final class Archive {
   private static byte[] toBytes(Receipt receipt, long version) {
     return Wire.toBytes(
         out -> {
-          Encodings.putReceipt(out, receipt.withProof(0));
+          Encodings.putReceiptHead(out, receipt);
           Wire.putNumber(out, version);
-          Encodings.putLastProof(out, receipt);
+          Encodings.putReceiptTail(out, receipt);
         });
   }
 }

@@ -50,7 +50,10 @@ final class Proposals {
    * their own they need no rule of their own. The result is in a form that all replicas can read.
    */
   Commit claimFor(Commit given) {
-    Commit commit = CommitForm.isReadable(given, log.level()) ? given : CommitForm.detached(given);
+    Commit commit =
+        CommitForm.isReadable(given, log.level())
+            ? given
+            : CommitForm.reducedTo(log.level(), given);
     if (!commit.claims()) {
       return commit;
     }

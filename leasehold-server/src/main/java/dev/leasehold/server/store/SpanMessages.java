@@ -46,7 +46,9 @@ final class SpanMessages {
       if (CommitForm.isReadable(part, level)) {
         return this;
       }
-      return CommitForm.canDetach(part) ? new Prepare(attempt, CommitForm.detached(part)) : null;
+      return CommitForm.canReduceTo(level, part)
+          ? new Prepare(attempt, CommitForm.reducedTo(level, part))
+          : null;
     }
 
     @Override

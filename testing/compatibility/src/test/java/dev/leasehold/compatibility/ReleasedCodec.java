@@ -60,8 +60,14 @@ record ReleasedCodec(ClassLoader library, Object codec) {
     Constructor<?> maker =
         library.loadClass("dev.leasehold.internal.api.Arguments").getDeclaredConstructors()[0];
     maker.setAccessible(true);
-    Object arguments = maker.newInstance("buy", List.of(), codec, List.of(encode(value)));
-    return (Long) call(library, "api.Arguments", "fingerprint", arguments);
+    List<Object> values = List.of(encode(value));
+    if (maker.getParameterCount() == 4) {
+      Object released = maker.newInstance("buy", List.of(), codec, values);
+      return (Long) call(library, "api.Arguments", "fingerprint", released);
+    }
+    Object arguments = maker.newInstance("buy", List.of(), codec, values, List.of());
+    Object stamp = call(library, "api.Arguments", "stamp", arguments, (Object) null);
+    return (Long) call(library, "peer.Stamp", "fingerprint", stamp);
   }
 
   /** Returns a table's entry once this build has opened the table. */

@@ -3,12 +3,12 @@ package dev.leasehold.compatibility;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestIdReusedException;
+import dev.leasehold.UnverifiedRetryException;
 import dev.leasehold.processes.Commands;
 import dev.leasehold.processes.Releases;
 import dev.leasehold.testkit.EmbeddedCluster;
@@ -67,13 +67,13 @@ class ReleasedReceiptsTest {
   @Test
   void aReceiptOf072MatchesOnlyItsRetry() throws Exception {
     retryRequestMadeWith(
-        Releases.classPath("0.7.2"), AlreadyAppliedException.class, "earlier release");
+        Releases.classPath("0.7.2"), UnverifiedRetryException.class, "This call did not run");
   }
 
   @Test
   void aReceiptOf080MatchesOnlyItsRetry() throws Exception {
     retryRequestMadeWith(
-        Releases.classPath("0.8.0"), AlreadyAppliedException.class, "earlier release");
+        Releases.classPath("0.8.0"), UnverifiedRetryException.class, "This call did not run");
   }
 
   @Test
@@ -84,6 +84,11 @@ class ReleasedReceiptsTest {
   @Test
   void aReceiptOf091MatchesOnlyItsRetry() throws Exception {
     retryRequestMadeWith(Releases.classPath("0.9.1"), RequestIdReusedException.class, "order-1");
+  }
+
+  @Test
+  void aReceiptOf0100MatchesOnlyItsRetry() throws Exception {
+    retryRequestMadeWith(Releases.classPath("0.10.0"), RequestIdReusedException.class, "order-1");
   }
 
   /** Takes what another request under the same id is answered, with a part of its message. */

@@ -4,10 +4,10 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.AsyncTable;
 import dev.leasehold.Codecs;
 import dev.leasehold.RequestId;
+import dev.leasehold.UnverifiedRetryException;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
@@ -222,6 +222,6 @@ class OrderScenarioTest extends Stage {
     var retry = next.put("ada", "1 Quay Street", form).handle((none, failure) -> failure);
 
     finished(erasure).join();
-    assertThat(finished(retry).join()).isInstanceOf(AlreadyAppliedException.class);
+    assertThat(finished(retry).join()).isInstanceOf(UnverifiedRetryException.class);
   }
 }

@@ -41,12 +41,15 @@ public final class FillingCode {
   }
 
   private static List<Executable> takingArguments(Class<?> type) {
+    return allCodeOf(type).stream().filter(code -> code.getParameterCount() > 0).toList();
+  }
+
+  static List<Executable> allCodeOf(Class<?> type) {
     List<Executable> all = new ArrayList<>();
     for (Class<?> at = type; at != null && !Structure.isOfJdk(at); at = at.getSuperclass()) {
       all.addAll(List.of(at.getDeclaredConstructors()));
       all.addAll(List.of(at.getDeclaredMethods()));
     }
-    all.removeIf(code -> code.getParameterCount() == 0);
     return all;
   }
 
@@ -57,10 +60,12 @@ public final class FillingCode {
     Flow flow = files.flowOf(type, code);
     List<Field> fields = new ArrayList<>(flow.writes().keySet());
     if (flow.onlyLooks()) {
-      fields.removeIf(
-          field ->
-              IntStream.range(0, code.getParameterCount()).anyMatch(i -> flow.assigns(field, i)));
+      fields.removeIf(field -> assignsParameter(field, code, flow));
     }
     return fields;
+  }
+
+  static boolean assignsParameter(Field field, Executable code, Flow flow) {
+    return IntStream.range(0, code.getParameterCount()).anyMatch(i -> flow.assigns(field, i));
   }
 }

@@ -6,6 +6,7 @@ import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.code.FillingCode;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -50,6 +51,16 @@ public final class JsonArgumentForms {
 
   public static ArgumentForm of(JsonCodec<?> codec) {
     return on(PLATFORM, codec);
+  }
+
+  /** Whether a class is written field by field, and not by a serializer that could store any. */
+  public static boolean isWrittenByFields(JsonCodec<?> codec, Class<?> type) {
+    return codec.binding.objects.containsKey(type);
+  }
+
+  /** Returns the Java fields that hold a field of the JSON. */
+  public static List<Field> backingOf(FieldDefault field) {
+    return List.copyOf(field.property.backing);
   }
 
   static ArgumentForm on(String platform, JsonCodec<?> codec) {

@@ -6,6 +6,7 @@ import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestOutcome;
+import dev.leasehold.UnverifiedRetryException;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.sim.world.Mishaps;
 import java.util.Optional;
@@ -41,7 +42,8 @@ public record Answer(Outcome outcome, String text, @Nullable RequestId retryId) 
             ? failure.getCause()
             : failure;
     String reason = String.valueOf(cause.getMessage());
-    if (cause instanceof AlreadyAppliedException && cause.getCause() == null) {
+    if ((cause instanceof AlreadyAppliedException && cause.getCause() == null)
+        || (cause instanceof UnverifiedRetryException && reason.contains("erased"))) {
       return new Answer(Outcome.APPLIED, UNTOLD, null);
     } else if (cause instanceof OutcomeUnknownException unknown) {
       return new Answer(Outcome.UNKNOWN, reason, unknown.requestId());

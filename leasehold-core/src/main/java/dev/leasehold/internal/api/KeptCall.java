@@ -1,0 +1,203 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.ArgumentForm;
+import dev.leasehold.internal.codec.DeclaredTypes;
+import dev.leasehold.internal.codec.Digest;
+import dev.leasehold.internal.codec.NumberedFields;
+import dev.leasehold.internal.codec.PlainCodecs;
+import dev.leasehold.internal.codec.Schema;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.schema.ArgumentFields;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Wire;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * What a receipt keeps of its request, for {@link RetryCheck}. It is stored.
+ *
+ * @param target a digest of the call's name and its keys
+ * @param bytes a digest of its arguments' bytes, with their sets and maps sorted where possible
+ * @param format equal for two codecs only if each can be given the other's bytes
+ * @param livesMillis each key's time to live, or empty if none has one
+ * @param form equal for two builds only if they make and write the argument alike
+ * @param state see {@link ArgumentState#digest}
+ * @param isStateWhole see {@link ArgumentState#isWhole}
+ * @param isAdjusted see {@link ArgumentState#isAdjusted}
+ * @param values the arguments, or empty if they are large or their bytes say all
+ * @param fillings see {@link ArgumentFields#fillings}
+ */
+record KeptCall(
+    long target,
+    long bytes,
+    int format,
+    List<Long> livesMillis,
+    int form,
+    long state,
+    boolean isStateWhole,
+    boolean isAdjusted,
+    List<Value> values,
+    List<Integer> fillings) {
+  /** The most that a receipt takes for arguments, which stay on disk for the whole retention. */
+  static final int MOST_KEPT_BYTES = 1024;
+
+  /** Their places are their formats. */
+  private static final List<Codec<?>> PLAIN =
+      List.of(
+          PlainCodecs.NONE,
+          PlainCodecs.BYTES,
+          PlainCodecs.STRING,
+          PlainCodecs.INT64,
+          PlainCodecs.BOOL);
+
+  private static final int JSON = 16;
+
+  static KeptCall of(Arguments arguments) {
+    Codec<?> codec =
+        arguments.isOfTable() && !arguments.hasValues() ? PlainCodecs.NONE : arguments.codec();
+    int format = formatOf(codec);
+    ArgumentState state = ArgumentState.of(arguments);
+    List<Integer> fillings =
+        codec instanceof JsonCodec<?> json ? ArgumentFields.of(json).fillings() : List.of();
+    List<Value> values =
+        isPlain(format)
+            ? List.of()
+            : asKept(codec, arguments.values(), MOST_KEPT_BYTES - Integer.BYTES * fillings.size());
+    List<Long> lives = arguments.livesMillis();
+    return new KeptCall(
+        digest(out -> putTarget(out, arguments)),
+        digest(out -> arguments.values().forEach(each -> Value.put(out, sorted(codec, each)))),
+        format,
+        lives.stream().allMatch(millis -> millis == 0) ? List.of() : lives,
+        formOf(codec),
+        state.digest(),
+        state.isWhole(),
+        state.isAdjusted(),
+        values,
+        values.isEmpty() ? List.of() : fillings);
+  }
+
+  private static int formatOf(Codec<?> codec) {
+    if (PLAIN.contains(codec)) {
+      return PLAIN.indexOf(codec);
+    } else if (codec instanceof JsonCodec) {
+      return JSON;
+    }
+    // An application's codec that has changed may take earlier bytes for anything.
+    return Integer.MIN_VALUE
+        | (codec instanceof NumberedFields ? (int) Digest.ofText(codec.toString()) : formOf(codec));
+  }
+
+  private static int formOf(Codec<?> codec) {
+    return codec instanceof NumberedFields && codec instanceof Schema<?> messages
+        ? (int) DeclaredTypes.of(messages).digest()
+        : (int) ArgumentForm.of(codec).digest();
+  }
+
+  private static boolean isPlain(int format) {
+    return format >= 0 && format < JSON;
+  }
+
+  private static void putTarget(Buffer out, Arguments arguments) {
+    Wire.putString(out, arguments.call());
+    Wire.putList(out, arguments.keys(), Encodings::putKey);
+    if (arguments.isOfTable()) {
+      // A put and a delete have one name.
+      arguments.values().forEach(value -> out.writeBoolean(value.bytes() != null));
+    }
+  }
+
+  private static Value sorted(Codec<?> codec, Value value) {
+    byte[] bytes = value.bytes();
+    if (bytes != null && codec instanceof NumberedFields messages) {
+      return Value.of(messages.canonical(bytes));
+    }
+    return codec instanceof JsonCodec ? value.canonical(codec) : value;
+  }
+
+  private static <A> List<Value> asKept(Codec<A> codec, List<Value> values, int mostBytes) {
+    if (sizeOf(values) > mostBytes) {
+      return List.of();
+    }
+    try {
+      List<Value> payloads =
+          values.stream()
+              .map(
+                  each ->
+                      each.bytes() == null
+                          ? each
+                          : Arguments.asPayload(
+                              codec, () -> Objects.requireNonNull(each.decode(codec)), each))
+              .toList();
+      return sizeOf(payloads) > mostBytes ? List.of() : payloads;
+    } catch (CodecException onlyItsTableCanHoldIt) {
+      return List.of();
+    }
+  }
+
+  private static int sizeOf(List<Value> values) {
+    return values.stream().mapToInt(Value::size).sum();
+  }
+
+  private static long digest(Consumer<Buffer> writing) {
+    try {
+      byte[] whole = MessageDigest.getInstance("SHA-256").digest(Wire.toBytes(writing));
+      return ByteBuffer.wrap(whole).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Every JDK has SHA-256", e);
+    }
+  }
+
+  byte[] toBytes() {
+    return Wire.toBytes(
+        out -> {
+          out.writeLong(target).writeLong(bytes);
+          Wire.putNumber(out, Integer.toUnsignedLong(format));
+          Wire.putList(out, livesMillis, Wire::putNumber);
+          if (!isPlain(format)) {
+            out.writeInt(form).writeLong(state).writeBoolean(isStateWhole).writeBoolean(isAdjusted);
+            Wire.putList(out, values, Value::put);
+            Wire.putList(out, fillings, Buffer::writeInt);
+          }
+        });
+  }
+
+  static KeptCall from(byte[] stored) {
+    Buffer in = new Buffer(stored);
+    long target = in.readLong();
+    long bytes = in.readLong();
+    int format = (int) Wire.getNumber(in);
+    List<Long> lives = Wire.getList(in, Wire::getNumber);
+    return isPlain(format)
+        ? new KeptCall(
+            target,
+            bytes,
+            format,
+            lives,
+            0,
+            ArgumentState.UNKNOWN,
+            true,
+            false,
+            List.of(),
+            List.of())
+        : new KeptCall(
+            target,
+            bytes,
+            format,
+            lives,
+            in.readInt(),
+            in.readLong(),
+            in.readBoolean(),
+            in.readBoolean(),
+            Wire.getList(in, Value::get),
+            Wire.getList(in, Buffer::readInt));
+  }
+}

@@ -1,0 +1,148 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.Codec;
+import dev.leasehold.internal.call.EarlierReceipt.Verdict;
+import dev.leasehold.internal.codec.Comparison;
+import dev.leasehold.internal.codec.NumberedFields;
+import dev.leasehold.internal.codec.Structure;
+import dev.leasehold.internal.codec.UnknownFields;
+import dev.leasehold.internal.codec.code.AdjustedFields;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.protocol.Fingerprints;
+import dev.leasehold.internal.schema.ArgumentFields;
+import dev.leasehold.internal.schema.OpenSchemas;
+import dev.leasehold.internal.value.Sameness;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Receipt;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a call with the first under its id, whose arguments this build decodes from the receipt.
+ *
+ * <p>It is a retry only if all of it is the same. It is another request only if the two differ in
+ * something that their callers alone decided. Any other difference proves nothing.
+ */
+final class RetryCheck {
+  private final Arguments arguments;
+  private final Stamp stamp;
+  private final KeptCall own;
+  private final OpenSchemas schemas;
+
+  RetryCheck(Arguments arguments, Stamp stamp, OpenSchemas schemas) {
+    this.arguments = arguments;
+    this.stamp = stamp;
+    this.schemas = schemas;
+    own = KeptCall.from(Objects.requireNonNull(stamp.call()));
+  }
+
+  Verdict judge(Receipt receipt) {
+    byte[] kept = receipt.call();
+    if (kept == null) {
+      return Fingerprints.match(stamp.fingerprint(), receipt.fingerprint())
+          ? Verdict.RETRY
+          : new ArgumentSums(arguments).judge(receipt.fingerprint(), receipt.proof());
+    }
+    KeptCall first = KeptCall.from(kept);
+    if (first.target() != own.target()) {
+      return Verdict.OTHER;
+    }
+    Verdict verdict = first.bytes() == own.bytes() ? Verdict.RETRY : byContents(first, receipt);
+    // A deploy may have changed the view. The library's id is given out only for a retry.
+    boolean livesAlike = first.livesMillis().equals(own.livesMillis()) || stamp.retriesUnknown();
+    return verdict == Verdict.RETRY && !livesAlike ? Verdict.UNCOMPARED : verdict;
+  }
+
+  private Verdict byContents(KeptCall first, Receipt receipt) {
+    boolean isSameFormat = first.format() == own.format();
+    Verdict decoded = isSameFormat && !first.values().isEmpty() ? byValues(first) : null;
+    boolean areKnown =
+        first.state() != ArgumentState.UNKNOWN && own.state() != ArgumentState.UNKNOWN;
+    if (areKnown && first.state() == own.state()) {
+      // This outranks a difference in the decodings, which a cipher's new key can bring about.
+      return decoded == Verdict.RETRY || (first.isStateWhole() && own.isStateWhole())
+          ? Verdict.RETRY
+          : Verdict.UNCOMPARED;
+    } else if (decoded != null) {
+      return decoded;
+    } else if (!isSameFormat) {
+      return Verdict.UNCOMPARED;
+    } else if (first.form() != own.form()) {
+      return new ArgumentSums(arguments).judge(receipt.fingerprint(), 0);
+    }
+    // A cipher's fingerprint leaves out the stored fields that may hold a nonce.
+    boolean differ =
+        !arguments.form().runsCode()
+            || (areKnown && !Fingerprints.match(stamp.fingerprint(), receipt.fingerprint()));
+    return differ && !first.isAdjusted() && !own.isAdjusted() ? Verdict.OTHER : Verdict.UNCOMPARED;
+  }
+
+  /** Returns null if this build cannot read the first arguments in the sense that they had. */
+  private @Nullable Verdict byValues(KeptCall first) {
+    Set<Verdict> verdicts = EnumSet.noneOf(Verdict.class);
+    try {
+      for (int i = 0; i < first.values().size(); i++) {
+        verdicts.add(
+            compare(arguments.codec(), first, first.values().get(i), arguments.values().get(i)));
+      }
+    } catch (RuntimeException unreadable) {
+      return null;
+    }
+    return Stream.of(Verdict.OTHER, Verdict.UNCOMPARED)
+        .filter(verdicts::contains)
+        .findFirst()
+        .orElse(Verdict.RETRY);
+  }
+
+  private <A> Verdict compare(Codec<A> codec, KeptCall first, Value theirs, Value ours) {
+    byte[] before = theirs.bytes();
+    byte[] now = ours.bytes();
+    boolean isSameForm = first.form() == own.form();
+    if (before == null && now == null) {
+      return Verdict.RETRY;
+    } else if (before == null || now == null) {
+      return Verdict.OTHER;
+    } else if (codec instanceof NumberedFields messages) {
+      return isSameForm || messages.contradict(before, now) ? Verdict.OTHER : Verdict.UNCOMPARED;
+    }
+    List<UnknownFields> unseen = new ArrayList<>();
+    A earlier =
+        Objects.requireNonNull(schemas.read(codec, theirs, (with, missed) -> unseen.add(missed)));
+    if (Sameness.matches(codec, Value.encode(codec, earlier), Value.of(now), false)) {
+      return unseen.stream().anyMatch(UnknownFields::ofAnotherBuild)
+          ? Verdict.UNCOMPARED
+          : Verdict.RETRY;
+    }
+    Set<Field> changed =
+        !isSameForm && codec instanceof JsonCodec<A> json
+            ? ArgumentFields.of(json).filledOtherwise(before, first.fillings())
+            : Set.of();
+    Function<Class<?>, Field[]> stored = surelyStored(codec, ours);
+    Function<Class<?>, Field[]> ofCaller =
+        type ->
+            Stream.of(stored.apply(type))
+                .filter(
+                    field -> !changed.contains(field) && !AdjustedFields.of(type).contains(field))
+                .toArray(Field[]::new);
+    A later = Objects.requireNonNull(Value.of(now).decodeWhole(codec));
+    return Comparison.differenceInAnyOrder(later, earlier, ofCaller) == null
+        ? Verdict.UNCOMPARED
+        : Verdict.OTHER;
+  }
+
+  /** Beside a cipher, a stored field that is marked as left out may hold a secret or a nonce. */
+  private static Function<Class<?>, Field[]> surelyStored(Codec<?> codec, Value value) {
+    if (codec instanceof JsonCodec<?> json) {
+      return value.contentsIfEncodingVaries(json) == null ? json::storedFields : json.keptFields;
+    }
+    return type -> Structure.of(type).comparedOrSerialized();
+  }
+}

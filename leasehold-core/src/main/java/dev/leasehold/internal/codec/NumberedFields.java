@@ -1,0 +1,10 @@
+package dev.leasehold.internal.codec;
+
+/** A codec whose fields go by numbers, so that every build can compare any build's bytes. */
+public interface NumberedFields {
+  /** Returns the same bytes for all encodings of one value. */
+  byte[] canonical(byte[] bytes);
+
+  /** Whether two values differ in a field that both have set. Any other, one build may lack. */
+  boolean contradict(byte[] one, byte[] other);
+}

@@ -1,0 +1,338 @@
+package dev.leasehold.internal.api;
+
+import static dev.leasehold.internal.api.ArgumentsTest.receiptOf;
+import static dev.leasehold.internal.api.ArgumentsTest.verdict;
+import static dev.leasehold.internal.call.EarlierReceipt.Verdict.OTHER;
+import static dev.leasehold.internal.call.EarlierReceipt.Verdict.RETRY;
+import static dev.leasehold.internal.call.EarlierReceipt.Verdict.UNCOMPARED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.leasehold.Codec;
+import dev.leasehold.Codecs;
+import dev.leasehold.Stored;
+import dev.leasehold.internal.call.EarlierReceipt.Verdict;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import java.util.EventObject;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/**
+ * No request passes for another, and no retry is called one, whether or not its argument is kept.
+ */
+class RetryCheckTest {
+  private static final String LARGE = "x".repeat(KeptCall.MOST_KEPT_BYTES);
+  private static final List<String> PADS = List.of("", LARGE);
+
+  private static final String STORED =
+      "8af4d77aa9003208055927a2218bed6610000000000100000000000000010100"
+          + "0101137b22706164223a22222c2267656d73223a357d00";
+
+  static int longestNote = 5;
+
+  record Order(String pad, long gems) {}
+
+  record ShopOrder(String pad, long gems, String shop) {}
+
+  @Test
+  void aFieldThatOnlyOneBuildHasProvesNothingOnceItIsSet() {
+    for (String pad : PADS) {
+      Arguments old = json(new Order(pad, 5));
+      requireBothWays(RETRY, json(new Before.Order(pad, 5)), json(new After.Order(pad, 5, null)));
+      requireBothWays(UNCOMPARED, old, json(new ShopOrder(pad, 5, "web")));
+      assertThat(bySums(old, json(new ShopOrder(pad, 5, "web")))).isEqualTo(UNCOMPARED);
+      assertThat(bySums(old, json(new ShopOrder(pad, 5, null)))).isEqualTo(RETRY);
+      assertThat(bySums(old, json(new ShopOrder(pad, 500, "web")))).isEqualTo(OTHER);
+      assertThat(verdict(old, json(new ShopOrder(pad, 500, "web")))).isEqualTo(OTHER);
+    }
+    requireBothWays(OTHER, json(new Order("", 5)), json(new ShopOrder("", 500, "web")));
+  }
+
+  static final class Before {
+    enum Coin {
+      GOLD
+    }
+
+    record Deposit(Before.Coin coin, long amount) {}
+
+    record Order(String pad, long gems) {}
+
+    record Basket(Set<Before.Order> orders) {}
+
+    static final class Ticket {
+      public int seats = 1;
+      public int row;
+    }
+  }
+
+  static final class After {
+    enum Coin {
+      GOLD,
+      GEMS
+    }
+
+    record Deposit(After.Coin coin, long amount) {}
+
+    record Order(String pad, long gems, String shop) {}
+
+    record Basket(Set<After.Order> orders) {}
+
+    static final class Ticket {
+      public int seats = 2;
+      public int row;
+    }
+  }
+
+  @Test
+  void anAddedConstantHidesNoOtherRequest() {
+    Arguments first = json(new Before.Deposit(Before.Coin.GOLD, 5));
+    requireBothWays(RETRY, first, json(new After.Deposit(After.Coin.GOLD, 5)));
+    requireBothWays(OTHER, first, json(new After.Deposit(After.Coin.GOLD, 500)));
+  }
+
+  @Test
+  void theElementsOfASetMayGainAFieldThatIsSet() {
+    requireBothWays(
+        UNCOMPARED,
+        json(new Before.Basket(Set.of(new Before.Order("", 1), new Before.Order("", 2)))),
+        json(new After.Basket(Set.of(new After.Order("", 1, "a"), new After.Order("", 2, "b")))));
+  }
+
+  @Test
+  void aChangedDefaultProvesNothingButTheOtherFieldsDo() {
+    After.Ticket elsewhere = new After.Ticket();
+    elsewhere.row = 7;
+    requireBothWays(UNCOMPARED, json(new Before.Ticket()), json(new After.Ticket()));
+    requireBothWays(OTHER, json(new Before.Ticket()), json(elsewhere));
+  }
+
+  @Test
+  void anArgumentOfAnotherFormatProvesNothing() {
+    Arguments number = ArgumentsTest.of(Codecs.int64(), 5L);
+    requireBothWays(UNCOMPARED, number, json(new Order("", 5)));
+    requireBothWays(UNCOMPARED, number, ArgumentsTest.of(Codecs.string(), "5"));
+    requireBothWays(UNCOMPARED, ArgumentsTest.of(Codecs.none(), null), json(new Order("", 5)));
+    requireBothWays(OTHER, number, ArgumentsTest.of(Codecs.int64(), 6L));
+    assertThat(bySums(number, json(new Order("", 5)))).isEqualTo(UNCOMPARED);
+    assertThat(bySums(number, ArgumentsTest.of(Codecs.int64(), 6L))).isEqualTo(OTHER);
+  }
+
+  @Test
+  void keysWithOneHashCodeAreDifferentKeys() {
+    Arguments paid = ArgumentsTest.of(new Text<>(text -> text, text -> text), "5c");
+    Function<String, Arguments> to =
+        payee ->
+            new Arguments(
+                "pay", List.of(new Key("gold", payee)), paid.codec(), paid.values(), List.of());
+    requireBothWays(OTHER, to.apply("player-Aa"), to.apply("player-BB"));
+  }
+
+  /** The two numbers differ by the checksum's polynomial. */
+  @Test
+  void argumentsWithOneChecksumAreDifferentArguments() {
+    Arguments one = ArgumentsTest.of(Codecs.int64(), 0L);
+    Arguments other = ArgumentsTest.of(Codecs.int64(), Long.reverseBytes(0x105EC76F1L));
+    assertThat(receiptOf(one).fingerprint()).isEqualTo(receiptOf(other).fingerprint());
+    requireBothWays(OTHER, one, other);
+  }
+
+  static final class Voucher {
+    final transient String code;
+
+    Voucher(String code) {
+      this.code = code;
+    }
+  }
+
+  @Test
+  void aTransientFieldThatACodecStoresLetsNoOtherRequestPass() {
+    Codec<Voucher> codec = new Text<>(voucher -> voucher.code, Voucher::new);
+    for (String pad : PADS) {
+      Arguments first = ArgumentsTest.of(codec, new Voucher("SPRING" + pad));
+      Arguments other = ArgumentsTest.of(codec, new Voucher("AUTUMN" + pad));
+      requireBothWays(RETRY, first, ArgumentsTest.of(codec, new Voucher("SPRING" + pad)));
+      requireBothWays(UNCOMPARED, first, other);
+      assertThat(bySums(first, other)).isEqualTo(UNCOMPARED);
+    }
+  }
+
+  static final class Letter {
+    final String text;
+    final transient String nonce;
+
+    Letter(String sealed) {
+      nonce = sealed.substring(0, sealed.indexOf(':'));
+      text = sealed.substring(sealed.indexOf(':') + 1);
+    }
+  }
+
+  @Test
+  void aCiphersNonceInATransientFieldMakesNoOtherRequest() {
+    Codec<Letter> codec = new Text<>(letter -> UUID.randomUUID() + ":" + letter.text, Letter::new);
+    Arguments first = ArgumentsTest.of(codec, new Letter(":paid"));
+    requireBothWays(RETRY, first, ArgumentsTest.of(codec, new Letter(":paid")));
+    requireBothWays(OTHER, first, ArgumentsTest.of(codec, new Letter(":owed")));
+  }
+
+  static final class Secret {
+    @JsonIgnore private String code;
+
+    @Stored(Stored.As.GETTER)
+    public String getSealed() {
+      return UUID.randomUUID() + code;
+    }
+
+    public void setSealed(String text) {
+      code = text.substring(36);
+    }
+  }
+
+  @Test
+  void anIgnoredFieldThatACipherStoresLetsNoOtherRequestPass() {
+    for (String pad : PADS) {
+      requireBothWays(RETRY, secret("SPRING" + pad), secret("SPRING" + pad));
+      requireBothWays(UNCOMPARED, secret("SPRING" + pad), secret("AUTUMN" + pad));
+    }
+  }
+
+  private static Arguments secret(String code) {
+    Secret secret = new Secret();
+    secret.code = code;
+    return json(secret);
+  }
+
+  @SuppressWarnings("serial")
+  static final class Search extends EventObject {
+    final String names;
+
+    Search(String names) {
+      super("shop");
+      this.names = names;
+    }
+  }
+
+  @Test
+  void aSealedArgumentThatCannotBeDigestedIsComparedItself() {
+    Codec<Search> codec =
+        new Text<>(
+            search -> UUID.randomUUID() + search.names, text -> new Search(text.substring(36)));
+    Function<String, Arguments> search = names -> ArgumentsTest.of(codec, new Search(names));
+    requireBothWays(RETRY, search.apply("rusty"), search.apply("rusty"));
+    requireBothWays(OTHER, search.apply("rusty"), search.apply("shiny"));
+    requireBothWays(UNCOMPARED, search.apply(LARGE), search.apply(LARGE));
+    assertThat(bySums(search.apply("rusty"), search.apply("rusty"))).isEqualTo(UNCOMPARED);
+  }
+
+  record Gift(String pad, String note, int count) {
+    Gift {
+      note = note == null ? null : note.substring(0, Math.min(note.length(), longestNote));
+    }
+  }
+
+  static final class Tip {
+    private int gold;
+
+    public int getGold() {
+      return gold;
+    }
+
+    public void setGold(int given) {
+      if (given <= longestNote) {
+        gold = given;
+      }
+    }
+  }
+
+  @Test
+  void aFieldThatItsClassFillsByASettingProvesNothing() {
+    for (String pad : PADS) {
+      longestNote = 5;
+      Arguments gift = json(new Gift(pad, "Happy birthday", 1));
+      Arguments tip = tip(7);
+      longestNote = 9;
+      requireBothWays(UNCOMPARED, gift, json(new Gift(pad, "Happy birthday", 1)));
+      requireBothWays(UNCOMPARED, tip, tip(7));
+    }
+    requireBothWays(OTHER, json(new Gift("", "Hi", 1)), json(new Gift("", "Hi", 5)));
+  }
+
+  private static Arguments tip(int gold) {
+    Tip tip = new Tip();
+    tip.setGold(gold);
+    return json(tip);
+  }
+
+  record Gold(long coins, List<String> tags) {
+    static final Gold ZERO = new Gold(0, List.of());
+
+    Gold {
+      if (coins < 0) {
+        throw new IllegalArgumentException("coins: " + coins);
+      }
+      tags = List.copyOf(Objects.requireNonNull(tags));
+    }
+
+    static Gold of(long coins) {
+      return coins == 0 ? ZERO : new Gold(coins, List.of());
+    }
+  }
+
+  @Test
+  void neitherAFactoryWithAConstantNorACheckHidesAnotherRequest() {
+    requireBothWays(OTHER, json(Gold.of(5)), json(Gold.of(500)));
+    requireBothWays(OTHER, json(Gold.of(5)), json(new Gold(5, List.of("gift"))));
+  }
+
+  @Test
+  void aReceiptIsBoundedAndALargeArgumentIsStillCompared() {
+    assertThat(receiptOf(ArgumentsTest.of(Codecs.string(), LARGE)).call()).hasSize(18);
+    assertThat(receiptOf(json(new Order(LARGE, 5))).call()).hasSize(34);
+    for (int length = 900; length < 1100; length++) {
+      assertThat(receiptOf(json(new Order("x".repeat(length), 5))).call())
+          .hasSizeLessThanOrEqualTo(KeptCall.MOST_KEPT_BYTES + 40);
+    }
+    requireBothWays(OTHER, json(new Order(LARGE, 5)), json(new Order(LARGE, 6)));
+  }
+
+  /** The layout is that of release 0.11.0, and never changes. */
+  @Test
+  void aStoredCallIsCompared() {
+    Receipt stored = receiptOf(json(new Order("", 5))).withCall(HexFormat.of().parseHex(STORED));
+    assertThat(verdict(stored, json(new ShopOrder("", 5, null)))).isEqualTo(RETRY);
+    assertThat(verdict(stored, json(new ShopOrder("", 6, null)))).isEqualTo(OTHER);
+  }
+
+  private record Text<V>(Function<V, String> writing, Function<String, V> reading)
+      implements Codec<V> {
+    @Override
+    public byte[] encode(V value) {
+      return writing.apply(value).getBytes(UTF_8);
+    }
+
+    @Override
+    public V decode(byte[] bytes) {
+      return reading.apply(new String(bytes, UTF_8));
+    }
+  }
+
+  private static Arguments json(Object value) {
+    return ArgumentsTest.of(value);
+  }
+
+  /** Judges by a receipt as releases 0.9.0 to 0.10.0 stored it. */
+  private static Verdict bySums(Arguments first, Arguments later) {
+    return verdict(receiptOf(first).withCall(null), later);
+  }
+
+  private static void requireBothWays(Verdict expected, Arguments one, Arguments other) {
+    assertThat(verdict(one, other)).as("forwards").isEqualTo(expected);
+    assertThat(verdict(other, one)).as("backwards").isEqualTo(expected);
+  }
+}
