@@ -8,6 +8,7 @@ import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.fence.FenceMessages.Resume;
 import dev.leasehold.server.fence.StoreFacts;
 import dev.leasehold.server.fence.VersionFloor;
+import dev.leasehold.server.replication.GroupClock;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.store.HistorySetting;
@@ -91,11 +92,14 @@ final class FactsCopy implements LeasePart {
     return heard.hasAttachments;
   }
 
-  /** At the leader, returns what lets a shard serve in this history. */
-  Resume resumption(long history, long nowMillis) {
+  /**
+   * At the leader, returns what lets a shard serve in this history. If either of two times may be
+   * right, versions pass the later, and histories begin at the earlier.
+   */
+  Resume resumption(long history, GroupClock.Reading now) {
     heard.versionFloor =
-        VersionFloor.after(Math.max(versionFloor, heard.versionFloor), 0, nowMillis);
-    return new Resume(history, heard.versionFloor, Math.max(0, nowMillis), settings());
+        VersionFloor.after(Math.max(versionFloor, heard.versionFloor), 0, now.latestMillis());
+    return new Resume(history, heard.versionFloor, Math.max(0, now.earliestMillis()), settings());
   }
 
   /** At the leader, returns the newest of each setting. */

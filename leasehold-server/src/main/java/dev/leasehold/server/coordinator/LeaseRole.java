@@ -121,7 +121,8 @@ public final class LeaseRole implements Role<Runnable> {
             !layout.shards().isEmpty(),
             () -> table,
             this::heardShardMap,
-            facts);
+            facts,
+            groupClock);
     parts.add(mandate);
     parts.add(facts);
     parts.add(new AnchorPart(new PartContext()));

@@ -15,6 +15,7 @@ import dev.leasehold.server.fence.FenceMessages.CopyIsDue;
 import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.server.fence.FenceMessages.SettingsLeft;
 import dev.leasehold.server.fence.Generation;
+import dev.leasehold.server.replication.GroupClock;
 import dev.leasehold.server.replication.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,6 +74,7 @@ public final class Mandate implements LeasePart {
   final Context context;
   final Assurance assurance;
   final FactsCopy facts;
+  final GroupClock clock;
 
   /** The cluster file's generation, below which none is chosen. */
   final int listed;
@@ -95,7 +97,9 @@ public final class Mandate implements LeasePart {
       boolean hasShards,
       Supplier<LeaseTable> leases,
       Consumer<RangeMap> heardMap,
-      FactsCopy facts) {
+      FactsCopy facts,
+      GroupClock clock) {
+    this.clock = clock;
     this.facts = facts;
     this.context = context;
     this.assurance = new Assurance(context.env(), context.log());

@@ -19,6 +19,7 @@ import dev.leasehold.server.fence.FenceMessages.Resume;
 import dev.leasehold.server.fence.FenceMessages.ShardIs;
 import dev.leasehold.server.fence.FenceMessages.WaitsForCopy;
 import dev.leasehold.server.fence.Generation;
+import dev.leasehold.server.replication.GroupClock;
 import dev.leasehold.store.HistorySetting;
 import java.util.ArrayList;
 import java.util.List;
@@ -238,14 +239,14 @@ final class ShardFences {
       }
       FenceIs last = answers.get(number);
       boolean ours = last != null && !own.equals(Fence.NONE) && last.fence().equals(own);
-      if (!ours || waitingIn == 0 || !hasHeardFacts() || mayLackSettings()) {
+      GroupClock.Reading time = mandate.clock.read(mandate.context.log().replicas());
+      if (!ours || waitingIn == 0 || time == null || !hasHeardFacts() || mayLackSettings()) {
         return mandate.context.log().level().has(Level.V0_11)
             ? new AskToCopy(digest, copied)
             : new AskShard(digest);
       }
       if (resumption == null || resumption.history() != waitingIn) {
-        resumption =
-            mandate.facts.resumption(waitingIn, mandate.context.env().clock().wallMillis());
+        resumption = mandate.facts.resumption(waitingIn, time);
       }
       return resumption;
     }

@@ -7,6 +7,7 @@ import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;
 import dev.leasehold.internal.lease.LeaseMessages.Renew;
+import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.Busy;
@@ -26,6 +27,7 @@ import dev.leasehold.server.fence.StoreFacts;
 import dev.leasehold.store.HistorySetting;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -92,6 +94,17 @@ class FactsCopyTest {
                 .filter(shard -> shard.address.equals(to) && !shard.down)
                 .forEach(shard -> shard.take(message));
     return made;
+  }
+
+  @Test
+  void theLeadersClockAloneDoesNotDateALoss() {
+    script.group = List.of(script.self(), new Address("second", 1), new Address("third", 1));
+    long othersMillis = script.clock().wallMillis() + Duration.ofDays(30).toMillis();
+    script.group.subList(1, 3).forEach(each -> script.role.receive(each, new TimeIs(othersMillis)));
+    lost.loseDisks();
+    script.run(2000, true);
+
+    assertThat(lost.resumed.timeMillis()).isBetween(othersMillis - 1, othersMillis + 3000);
   }
 
   private Message callAsOldMember(Message request) {

@@ -27,6 +27,8 @@ final class Script extends FakeEnv implements ReplicatedLog<Runnable> {
   static final Layout LAYOUT =
       new Layout("one", GROUP, List.of(GROUP), List.of(), Duration.ofDays(1));
 
+  List<Address> group = GROUP;
+
   final ArrayDeque<Runnable> entries = new ArrayDeque<>();
   final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
   final Role<Runnable> role;
@@ -125,6 +127,6 @@ final class Script extends FakeEnv implements ReplicatedLog<Runnable> {
 
   @Override
   public List<Address> replicas() {
-    return GROUP;
+    return group;
   }
 }
