@@ -1,5 +1,6 @@
 package dev.leasehold.internal.api;
 
+import dev.leasehold.CodecException;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Puts;
@@ -9,7 +10,9 @@ import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +25,13 @@ public final class EntryCopies {
 
   private final Gate gate;
   private final TableCalls<byte[]> entries;
+  private final String table;
   private final List<Copy> copies;
 
   EntryCopies(Gate gate, TableCalls<byte[]> entries, String table) {
     this.gate = gate;
     this.entries = entries;
+    this.table = table;
     copies = namesOf(table).stream().map(Copy::new).toList();
   }
 
@@ -58,11 +63,31 @@ public final class EntryCopies {
         .orElseThrow();
   }
 
-  /** Brings them up to date, on the engine's thread. A store of one shard loses all or nothing. */
+  /**
+   * Brings them up to date, on the engine's thread. One shard needs them too, since an idle member
+   * does not hear that another is added. Any other store loses all or nothing.
+   */
   void keep(byte[] entry) {
-    if (gate.entrance.router().context.shards.count() > 1) {
+    if (gate.entrance.router().context.shards.areBundled()) {
       copies.forEach(copy -> copy.keep(entry));
     }
+  }
+
+  /** No line ever leaves an entry, so one with all of another's lines and more is a later one. */
+  private static boolean isLater(byte[] copy, byte[] entry) {
+    try {
+      Set<List<Object>> lines = linesOf(copy);
+      Set<List<Object>> others = linesOf(entry);
+      return lines.size() > others.size() && lines.containsAll(others);
+    } catch (CodecException unreadable) {
+      return false;
+    }
+  }
+
+  private static Set<List<Object>> linesOf(byte[] entry) {
+    return SchemaEntry.of(entry).list().stream()
+        .map(each -> List.<Object>of(each.path(), each.line().step(), each.line().name()))
+        .collect(Collectors.toSet());
   }
 
   /** Of many members that hear of a change, most find it copied already. */
@@ -92,6 +117,12 @@ public final class EntryCopies {
     }
 
     private CompletableFuture<Boolean> replace(byte @Nullable [] found, byte[] entry) {
+      if (found != null && !Arrays.equals(found, entry) && isLater(found, entry)) {
+        // Either the entry's shard has gone back to an older disk, or this changes nothing.
+        return gate.start(entries.compareAndSet(table, entry, found, null))
+            .future
+            .thenApply(unused -> true);
+      }
       return Arrays.equals(found, entry)
           ? CompletableFuture.completedFuture(true)
           : gate.start(entries.compareAndSet(name, found, entry, null))
