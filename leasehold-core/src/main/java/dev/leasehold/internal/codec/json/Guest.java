@@ -39,7 +39,11 @@ public record Guest(String json, @Nullable String ownName, boolean isDropped) {
 
   /** Whether some JSON is that, however its mapper has spaced and escaped it. */
   public boolean isUnsetAs(String stored) {
-    return stored.equals(json) || isUnsetAs(Node.parse(stored));
+    // It may be megabytes, which are not parsed if they have more parts than that has letters.
+    return isDropped
+        || stored.equals(json)
+        || (stored.chars().filter(c -> c == ',').skip(json.length()).findAny().isEmpty()
+            && isUnsetAs(Node.parse(stored)));
   }
 
   boolean isUnsetAs(Node stored) {
