@@ -1,5 +1,7 @@
 # "Reused" is said only on proof
 
+Since 0.11.0 [a receipt keeps its argument](kept-arguments.md). This design remains for the receipts and members of earlier releases.
+
 ## The problem
 
 A retry and a reused id are told apart by a checksum of the arguments' bytes, and a deploy can change those bytes. Four fixes ([1](bugs/retry-says-reused.md), [2](bugs/retry-still-reused.md), [3](added-fields.md), [4](bugs/retry-by-name.md))
