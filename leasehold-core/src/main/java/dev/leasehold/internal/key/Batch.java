@@ -257,7 +257,8 @@ public final class Batch {
         return true;
       }
     }
-    return false;
+    // The store deletes an erased key's timers by itself.
+    return erases;
   }
 
   int keyCount() {

@@ -15,6 +15,7 @@ import dev.leasehold.sim.game.TimerRules;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.TimerQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,30 @@ class TimerScenarioTest extends Stage {
       assertThat(finished(table(a).get("c0")).join()).endsWith("send:" + id + ":c1");
       world.runFor((300 + 7 * i) * MILLISECOND);
     }
+  }
+
+  @Test
+  void anErasedKeysTimerNeverGoesBeforeItsValue() {
+    finished(table(a).prefer("c0")).join();
+    for (int i = 0; i < 20; i++) {
+      finished(table(a).apply("c0", rules.one, "set:p:n:3600000")).join();
+      world.runFor((300 + 7 * i) * MILLISECOND);
+      holdBackVerdicts(200 * MILLISECOND);
+      var erased = table(a).erase("c0");
+      while (hasTimers("c0")) {
+        world.runFor(MILLISECOND);
+      }
+
+      assertThat(finished(table(a).get("c0")).join()).isNull();
+      finished(erased).join();
+    }
+  }
+
+  private boolean hasTimers(String name) {
+    TimerQuery query = new TimerQuery.OfKey(new Key(TimerRules.TABLE, name), null, 1);
+    CompletableFuture<TimerQuery.Page> page = new CompletableFuture<>();
+    b.withStore(store -> store.readTimers(query, page::complete));
+    return !finished(page).join().timers().isEmpty();
   }
 
   @Test
