@@ -16,6 +16,7 @@ import dev.leasehold.History.ArgumentStatus;
 import dev.leasehold.History.Entry;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Limits;
+import dev.leasehold.NotAppliedException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestOutcome;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -74,6 +76,26 @@ class HistoryTest extends ClusterTest {
       call = entry.procedure() + "(" + argument + ")" + entry.partners();
     }
     return call + " " + entry.before().value() + ">" + entry.after().value();
+  }
+
+  @Test
+  void theStepsOfARestoreShareOneTimeout() {
+    history.keepFor(MONTH);
+    a.banks().put("ada", 1L);
+    a.banks().put("ada", 2L);
+    History.Listing<Long> seen = history.list("ada", null, 1);
+    History<Long> hurried = a.banks().withTimeout(Duration.ofSeconds(1)).history();
+    a.leasehold()
+        .onCall(
+            (table, call, procedure, nanos, failure) ->
+                new CompletableFuture<>().completeOnTimeout(0, 600, TimeUnit.MILLISECONDS).join());
+    RequestId id = RequestId.of("mend", Instant.now());
+
+    assertThatThrownBy(
+            () ->
+                hurried.restoreOneSided("ada", seen.entries().get(0).before(), seen.version(), id))
+        .isInstanceOf(NotAppliedException.class);
+    assertThat(b.banks().get("ada")).isEqualTo(2);
   }
 
   @Test

@@ -110,17 +110,19 @@ public final class TableHistory<V> implements History<V> {
 
   private boolean restore(
       PastState<V> state, long version, @Nullable RequestId id, boolean oneSided) {
-    HistoryQuery.Page newest = newestPage(state.key());
+    SharedTimeout time = new SharedTimeout(gate);
+    HistoryQuery.Page newest = newestPage(time.gate(), state.key());
     if (isPurged(newest) && isAt(newest, version)) {
       // A new claim stops its version from rising further. An owner may not have seen the purge.
-      gate.await(calls.place(state.key().name(), false));
-      gate.await(calls.place(state.key().name(), true));
-      newest = newestPage(state.key());
+      time.gate().await(calls.place(state.key().name(), false));
+      time.gate().await(calls.place(state.key().name(), true));
+      newest = newestPage(time.gate(), state.key());
     }
     // A call that must not run still goes to the owner, which gives a retry its first outcome.
-    boolean mayRun = isAt(newest, version) && !hasRun(state.key(), id);
+    boolean mayRun = isAt(newest, version) && !hasRun(time.gate(), state.key(), id);
     if (mayRun && !oneSided) {
-      List<String> staying = otherSides(state, newest).describe(Key::toString);
+      HistoryQuery.Page looked = newest;
+      List<String> staying = time.apart(() -> otherSides(state, looked)).describe(Key::toString);
       if (!staying.isEmpty()) {
         throw new IllegalStateException(
             "Restoring %s would not undo %s%s. Nothing was changed; restoreOneSided does it all the same"
@@ -131,15 +133,17 @@ public final class TableHistory<V> implements History<V> {
       }
     }
     if (mayRun) {
-      new RepairCheck(gate, calls).require(state.stored(), Value.of(row(newest).value()), false);
+      new RepairCheck(time.gate(), calls)
+          .require(state.stored(), Value.of(row(newest).value()), false);
     }
-    return gate.await(
-        calls.restore(
-            state.key(),
-            state.stored(),
-            state.name(),
-            mayRun ? row(newest).version() : NO_VERSION,
-            id));
+    return time.gate()
+        .await(
+            calls.restore(
+                state.key(),
+                state.stored(),
+                state.name(),
+                mayRun ? row(newest).version() : NO_VERSION,
+                id));
   }
 
   /** Whether a key is known not to have been written since it was at this version. */
@@ -163,7 +167,7 @@ public final class TableHistory<V> implements History<V> {
     return row(newest).value() == null && row(newest).ledger().length == 0;
   }
 
-  private boolean hasRun(Key key, @Nullable RequestId id) {
+  private static boolean hasRun(Gate gate, Key key, @Nullable RequestId id) {
     return id != null
         && gate.await(
             new PreparedCall<RequestOutcome, Boolean>(
@@ -208,6 +212,10 @@ public final class TableHistory<V> implements History<V> {
 
   private static Row row(HistoryQuery.Page newest) {
     return Objects.requireNonNull(newest.reading()).row();
+  }
+
+  private HistoryQuery.Page newestPage(Gate timed, Key key) {
+    return new TableHistory<>(timed, calls).newestPage(key);
   }
 
   private HistoryQuery.Page newestPage(Key key) {
