@@ -31,6 +31,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -88,6 +90,45 @@ class FeedTest extends ClusterTest {
   private static void await(BooleanSupplier fact) throws InterruptedException {
     while (!fact.getAsBoolean()) {
       Thread.sleep(20);
+    }
+  }
+
+  @Test
+  void oneCommitsEventsComeOnceThoughTheHandlerFailsAndIsClosedAmongThem() throws Exception {
+    List<String> items = IntStream.range(0, 5200).mapToObj(Integer::toString).toList();
+    Command<Long, Void, Void> buyAll =
+        new Command<>(
+            "buyAll",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (bank, none) -> {
+              items.forEach(item -> bank.emit(PURCHASES, item));
+              return null;
+            });
+    AtomicInteger calls = new AtomicInteger();
+    AtomicReference<Feed.Subscription> first = new AtomicReference<>();
+    CountDownLatch closing = new CountDownLatch(1);
+    Feed.Handler<Event<String>> handler =
+        events -> {
+          if (calls.incrementAndGet() % 3 == 0) {
+            throw new IllegalStateException("The receiver is busy");
+          }
+          events.forEach(event -> got.add(event.value()));
+          if (calls.get() == 7) {
+            first.get().close();
+            closing.countDown();
+          }
+        };
+    first.set(purchases.consume("billing", handler));
+    a.banks().apply("ada", buyAll, null);
+    closing.await();
+    first.get().close();
+    assertThat(calls).hasValue(7);
+
+    b.leasehold().events(PURCHASES).consume("billing", handler);
+    for (String item : items) {
+      assertThat(got.take()).isEqualTo(item);
     }
   }
 

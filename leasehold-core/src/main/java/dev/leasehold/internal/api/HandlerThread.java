@@ -7,18 +7,17 @@ import dev.leasehold.internal.feed.Recipient;
 import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Counters.Counter;
-import dev.leasehold.store.FeedQuery;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -74,70 +73,109 @@ final class HandlerThread<T> implements Recipient {
   }
 
   @Override
-  public void take(
-      OptionalLong missedSinceMillis, List<FeedQuery.Entry> entries, Consumer<Boolean> done) {
+  public void take(OptionalLong missedSinceMillis, List<Portion> batch, Progress progress) {
     counters.add(Counter.FEED_GAPS, missedSinceMillis.isPresent() ? 1 : 0);
     executor.execute(
         () -> {
-          Batches batches = new Batches();
-          boolean handled = handle(missedSinceMillis, entries, batches);
+          Ending ending = handle(missedSinceMillis, batch, new Calls(progress));
           workerThread.execute(
               () -> {
-                counters.add(Counter.FEED_HANDLED, batches.handled);
-                counters.add(Counter.FEED_FAILED, handled ? 0 : 1);
-                done.accept(handled);
+                counters.add(Counter.FEED_FAILED, ending == Ending.FAILED ? 1 : 0);
+                progress.ended(ending);
               });
         });
   }
 
-  private boolean handle(
-      OptionalLong missedSinceMillis, List<FeedQuery.Entry> entries, Batches batches) {
+  private Ending handle(OptionalLong missedSinceMillis, List<Portion> batch, Calls calls) {
     try {
       if (missedSinceMillis.isPresent()) {
         Instant since = Instant.ofEpochMilli(missedSinceMillis.getAsLong());
         LOG.error("{} may have missed some from {} on, which are no longer kept", this, since);
         handler.missed(since);
       }
-      entries.forEach(entry -> feed.items.read(entry, batches::add));
-      batches.flush();
-      return true;
+      batch.forEach(calls::read);
+      calls.call();
+      return Ending.HANDLED;
+    } catch (Stop e) {
+      return Ending.STOPPED;
     } catch (Throwable e) {
       if (!executor.isShutdown()) {
         Throwable cause =
             e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
         LOG.warn("{} has failed, and will get the same ones again", this, cause);
       }
-      return false;
+      return Ending.FAILED;
     }
   }
 
+  /** Leaves an entry that is being read. */
+  private static final class Stop extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   /** Bounds each call of the handler, since one entry can hold thousands of large values. */
-  private final class Batches {
+  private final class Calls {
+    private final Progress progress;
     private List<T> items = new ArrayList<>();
     private long bytes;
-    long handled;
+    private int entriesRead;
 
-    void add(T item, int itemBytes) {
+    /** Counts those of the entry that is being read. */
+    private int itemsRead;
+
+    Calls(Progress progress) {
+      this.progress = progress;
+    }
+
+    void read(Portion portion) {
+      feed.items.read(
+          portion.entry(),
+          (item, itemBytes) -> {
+            if (itemsRead >= portion.finished()) {
+              add(item, itemBytes);
+            }
+            itemsRead++;
+          });
+      entriesRead++;
+      itemsRead = 0;
+    }
+
+    private void add(T item, int itemBytes) {
+      if (items.size() == MOST_ITEMS || bytes >= Limits.MAX_VALUE_BYTES) {
+        call();
+        if (!mayGoOn(entriesRead, itemsRead)) {
+          throw new Stop();
+        }
+      }
       items.add(item);
       bytes += itemBytes;
-      if (items.size() == MOST_ITEMS || bytes >= Limits.MAX_VALUE_BYTES) {
-        flush();
+    }
+
+    private boolean mayGoOn(int entries, int itemsOfNext) {
+      CompletableFuture<Boolean> answer =
+          CompletableFuture.supplyAsync(() -> progress.reached(entries, itemsOfNext), workerThread);
+      try {
+        return !executor.isShutdown() && answer.get();
+      } catch (InterruptedException e) {
+        return false;
+      } catch (ExecutionException e) {
+        throw new CompletionException(e.getCause());
       }
     }
 
-    void flush() {
+    void call() {
       int count = items.size();
       if (count == 0) {
         return;
       } else if (executor.isShutdown()) {
-        throw new CancellationException();
+        throw new Stop();
       }
       try {
         handler.handle(items);
       } catch (Exception e) {
         throw new CompletionException(e);
       }
-      handled += count;
+      workerThread.execute(() -> counters.add(Counter.FEED_HANDLED, count));
       items = new ArrayList<>();
       bytes = 0;
     }

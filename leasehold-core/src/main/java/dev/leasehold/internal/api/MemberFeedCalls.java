@@ -3,17 +3,14 @@ package dev.leasehold.internal.api;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.call.Completion;
 import dev.leasehold.internal.call.FleetCall;
-import dev.leasehold.internal.call.HistoryCall;
 import dev.leasehold.internal.call.PendingCall;
 import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.feed.FeedCalls;
+import dev.leasehold.internal.feed.PageRead;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.protocol.Member;
-import dev.leasehold.store.Call;
-import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.Feeds;
-import dev.leasehold.store.Key;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,26 +41,8 @@ record MemberFeedCalls(
   }
 
   @Override
-  public void read(FeedQuery query, Consumer<FeedQuery.Page> reply) {
-    Key whole = new Key(query.feed(), "*");
-    inquire(
-        (router, done) ->
-            new HistoryCall<>(
-                router, whole, (store, heard) -> readFeed(router.context, query, heard), done),
-        reply);
-  }
-
-  private static Call readFeed(Context context, FeedQuery query, Consumer<FeedQuery.Page> reply) {
-    int shard = context.shards.at(query.from());
-    context.reach.awaits(shard, context.now());
-    return context
-        .store()
-        .readFeed(
-            query,
-            page -> {
-              context.reach.heard(shard);
-              reply.accept(page);
-            });
+  public void read(PageRead read) {
+    gate.env.execute(() -> gate.entrance.router().feedPages.ask(read, thread));
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.leasehold.store.Feeds;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** The {@link Feed} of a table's changes, or of a topic's events. */
@@ -103,7 +104,16 @@ public final class StoredFeed<T> implements Feed<T> {
 
   /** Returns a reading that starts at the oldest item, for {@link #read(FeedScan, Consumer)}. */
   public FeedScan scan() {
-    return new FeedScan(name, this::read, gate.clock::historyMillis);
+    return new FeedScan(name, this::read, gate.clock, StoredFeed::sleep);
+  }
+
+  private static void sleep(long nanos) {
+    try {
+      TimeUnit.NANOSECONDS.sleep(nanos);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new NotAppliedException("The calling thread was interrupted");
+    }
   }
 
   /** Goes on with a reading, up to the end. */

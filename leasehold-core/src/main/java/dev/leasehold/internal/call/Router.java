@@ -56,6 +56,7 @@ public final class Router {
   public final Isolation isolation;
   public final HandOver handOver;
   public final Censuses censuses;
+  public final FeedPages feedPages;
   public final Context context;
   final Hints hints;
   final Map<Key, ReserveCall> reserving = new HashMap<>();
@@ -83,6 +84,7 @@ public final class Router {
     isolation = new Isolation(context, peers, fleet);
     handOver = new HandOver(this);
     censuses = new Censuses(this);
+    feedPages = new FeedPages(context);
     schemaChecks = new SchemaChecks(this);
     host = new Host(context, keys, peers, hints, sideThread, turnGuard, this::borrow);
     runnerChoice = new RunnerChoice(context, keys, hints, key -> host.take(key, null));

@@ -111,11 +111,11 @@ public final class ConsumerState {
 
   /** Returns about up to when all of the feed had been handled when this was stored. */
   public long upToMillis() {
-    return parts.stream()
-        .flatMap(part -> part.cursors.stream())
-        .mapToLong(Cursor::upToMillis)
-        .min()
-        .orElseThrow();
+    return cursors().mapToLong(Cursor::upToMillis).min().orElseThrow();
+  }
+
+  private Stream<Cursor> cursors() {
+    return parts.stream().flatMap(part -> part.cursors.stream());
   }
 
   /** Members' ids start again in a cluster that was restored from a backup. */
@@ -211,6 +211,10 @@ public final class ConsumerState {
       }
       out.writeLong(part.suspect ? part.term ^ SUSPECT : part.term);
     }
+    // Releases before 0.11.0 read no further, and so only repeat these items.
+    if (cursors().anyMatch(cursor -> !cursor.finished().isEmpty())) {
+      cursors().forEach(cursor -> cursor.finished().put(out));
+    }
     return out.toArray();
   }
 
@@ -230,6 +234,11 @@ public final class ConsumerState {
       part.suspect = !part.holder.equals(Holder.NOBODY) && revision + 1 - term < 0;
       part.term = part.suspect ? term ^ SUSPECT : term;
       state.parts.add(part);
+    }
+    if (in.isReadable()) {
+      for (Part part : state.parts) {
+        part.cursors = part.cursors.stream().map(cursor -> cursor.with(Finished.get(in))).toList();
+      }
     }
     return state;
   }

@@ -15,10 +15,13 @@ import org.jspecify.annotations.Nullable;
  * @param era the feed's era, in which alone {@code after} means anything; 0 before the first page
  * @param after the store's own cursor, or null for the oldest entry
  * @param upToMillis about up to when the range has been read
+ * @param finished what a consumer has handled beyond {@code after}
  */
-public record Cursor(long from, long to, long era, byte @Nullable [] after, long upToMillis) {
+public record Cursor(
+    long from, long to, long era, byte @Nullable [] after, long upToMillis, Finished finished) {
   static Cursor atStartOf(int part, long nowMillis) {
-    return new Cursor(Feeds.startOf(part), Feeds.startOf(part + 1), 0, null, nowMillis);
+    return new Cursor(
+        Feeds.startOf(part), Feeds.startOf(part + 1), 0, null, nowMillis, Finished.NOTHING);
   }
 
   FeedQuery query(String feed, int limit) {
@@ -31,7 +34,11 @@ public record Cursor(long from, long to, long era, byte @Nullable [] after, long
   }
 
   Cursor within(long start, long end) {
-    return new Cursor(start, end, era, after, upToMillis);
+    return new Cursor(start, end, era, after, upToMillis, finished);
+  }
+
+  Cursor with(Finished items) {
+    return new Cursor(from, to, era, after, upToMillis, items);
   }
 
   /**
@@ -43,29 +50,37 @@ public record Cursor(long from, long to, long era, byte @Nullable [] after, long
   record Step(
       boolean missed, Cursor start, List<FeedQuery.Entry> entries, Cursor next, boolean more) {}
 
-  /** Takes a page of a feed that is on. The page covers this very range. */
-  Step step(FeedQuery.Page page, long askedMillis) {
+  /**
+   * Takes a page of a feed that is on. It covers this very range, and was read between two times.
+   */
+  Step step(FeedQuery.Page page, long askedMillis, long heardMillis) {
     long present = page.setting().era();
     if (era != 0 && era != present) {
       return new Step(
-          true, this, List.of(), new Cursor(from, to, present, null, askedMillis), true);
+          true,
+          this,
+          List.of(),
+          new Cursor(from, to, present, null, askedMillis, Finished.NOTHING),
+          true);
     }
     // The store cannot tell what a reader has missed before its first page.
     boolean missed =
-        isPinned() ? page.missed() : askedMillis - upToMillis >= page.setting().keepMillis();
+        isPinned() ? page.missed() : heardMillis - upToMillis >= page.setting().keepMillis();
     List<FeedQuery.Entry> entries = page.entries();
     Cursor start = this;
     if (!isPinned() && !missed && !entries.isEmpty()) {
-      start = new Cursor(from, to, present, page.start(), FeedBody.millisOf(entries.get(0)));
+      start =
+          new Cursor(from, to, present, page.start(), FeedBody.millisOf(entries.get(0)), finished);
     }
     long millis = askedMillis;
     if (page.more()) {
       millis = entries.isEmpty() ? upToMillis : FeedBody.millisOf(entries.get(entries.size() - 1));
     }
-    return new Step(
-        missed, start, entries, new Cursor(from, to, present, page.next(), millis), page.more());
+    Cursor next = new Cursor(from, to, present, page.next(), millis, finished.beyond(page));
+    return new Step(missed, start, entries, next, page.more());
   }
 
+  /** Writes all but {@link #finished}. */
   static void put(Buffer out, Cursor cursor) {
     Wire.putNumber(out, cursor.from);
     Wire.putNumber(out, cursor.to);
@@ -80,6 +95,7 @@ public record Cursor(long from, long to, long era, byte @Nullable [] after, long
         Wire.getNumber(in),
         Wire.getNumber(in),
         Wire.getOptionalBytes(in),
-        Wire.getNumber(in));
+        Wire.getNumber(in),
+        Finished.NOTHING);
   }
 }

@@ -1,12 +1,15 @@
 package dev.leasehold.internal.feed;
 
 import dev.leasehold.internal.feed.RangeReader.Waiting;
+import dev.leasehold.internal.feed.Recipient.Ending;
+import dev.leasehold.internal.feed.Recipient.Portion;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.FeedQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -14,7 +17,7 @@ import java.util.stream.Stream;
  * little ahead, so a slow recipient costs the store and this process nothing more.
  */
 final class Delivery {
-  /** A cursor passes whole pages, so this bounds what a crash repeats of a slow handler's work. */
+  /** It bounds what a cursor lists as {@link Finished}. */
   private static final int PAGE_ENTRIES = 250;
 
   private static final int BATCH_ENTRIES = 500;
@@ -22,10 +25,10 @@ final class Delivery {
   private static final long MOST_BYTES_AHEAD = 16 << 20;
 
   /** A handler that reads a key must not find it older than the change that it was given. */
-  private static final long HOLD_BACK_NANOS =
+  static final long HOLD_BACK_NANOS =
       Timing.surelyAfter(Timing.SHOW_OLD_VALUE_MILLIS * Timing.MILLISECOND_NANOS);
 
-  /** A batch is taken to hang after this long, or some times as long as any that was handled. */
+  /** A call is taken to hang after this long, or some times as long as any that was handled. */
   private static final long HUNG_NANOS = 30 * Timing.SECOND_NANOS;
 
   private static final int TIMES_THE_LONGEST = 4;
@@ -62,7 +65,7 @@ final class Delivery {
     readers.removeIf(reader -> reader.part() == part);
   }
 
-  /** Stops or resumes a part's batches. One that has begun goes on. */
+  /** Stops or resumes a part's batches. A call that has begun goes on. */
   void setLeaving(int part, boolean leaving) {
     of(part).forEach(reader -> reader.leaving = leaving);
   }
@@ -95,7 +98,7 @@ final class Delivery {
     return readers.stream().filter(reader -> reader.part() == part);
   }
 
-  /** Counts the batches that have been handled. */
+  /** Counts the calls that the recipient has finished. */
   long batches() {
     return batches;
   }
@@ -156,36 +159,40 @@ final class Delivery {
       boolean hasRoom =
           reader.pages.isEmpty()
               || (reader.pages.size() < MOST_PAGES_AHEAD && bytes < MOST_BYTES_AHEAD);
-      boolean isDue =
-          reader.asked == null
-              ? reader.more && nowNanos >= reader.resumeNanos
-              : nowNanos - reader.askedNanos > FeedCalls.PATIENCE_NANOS;
-      if (hasRoom && isDue && !reader.leaving) {
+      PageRead asked = reader.asked;
+      if (asked != null && nowNanos - reader.askedNanos > FeedCalls.PATIENCE_NANOS) {
+        reader.askedNanos = nowNanos;
+        calls.read(asked);
+      } else if (asked == null && hasRoom && reader.isDue(nowNanos)) {
         ask(reader, nowNanos);
       }
     }
-    // Others take this worker's parts only once its lease has ended.
-    if (!busy && calls.isLeased() && calls.member() == member) {
+    if (!busy && isLeased()) {
       deliver(nowNanos);
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // A question that is asked again equals the stale one.
+  /** Others take this worker's parts unasked only once its lease has ended. */
+  private boolean isLeased() {
+    return calls.isLeased() && calls.member() == member;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A question after a failure may equal the stale one.
   private void ask(RangeReader reader, long nowNanos) {
     FeedQuery query = reader.read.query(feed, PAGE_ENTRIES);
     long askedMillis = calls.clock().historyMillis();
-    reader.asked = query;
-    reader.askedNanos = nowNanos;
-    calls.read(
-        query,
+    Consumer<FeedQuery.Page> reply =
         page -> {
-          if (reader.asked == query) {
+          if (reader.asked != null && reader.asked.query == query) {
             reader.asked = null;
             reader.more = false;
             heard(reader, page, askedMillis);
             advance();
           }
-        });
+        };
+    reader.asked = new PageRead(query, reader.isBehind, reply);
+    reader.askedNanos = nowNanos;
+    calls.read(reader.asked);
   }
 
   private void heard(RangeReader reader, FeedQuery.Page page, long askedMillis) {
@@ -198,12 +205,13 @@ final class Delivery {
     if (isNarrower) {
       readers.add(reader.splitAt(page.to()));
     }
-    reader.add(reader.read.step(page, askedMillis), calls.clock().nanos() + HOLD_BACK_NANOS);
+    Cursor.Step step = reader.read.step(page, askedMillis, calls.clock().historyMillis());
+    reader.add(step, calls.clock().nanos() + HOLD_BACK_NANOS);
   }
 
   private void deliver(long nowNanos) {
     List<RangeReader> from = new ArrayList<>();
-    List<FeedQuery.Entry> entries = new ArrayList<>();
+    List<Portion> entries = new ArrayList<>();
     long missedMillis = Long.MAX_VALUE;
     for (RangeReader reader : readers) {
       // One that has failed goes alone, so that a bad item holds up no other range.
@@ -223,7 +231,8 @@ final class Delivery {
           }
           missedMillis = Math.min(missedMillis, reader.handled.upToMillis());
         }
-        entries.addAll(next);
+        next.forEach(
+            entry -> entries.add(new Portion(entry, reader.handled.finished().itemsOf(entry))));
         reader.taken++;
       }
       if (reader.taken > 0) {
@@ -241,20 +250,48 @@ final class Delivery {
       recipient.take(
           missedMillis == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(missedMillis),
           entries,
-          handled -> ended(from, handled));
+          new Batch(from));
     }
   }
 
-  private void ended(List<RangeReader> from, boolean handled) {
-    busy = false;
-    if (handled) {
-      batches++;
-      long tookNanos = calls.clock().nanos() - busySinceNanos;
-      patienceNanos = Math.max(patienceNanos, TIMES_THE_LONGEST * tookNanos);
-      from.forEach(RangeReader::succeeded);
-    } else {
-      from.forEach(reader -> reader.failed(calls.clock().nanos()));
+  /** The batch that the recipient has. */
+  private final class Batch implements Recipient.Progress {
+    /** The ranges that it has yet to finish, in its order. */
+    private final List<RangeReader> from;
+
+    /** Counts the entries of its pages that cursors have passed. */
+    private int passed;
+
+    Batch(List<RangeReader> from) {
+      this.from = from;
     }
-    advance();
+
+    @Override
+    public boolean reached(int entries, int items) {
+      long nowNanos = calls.clock().nanos();
+      batches++;
+      patienceNanos = Math.max(patienceNanos, TIMES_THE_LONGEST * (nowNanos - busySinceNanos));
+      busySinceNanos = nowNanos;
+      while (!from.isEmpty()) {
+        passed += from.get(0).finish(entries - passed, items);
+        if (from.get(0).taken > 0) {
+          break;
+        }
+        from.remove(0);
+      }
+      return isLeased()
+          && from.stream().allMatch(reader -> !reader.leaving && readers.contains(reader));
+    }
+
+    @Override
+    public void ended(Ending ending) {
+      busy = false;
+      switch (ending) {
+        case HANDLED -> reached(Integer.MAX_VALUE, 0);
+        case STOPPED -> from.forEach(reader -> reader.taken = 0);
+        case FAILED -> from.forEach(reader -> reader.failed(calls.clock().nanos()));
+      }
+      advance();
+    }
   }
 }

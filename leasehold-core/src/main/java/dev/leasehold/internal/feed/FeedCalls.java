@@ -2,7 +2,6 @@ package dev.leasehold.internal.feed;
 
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.store.FeedQuery;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -25,8 +24,8 @@ public interface FeedCalls {
   /** Whether that lease holds now. */
   boolean isLeased();
 
-  /** Reads a page. */
-  void read(FeedQuery query, Consumer<FeedQuery.Page> reply);
+  /** Reads a page, or goes on with a read that has no reply yet. */
+  void read(PageRead read);
 
   /** Reads a consumer's key. */
   void load(String key, Consumer<Stored> reply);

@@ -5,6 +5,7 @@ import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.Feeds;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One range that a worker holds: what has been handled of it, and the pages that come next. */
@@ -24,12 +25,15 @@ final class RangeReader {
   Cursor read;
 
   /** The question that is out. The answer to any other is stale. */
-  @Nullable FeedQuery asked;
+  @Nullable PageRead asked;
 
   long askedNanos;
 
   /** Whether the store may have more right now, so that the next question need not wait. */
   boolean more = true;
+
+  /** Whether its last page has left more to read, or it has had none. */
+  boolean isBehind = true;
 
   /** Whether another worker has asked for its part, so that no further batch may begin. */
   boolean leaving;
@@ -75,9 +79,9 @@ final class RangeReader {
   void add(Cursor.Step step, long readyNanos) {
     read = step.next();
     more = step.more();
+    isBehind = more;
     if (step.missed() || !step.entries().isEmpty()) {
-      long bytes = step.entries().stream().mapToLong(entry -> entry.body().length).sum();
-      pages.add(new Waiting(step, bytes, readyNanos));
+      pages.add(new Waiting(step, bytesOf(step.entries()), readyNanos));
       pin();
     } else if (pages.isEmpty()) {
       moveTo(read);
@@ -86,12 +90,33 @@ final class RangeReader {
     }
   }
 
-  void succeeded() {
-    for (; taken > 0; taken--) {
-      handled = pages.remove().step().next();
-    }
-    pin();
+  static long bytesOf(List<FeedQuery.Entry> entries) {
+    return entries.stream().mapToLong(entry -> entry.body().length).sum();
+  }
+
+  /**
+   * Moves past the first entries that the handler has, and the first items of the next. Returns how
+   * many entries the pages had that it has passed.
+   */
+  int finish(int entries, int items) {
     pauseNanos = 0;
+    int passed = 0;
+    for (; taken > 0; taken--) {
+      List<FeedQuery.Entry> page = pages.element().step().entries();
+      if (entries - passed < page.size()) {
+        handled = handled.with(handled.finished().with(page, entries - passed, items));
+        break;
+      }
+      passed += page.size();
+      handled = pages.remove().step().next();
+      pin();
+    }
+    return passed;
+  }
+
+  /** Whether its next page should be asked for. */
+  boolean isDue(long nowNanos) {
+    return more && !leaving && nowNanos >= resumeNanos;
   }
 
   private void pin() {

@@ -19,17 +19,19 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** One feed, one consumer's key and a coordinator, in memory and on a clock that a test moves. */
 final class ScriptedFeed implements Clock {
   private static final String FEED = Feeds.eventsOf("sales");
+  private static final int ITEMS_PER_CALL = 500;
 
   /** Each entry's version is its place in this list. */
   final List<FeedQuery.Entry> entries = new ArrayList<>();
 
-  /** What handlers have finished, with repeats. */
+  /** What handlers have finished, with repeats. An entry stands for each of its items. */
   final List<FeedQuery.Entry> handled = new ArrayList<>();
 
   final Set<Long> living = new HashSet<>();
@@ -37,6 +39,7 @@ final class ScriptedFeed implements Clock {
   String clusterId = "first";
   byte[] stored;
   int dropped;
+  int itemsPerEntry = 1;
   long shardWidth = 1L << 32;
 
   /** Whether a write can land between a load and its reply, so that workers race. */
@@ -106,10 +109,15 @@ final class ScriptedFeed implements Clock {
     Link link = Link.ANSWERING;
     Predicate<FeedQuery.Entry> isPoison = entry -> false;
     Predicate<FeedQuery.Entry> hangsOn = entry -> false;
+    IntPredicate failsCall = number -> false;
     Runnable finish;
+    int calls;
     int count;
     int read;
     int gaps;
+
+    /** If it is set, pages wait here. */
+    Queue<Runnable> latePages;
 
     /** How many entries had been handled when it last heard of a gap. */
     int handledAtGap;
@@ -120,17 +128,39 @@ final class ScriptedFeed implements Clock {
     }
 
     @Override
-    public void take(OptionalLong missed, List<FeedQuery.Entry> batch, Consumer<Boolean> done) {
+    public void take(OptionalLong missed, List<Portion> batch, Progress progress) {
       gaps += missed.isPresent() ? 1 : 0;
       handledAtGap = missed.isPresent() ? handled.size() : handledAtGap;
+      call(batch, 0, 0, progress);
+    }
+
+    /** Handles the items from a place on, as many as one call takes. */
+    private void call(List<Portion> portions, int firstEntry, int firstItem, Progress progress) {
+      List<FeedQuery.Entry> batch = new ArrayList<>();
+      int end = firstEntry * itemsPerEntry + firstItem;
+      for (; end < portions.size() * itemsPerEntry && batch.size() < ITEMS_PER_CALL; end++) {
+        Portion portion = portions.get(end / itemsPerEntry);
+        if (end % itemsPerEntry >= portion.finished()) {
+          batch.add(portion.entry());
+        }
+      }
+      int entry = end / itemsPerEntry;
+      int item = end % itemsPerEntry;
       finish =
           () -> {
-            boolean succeeds = batch.stream().noneMatch(isPoison);
-            if (succeeds) {
-              handled.addAll(batch);
-              count += batch.size();
+            if (failsCall.test(++calls) || batch.stream().anyMatch(isPoison)) {
+              progress.ended(Ending.FAILED);
+              return;
             }
-            done.accept(succeeds);
+            handled.addAll(batch);
+            count += batch.size();
+            if (entry == portions.size()) {
+              progress.ended(Ending.HANDLED);
+            } else if (progress.reached(entry, item)) {
+              call(portions, entry, item, progress);
+            } else {
+              progress.ended(Ending.STOPPED);
+            }
           };
       if (!hangs && batch.stream().noneMatch(hangsOn)) {
         replies.add(finish);
@@ -153,13 +183,13 @@ final class ScriptedFeed implements Clock {
     }
 
     @Override
-    public void read(FeedQuery query, Consumer<FeedQuery.Page> reply) {
+    public void read(PageRead wanted) {
       if (link != Link.ANSWERING) {
         return;
       }
-      FeedQuery.Page page = page(query);
+      FeedQuery.Page page = page(wanted.query);
       read += page.entries().size();
-      replies.add(() -> reply.accept(page));
+      (latePages != null ? latePages : replies).add(() -> wanted.reply.accept(page));
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.leasehold.internal.feed.ScriptedFeed.Member;
 import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistorySetting;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -158,6 +159,74 @@ class WorkerTest {
     assertThat(third.count).isZero();
   }
 
+  private void assertEachItemCameOnce() {
+    assertThat(feed.handled.stream().collect(Collectors.groupingBy(e -> e, Collectors.counting())))
+        .isEqualTo(
+            feed.entries.stream()
+                .collect(Collectors.toMap(e -> e, e -> (long) feed.itemsPerEntry)));
+  }
+
+  @Test
+  void aFailureRepeatsOnlyItsOwnCallOfALongBatch() {
+    feed.itemsPerEntry = 1234;
+    first.failsCall = number -> number % 3 == 0;
+    feed.publish(60);
+    feed.runSeconds(60);
+    assertEachItemCameOnce();
+  }
+
+  @Test
+  void aWorkerLeavesInTheMiddleOfAnEntryAndItsSuccessorGoesOnThereThoughTheRangesSplit() {
+    feed.itemsPerEntry = 1234;
+    first.hangs = true;
+    feed.publish(200);
+    feed.runSeconds(1);
+    for (int call = 0; call < 12; call++) {
+      first.finish.run();
+    }
+    first.worker.leave(false);
+    first.finish.run();
+    feed.runSeconds(1);
+    assertThat(first.worker.hasLeft()).isTrue();
+
+    feed.shardWidth = (1L << 32) / 37;
+    feed.start(2);
+    feed.runSeconds(3);
+    assertEachItemCameOnce();
+    assertThat(ConsumerState.of(feed.stored).parts)
+        .flatMap(part -> part.cursors)
+        .allMatch(cursor -> cursor.finished().isEmpty());
+  }
+
+  @Test
+  void noFurtherCallOfABatchBeginsWithoutALease() {
+    feed.itemsPerEntry = 1234;
+    first.hangs = true;
+    feed.publish(1);
+    feed.runSeconds(1);
+    first.leased = false;
+    first.hangs = false;
+    first.finish.run();
+    feed.runSeconds(1);
+    assertThat(first.calls).isEqualTo(1);
+
+    first.leased = true;
+    feed.runSeconds(1);
+    assertEachItemCameOnce();
+  }
+
+  @Test
+  void aPageThatComesLateIsUsed() {
+    feed.publish(200);
+    first.latePages = new ArrayDeque<>();
+    feed.runSeconds(1);
+    List<Runnable> firstAnswers = List.copyOf(first.latePages);
+    feed.runSeconds(20);
+    firstAnswers.forEach(Runnable::run);
+    feed.runSeconds(2);
+    assertEachCameOnceAndInOrder();
+  }
+
   @Test
   void noBatchBeginsWithoutALease() {
     feed.runSeconds(1);
@@ -295,6 +364,21 @@ class WorkerTest {
         .containsExactly(new ConsumerState.Holder(7, 1), new ConsumerState.Holder(9, 2));
     assertThat(state.upToMillis()).isEqualTo(1000);
     assertThat(state.parts.get(3).cursors.get(0).after()).asHexString().isEqualTo("ABCD");
+    assertThat(state.toBytes()).isEqualTo(sample);
+  }
+
+  @Test
+  void theStoredFormWithFinishedItemsOpens() {
+    String part =
+        "01" + "00" + "64" + "01" + "0102abcd" + "e807" + "0701" + "0902" + "0000000000000004";
+    String finished = "01" + "dec1659a8b16858f" + "000001f4" + "00".repeat(15);
+    byte[] sample =
+        HexFormat.of().parseHex("01" + "0000000000000005" + "026331" + part.repeat(16) + finished);
+    ConsumerState state = ConsumerState.of(sample);
+    feed.publish(2);
+    assertThat(feed.entries)
+        .map(state.parts.get(0).cursors.get(0).finished()::itemsOf)
+        .containsExactly(500, 0);
     assertThat(state.toBytes()).isEqualTo(sample);
   }
 }

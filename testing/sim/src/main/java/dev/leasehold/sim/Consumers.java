@@ -22,7 +22,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /**
  * Has members consume every table's changes and a shop's events, with subscriptions that come and
@@ -167,19 +166,52 @@ final class Consumers {
     }
 
     @Override
-    public void take(
-        OptionalLong missedSinceMillis, List<FeedQuery.Entry> entries, Consumer<Boolean> done) {
+    public void take(OptionalLong missedSinceMillis, List<Portion> batch, Progress progress) {
       world.require(missedSinceMillis.isEmpty(), "feed", () -> feed + " is said to have a gap");
+      List<Item> items = new ArrayList<>();
+      for (int i = 0; i < batch.size(); i++) {
+        FeedQuery.Entry entry = batch.get(i).entry();
+        List<Runnable> all = feed.equals(SALES) ? handled.sales(entry) : handled.changes(entry);
+        for (int index = batch.get(i).finished(); index < all.size(); index++) {
+          items.add(new Item(entry, i, index, all.get(index)));
+        }
+      }
+      call(items, progress);
+    }
+
+    /** One call of the handler, which gets all of the items or the first few. */
+    private void call(List<Item> items, Progress progress) {
       boolean succeeds = calm || world.chance(0.9);
+      int count =
+          items.size() > 1 && world.chance(0.5)
+              ? 1 + world.random().nextInt(items.size() - 1)
+              : items.size();
       after(
           world.between(1, !calm && world.chance(0.1) ? 5 * SECOND : 10 * MILLISECOND),
           () -> {
-            if (succeeds) {
-              world.trace(() -> "FEED " + service + " has handled " + entries + " of " + feed);
-              entries.forEach(feed.equals(SALES) ? handled::sales : handled::changes);
+            if (!succeeds) {
+              progress.ended(Ending.FAILED);
+              return;
             }
-            done.accept(succeeds);
+            List<Item> given = items.subList(0, count);
+            world.trace(() -> "FEED " + service + " has handled " + given + " of " + feed);
+            given.forEach(item -> item.finish.run());
+            if (count == items.size()) {
+              progress.ended(Ending.HANDLED);
+            } else if (progress.reached(items.get(count).place, items.get(count).index)) {
+              call(items.subList(count, items.size()), progress);
+            } else {
+              progress.ended(Ending.STOPPED);
+            }
           });
+    }
+  }
+
+  /** One item of the entry that has that place in its batch. */
+  private record Item(FeedQuery.Entry entry, int place, int index, Runnable finish) {
+    @Override
+    public String toString() {
+      return entry.key() + "@" + entry.version() + "." + index;
     }
   }
 }

@@ -5,6 +5,7 @@ import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.MovePolicy;
+import dev.leasehold.internal.feed.Recipient;
 import dev.leasehold.internal.feed.Worker;
 import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
 import dev.leasehold.internal.shard.ShardMessages.Claimed;
@@ -289,8 +290,8 @@ class UnfitMemberTest {
               ++workers,
               at.feedCalls(step -> world.after(0, step)),
               (missed, entries, done) -> {
-                entries.forEach(entry -> got.add(entry.key().name()));
-                world.after(0, () -> done.accept(true));
+                entries.forEach(each -> got.add(each.entry().key().name()));
+                world.after(0, () -> done.ended(Recipient.Ending.HANDLED));
               },
               world.random());
       every(Worker.TICK_NANOS, worker::tick);

@@ -48,8 +48,11 @@ public final class Handled {
     return repeats;
   }
 
-  public void changes(FeedQuery.Entry entry) {
-    ChangeBody.read(entry, change -> add(entry.key(), change));
+  /** Returns what finishes each of an entry's changes. */
+  public List<Runnable> changes(FeedQuery.Entry entry) {
+    List<Runnable> each = new ArrayList<>();
+    ChangeBody.read(entry, change -> each.add(() -> add(entry.key(), change)));
+    return each;
   }
 
   private void add(Key key, Change change) {
@@ -101,8 +104,11 @@ public final class Handled {
     return (long) old.length - start - end;
   }
 
-  public void sales(FeedQuery.Entry entry) {
-    EventBody.read(entry, event -> add(entry.key(), event));
+  /** Returns what finishes each of an entry's events. */
+  public List<Runnable> sales(FeedQuery.Entry entry) {
+    List<Runnable> each = new ArrayList<>();
+    EventBody.read(entry, event -> each.add(() -> add(entry.key(), event)));
+    return each;
   }
 
   private void add(Key key, EventBody.Event event) {
