@@ -8,6 +8,7 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.Limits;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestOutcome;
+import dev.leasehold.Table;
 import dev.leasehold.TableKey;
 import dev.leasehold.Transaction;
 import dev.leasehold.UpdateFailedException;
@@ -59,6 +60,44 @@ class OversizeTransactionTest {
     requireFailure(second, blobs);
     requireFailure(first, blobs);
     assertThat(second.banks().get("ada")).isEqualTo(100);
+  }
+
+  @Test
+  void expiredValuesThatHistoryMustKeepDoNotOutgrowItsCommit() {
+    Transaction<Void, Void> reset =
+        new Transaction<>(
+            "reset",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (cells, unused) -> {
+              for (int i = 0; i < cells.size(); i++) {
+                cells.<byte[]>at(i).set(new byte[] {1});
+              }
+              return null;
+            });
+    Leasehold member =
+        cluster.member(builder -> builder.register(reset).timeout(Duration.ofSeconds(30)));
+    Table<byte[]> saves = member.table("saves", Codecs.bytes());
+    saves.history().keepFor(Duration.ofDays(1));
+    List<TableKey<byte[]>> keys = new ArrayList<>();
+    // Only a member that gives a time to live sweeps.
+    try (Leasehold writer = cluster.member(builder -> builder.timeout(Duration.ofSeconds(30)))) {
+      for (int i = 0; i < 24; i++) {
+        writer
+            .table("saves", Codecs.bytes())
+            .expiringAfter(Duration.ofHours(1))
+            .put("k" + i, new byte[3 << 20]);
+        keys.add(saves.key("k" + i));
+      }
+    }
+    cluster.advanceTime(Duration.ofHours(2));
+
+    member.transact(reset, keys, null);
+
+    assertThat(saves.get("k23")).containsExactly(1);
+    assertThat(saves.history().list("k23", null, 2).entries().get(1).before().bytes())
+        .hasSize(3 << 20);
   }
 
   /** To wait for all keys would keep them from others, and longer than a loan may last. */

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.NotAppliedException;
+import dev.leasehold.internal.owner.DueValues;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
@@ -30,6 +31,13 @@ final class ExpireCall extends PendingCall {
       PendingCall finder, Key key, long byMillis, Completion<?> read, Consumer<Value> then) {
     finder.router.start(
         new ExpireCall(finder.router, key, byMillis, read, then), finder.deadlineNanos);
+  }
+
+  /** Returns what starts such calls for an owner, which does not wait for them. */
+  static DueValues.Removals removals(Router router) {
+    Completion<Value> nobody = Completion.of(unused -> {}, () -> {});
+    return (key, byMillis, deadlineNanos) ->
+        router.start(new ExpireCall(router, key, byMillis, nobody, nobody::succeed), deadlineNanos);
   }
 
   @Override

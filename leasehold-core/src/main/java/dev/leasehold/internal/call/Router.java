@@ -86,7 +86,16 @@ public final class Router {
     censuses = new Censuses(this);
     feedPages = new FeedPages(context);
     schemaChecks = new SchemaChecks(this);
-    host = new Host(context, keys, peers, hints, sideThread, turnGuard, this::borrow);
+    host =
+        new Host(
+            context,
+            keys,
+            peers,
+            hints,
+            sideThread,
+            turnGuard,
+            this::borrow,
+            ExpireCall.removals(this));
     runnerChoice = new RunnerChoice(context, keys, hints, key -> host.take(key, null));
   }
 

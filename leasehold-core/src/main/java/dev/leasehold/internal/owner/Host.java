@@ -81,7 +81,8 @@ public final class Host implements Directory.Listener {
       Hints hints,
       SideThread sideThread,
       TurnGuard turnGuard,
-      Borrower.Requests loans) {
+      Borrower.Requests loans,
+      DueValues.Removals removals) {
     this.context = context;
     this.keys = keys;
     this.hints = hints;
@@ -117,7 +118,8 @@ public final class Host implements Directory.Listener {
             repeats,
             meetings,
             recorder,
-            timers);
+            timers,
+            new DueValues(context.env.clock(), removals));
     dispatcher =
         new Dispatcher(
             context,

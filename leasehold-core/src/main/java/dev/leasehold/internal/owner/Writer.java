@@ -59,6 +59,7 @@ final class Writer {
   private final Recorder recorder;
   private final TimerChanges timers;
   private final Receivers receivers;
+  private final DueValues dueValues;
 
   Writer(
       Context context,
@@ -72,7 +73,9 @@ final class Writer {
       Repeats repeats,
       Meetings meetings,
       Recorder recorder,
-      TimerChanges timers) {
+      TimerChanges timers,
+      DueValues dueValues) {
+    this.dueValues = dueValues;
     this.timers = timers;
     this.recorder = recorder;
     this.context = context;
@@ -153,7 +156,8 @@ final class Writer {
     jobs.weigh(job, state == null ? Value.ABSENT : state.draft().value);
     List<Draft> drafts = drafts(job, state);
     job.drafts = drafts;
-    if (isTooLate(job)) {
+    if (isTooLate(job) || dueValues.goFirst(drafts, job.expiresNanos)) {
+      // Its caller sends it again while it has time.
       jobs.answer(job, Result.Plain.EXPIRED);
       return;
     }
@@ -423,7 +427,8 @@ final class Writer {
     if (state != null && job.isTransaction()) {
       meetings.ran(job, state);
     }
-    committer.add(job, result, effect.resultBytes() + historyBytes, state);
+    long callBytes = (long) stamp.callBytes() * drafts.size();
+    committer.add(job, result, effect.resultBytes() + historyBytes + callBytes, state);
   }
 
   /** Records a write whose values the drafts do not have yet, and returns the records' size. */
