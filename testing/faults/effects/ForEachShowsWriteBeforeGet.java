@@ -11,8 +11,8 @@ import java.util.concurrent.atomic.*;
  * <p>Promise (P2): a read shows every write that had been read before it began. Scans, history,
  * consumers and, since 0.10.0, timers all hold back for this reason.
  *
- * <p>Cause: Committer.send lets the owner show the old value for 50 ms. Delivery waits that out with
- * HOLD_BACK_NANOS, but FeedScan does not, and nor does HistoryCall for a feed's page.
+ * <p>Cause: Committer.send lets the owner show the old value for 50 ms. Delivery waits that out
+ * with HOLD_BACK_NANOS, but FeedScan does not, and nor does HistoryCall for a feed's page.
  */
 public class ForEachShowsWriteBeforeGet {
   public static class Game {

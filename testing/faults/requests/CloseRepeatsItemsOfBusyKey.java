@@ -4,9 +4,10 @@ import java.util.concurrent.*;
 import java.util.concurrent.atomic.*;
 
 /**
- * A consumer catches up on 30,000 deposits into one guild's bank. Each call of its handler takes 200
- * ms. Its member is closed after 25 calls, as in a deploy. The library goes on calling the handler
- * for the whole timeout, and then interrupts it. The successor gets all of those items again.
+ * A consumer catches up on 30,000 deposits into one guild's bank. Each call of its handler takes
+ * 200 ms. Its member is closed after 25 calls, as in a deploy. The library goes on calling the
+ * handler for the whole timeout, and then interrupts it. The successor gets all of those items
+ * again.
  *
  * <p>Promises: the changelog's "repeats nothing after a clean close", and Subscription.close, which
  * interrupts only "a handler that takes longer than the timeout". A crash likewise repeats far more

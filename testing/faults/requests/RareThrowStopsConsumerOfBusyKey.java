@@ -5,16 +5,16 @@ import java.util.concurrent.*;
 import java.util.concurrent.atomic.*;
 
 /**
- * A guild's bank gets 30,000 deposits, many of which share commits. A consumer then catches up on the
- * table's changes. Its receiver fails one call in 20, whatever the items. The consumer gets the first
- * 9,500 changes again and again, and never any later one.
+ * A guild's bank gets 30,000 deposits, many of which share commits. A consumer then catches up on
+ * the table's changes. Its receiver fails one call in 20, whatever the items. The consumer gets the
+ * first 9,500 changes again and again, and never any later one.
  *
- * <p>Promises: P12, and Feed.Handler: the items "count as done when this returns. If it throws, they
- * come again".
+ * <p>Promises: P12, and Feed.Handler: the items "count as done when this returns. If it throws,
+ * they come again".
  *
  * <p>Cause: Delivery moves a cursor only by pages of 250 commits, however many items those hold.
- * HandlerThread cuts them into calls of 500 items, and if one throws, RangeReader.failed goes back to
- * before all of them.
+ * HandlerThread cuts them into calls of 500 items, and if one throws, RangeReader.failed goes back
+ * to before all of them.
  *
  * <p>The control's deposits go to as many keys. With "postgres" the store is PostgreSQL.
  */
