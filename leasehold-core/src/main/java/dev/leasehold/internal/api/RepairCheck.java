@@ -11,11 +11,13 @@ import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.schema.ValueCheck;
 import dev.leasehold.internal.value.Value;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,7 +142,18 @@ public final class RepairCheck {
     }
     return (own == null && !calls.codec.equals(entries.codec))
         ? SchemaEntry.NONE
-        : SchemaEntry.of(gate.await(entries.get(table)));
+        : SchemaEntry.of(storedEntry());
+  }
+
+  /** A lost entry is put back only when a member opens its table. */
+  private byte @Nullable [] storedEntry() {
+    byte[] entry = gate.await(entries.get(table));
+    return entry != null
+        ? entry
+        : EntryCopies.namesOf(table).stream()
+            .flatMap(copy -> Stream.ofNullable(gate.await(entries.get(copy))))
+            .max(Comparator.comparingInt(copy -> copy.length))
+            .orElse(null);
   }
 
   /** A tool has no build, so its write does not show that a retired field is wanted again. */

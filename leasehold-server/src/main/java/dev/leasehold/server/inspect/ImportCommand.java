@@ -71,6 +71,11 @@ public final class ImportCommand extends MemberCommand {
   private RepairCheck fields;
 
   /**
+   * An earlier run has reached the file's end, so no line is due, whatever its lane's mark says.
+   */
+  private boolean hasEnded;
+
+  /**
    * What this run and the earlier ones have done together, or would have after a dry run.
    *
    * @param keys the lines that were written
@@ -78,6 +83,7 @@ public final class ImportCommand extends MemberCommand {
    * @param earlier how many of those two were done before this run
    * @param present in a dry run, how many of the other lines have a key with a value
    * @param passedOver the good lines that an earlier run took for bad, and went past
+   * @param torn whether the store has lost a part of what an earlier run wrote
    */
   record Imported(
       long keys,
@@ -86,6 +92,7 @@ public final class ImportCommand extends MemberCommand {
       long present,
       long badLines,
       long passedOver,
+      boolean torn,
       boolean dryRun)
       implements Report {
     @Override
@@ -122,10 +129,17 @@ public final class ImportCommand extends MemberCommand {
       }
       if (passedOver > 0) {
         problems.add(
-            "Lines that are not written, and that an earlier run took for bad or could not read: "
+            "Lines that are not written, since the store has lost their progress, or that an earlier"
+                + " run took for bad or could not read: "
                 + passedOver
                 + ". Import the lines that it named in a file of their own. Or give a new --name"
                 + " with --if-absent, which also brings back keys that were deleted since.");
+      }
+      if (torn) {
+        problems.add(
+            "The store has lost a part of what an earlier run wrote, and no line is written twice."
+                + " To get lost keys back, give a new --name with --if-absent, which also brings"
+                + " back keys that were deleted since.");
       }
       return problems;
     }
@@ -180,11 +194,12 @@ public final class ImportCommand extends MemberCommand {
   private Report run(ImportFile source, String table, List<Leasehold> members)
       throws IOException, InterruptedException {
     String id = table + "/" + ImportFile.digestOf(identity(source));
-    List<ImportLane> lanes =
-        IntStream.range(0, ImportLane.COUNT)
-            .parallel()
-            .mapToObj(i -> new ImportLane(members.get(i % members.size()), table, id, i))
-            .toList();
+    Table<byte[]> marks = members.get(0).table(ImportLane.TABLE, Codecs.bytes());
+    ImportGuard guard = new ImportGuard(marks, table, file, name, identity(source));
+    List<ImportLane> found = readLanes(table, id, members);
+    hasEnded = done(found) > 0 && !guard.isSet();
+    // Another run may have ended since the marks were read.
+    List<ImportLane> lanes = hasEnded ? readLanes(table, id, members) : found;
     target = members.get(0).table(table, Codecs.bytes());
     long earlier = done(lanes);
     if (earlier > 0) {
@@ -193,8 +208,6 @@ public final class ImportCommand extends MemberCommand {
       warnIfNew(target);
     }
 
-    Table<byte[]> marks = members.get(0).table(ImportLane.TABLE, Codecs.bytes());
-    ImportGuard guard = new ImportGuard(marks, table, file, name, identity(source));
     guard.requireSameFile();
     if (dryRun) {
       return tryOut(source, lanes, earlier);
@@ -208,7 +221,9 @@ public final class ImportCommand extends MemberCommand {
       // A deploy or a later release may make a bad line good.
       lanes.parallelStream().forEach(lane -> patiently(() -> lane.passTo(counts.lastLine)));
     }
-    guard.end();
+    if (!hasEnded) {
+      guard.end();
+    }
     return new Imported(
         sum(lanes, Mark::written),
         sum(lanes, Mark::kept),
@@ -216,7 +231,15 @@ public final class ImportCommand extends MemberCommand {
         0,
         counts.bad,
         counts.good - done(lanes),
+        lanes.stream().anyMatch(ImportLane::isTorn),
         false);
+  }
+
+  private static List<ImportLane> readLanes(String table, String id, List<Leasehold> members) {
+    return IntStream.range(0, ImportLane.COUNT)
+        .parallel()
+        .mapToObj(i -> new ImportLane(members.get(i % members.size()), table, id, i))
+        .toList();
   }
 
   private String identity(ImportFile source) {
@@ -255,6 +278,7 @@ public final class ImportCommand extends MemberCommand {
         present.sum(),
         counts.bad,
         passedOver,
+        lanes.stream().anyMatch(ImportLane::isTorn),
         true);
   }
 
@@ -297,7 +321,8 @@ public final class ImportCommand extends MemberCommand {
         bad++;
         continue;
       }
-      boolean isDue = lines.number() > lanes.get(ImportLane.of(read.key())).mark().line();
+      boolean isDue =
+          !hasEnded && lines.number() > lanes.get(ImportLane.of(read.key())).mark().line();
       if (isDue && isRivalEntry(read)) {
         say(
             "Line %s is left out: the table '%s' has another entry here, which stays. Before you copy its values, start the build that wrote them in this cluster, which checks that it fits"
@@ -305,7 +330,7 @@ public final class ImportCommand extends MemberCommand {
         bad++;
         continue;
       }
-      if (good++ == 0) {
+      if (good++ == 0 && !hasEnded) {
         first.run();
       }
       if (isDue) {

@@ -1,9 +1,11 @@
 package dev.leasehold.server.inspect;
 
+import dev.leasehold.Page;
 import dev.leasehold.Table;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,7 +15,10 @@ import java.util.stream.Stream;
  * unfinished, a key that is named after its path and its name holds its identity.
  */
 final class ImportGuard {
+  private static final int PAGE_KEYS = 10_000;
+
   private final Table<byte[]> marks;
+  private final String prefix;
   private final Path file;
   private final String name;
   private final byte[] identity;
@@ -29,8 +34,9 @@ final class ImportGuard {
     this.name = name;
     this.identity = identity.getBytes(StandardCharsets.UTF_8);
     String path = file.toAbsolutePath().normalize().toString();
-    String nameless = table + "/" + ImportFile.digestOf(path);
-    key = name.isEmpty() ? nameless : table + "/" + ImportFile.digestOf(path + "\0" + name);
+    prefix = table + "/";
+    String nameless = prefix + ImportFile.digestOf(path);
+    key = name.isEmpty() ? nameless : prefix + ImportFile.digestOf(path + "\0" + name);
     keys = Stream.of(key, nameless).distinct().toList();
   }
 
@@ -51,13 +57,30 @@ final class ImportGuard {
     marks.put(key, identity);
   }
 
+  /** Every release sets the key before its first line, so marks without one are of an ended run. */
+  boolean isSet() {
+    return !setKeys().isEmpty();
+  }
+
   void end() {
-    MemberCommand.patiently(() -> marks.getAll(keys))
-        .forEach(
-            (each, begun) -> {
-              if (Arrays.equals(begun, identity)) {
-                marks.delete(each);
-              }
-            });
+    setKeys().forEach(marks::delete);
+  }
+
+  /** Earlier runs may have had the file at other paths. */
+  private List<String> setKeys() {
+    List<String> found = new ArrayList<>();
+    String next = null;
+    do {
+      String after = next;
+      Page<Page.Item<byte[]>> page =
+          MemberCommand.patiently(() -> marks.scan(prefix, after, PAGE_KEYS));
+      page.items().stream()
+          .filter(item -> Arrays.equals(item.value(), identity))
+          .map(Page.Item::key)
+          .filter(each -> each.indexOf('/', prefix.length()) < 0)
+          .forEach(found::add);
+      next = page.next();
+    } while (next != null);
+    return found;
   }
 }

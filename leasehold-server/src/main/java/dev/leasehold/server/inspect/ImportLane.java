@@ -9,17 +9,22 @@ import dev.leasehold.RefusedException;
 import dev.leasehold.Table;
 import dev.leasehold.TableKey;
 import dev.leasehold.Transaction;
+import dev.leasehold.internal.api.FarKeys;
 import dev.leasehold.internal.api.LocalTables;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.value.ScratchCells;
+import dev.leasehold.store.Key;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * the same store. So the mark says exactly which lines the store holds, after a crash, a lost
  * answer or a restore from a backup, and however much later. A transaction skips the lines up to
  * the mark, so it can be repeated freely, also by another process at the same time.
+ *
+ * <p>A lane's lines are on all shards. So its mark has two copies elsewhere, and the furthest
+ * counts.
  */
 final class ImportLane {
   /** The table of the marks. */
@@ -37,7 +45,9 @@ final class ImportLane {
   /** How many lanes an import has. This and {@link #of} are part of the stored format. */
   static final int COUNT = 128;
 
-  static final int MOST_LINES = Limits.MAX_TRANSACTION_KEYS - 1;
+  private static final int MARKS = 3;
+
+  static final int MOST_LINES = Limits.MAX_TRANSACTION_KEYS - MARKS;
 
   /** A good line, with its number in the file. */
   record Line(long number, String key, byte[] value, @Nullable Instant expires) {
@@ -85,15 +95,53 @@ final class ImportLane {
 
   private final Leasehold member;
   private final Table<byte[]> table;
-  private final TableKey<byte[]> markKey;
+  private final List<TableKey<byte[]>> markKeys;
+  private final boolean isTorn;
   private volatile Mark mark;
 
   /** Reads the mark of one lane of an import. */
   ImportLane(Leasehold member, String table, String importId, int index) {
     this.member = member;
     this.table = member.table(table, Codecs.bytes());
-    markKey = member.table(TABLE, Codecs.bytes()).key(importId + "/" + index);
-    mark = Mark.of(MemberCommand.patiently(() -> markKey.table().get(markKey.key())));
+    Table<byte[]> marks = member.table(TABLE, Codecs.bytes());
+    String first = importId + "/" + index;
+    List<String> names = new ArrayList<>(List.of(first));
+    names.addAll(FarKeys.from(new Key(TABLE, first), first + "/"));
+    markKeys = names.stream().map(marks::key).toList();
+    Map<String, byte[]> stored = MemberCommand.patiently(() -> marks.getAll(names));
+    List<Mark> found = names.stream().map(name -> Mark.of(stored.get(name))).toList();
+    mark = furthest(found);
+    isTorn = showLoss(found) && showLossAtOneMoment();
+  }
+
+  /** Releases up to 0.10.0 advance only the first. */
+  private static boolean showLoss(List<Mark> marks) {
+    return marks.get(0).line < marks.get(1).line || marks.get(1).line != marks.get(2).line;
+  }
+
+  /** Another run may have written between the reads of a {@code getAll}. */
+  private boolean showLossAtOneMoment() {
+    Transaction<Long, Long> look =
+        new Transaction<>(
+            "leasehold.import-marks",
+            1,
+            Codecs.int64(),
+            Codecs.int64(),
+            (cells, unused) -> showLoss(marksIn(cells)) ? 1L : 0L);
+    return MemberCommand.patiently(() -> member.transact(look, markKeys, 0L)) == 1;
+  }
+
+  private static List<Mark> marksIn(Cells cells) {
+    return IntStream.range(0, MARKS).mapToObj(i -> Mark.of(cells.<byte[]>at(i).get())).toList();
+  }
+
+  private static Mark furthest(List<Mark> marks) {
+    return Collections.max(marks, Comparator.comparingLong(Mark::line));
+  }
+
+  /** Returns whether a shard had lost its part of an earlier run's transactions. */
+  boolean isTorn() {
+    return isTorn;
   }
 
   /** Returns the index of a key's lane. */
@@ -107,7 +155,7 @@ final class ImportLane {
 
   /** Writes the lane's next lines, at most {@link #MOST_LINES}, in one transaction. */
   void write(List<Line> lines, boolean ifAbsent) {
-    List<TableKey<byte[]>> keys = new ArrayList<>(List.of(markKey));
+    List<TableKey<byte[]>> keys = new ArrayList<>(markKeys);
     Map<String, Integer> cellOf = new HashMap<>();
     // Each line that is written sets its own time. A file with none needs no cluster that has
     // expiry.
@@ -125,12 +173,11 @@ final class ImportLane {
 
   /** Takes the lines up to this one for done, so that no later run writes one that was left out. */
   Mark passTo(long line) {
-    transact(
-        List.of(markKey), (cells, at) -> new Mark(Math.max(line, at.line), at.written, at.kept));
+    transact(markKeys, (cells, at) -> new Mark(Math.max(line, at.line), at.written, at.kept));
     return mark;
   }
 
-  /** Runs a step from the stored mark, which is the first key, and stores the mark it returns. */
+  /** Runs a step from the stored mark, whose keys come first, and stores the mark it returns. */
   private void transact(List<TableKey<byte[]>> keys, BiFunction<Cells, Mark, Mark> step) {
     // No member registers it, so it runs in this process, which has the lines.
     Transaction<byte[], byte[]> write =
@@ -144,13 +191,14 @@ final class ImportLane {
   }
 
   private static byte[] advance(Cells cells, Mark before, BiFunction<Cells, Mark, Mark> step) {
-    Cell<byte[]> markCell = cells.at(0);
-    Mark at = Mark.of(markCell.get());
+    Mark at = furthest(marksIn(cells));
     if (at.line < before.line) {
       throw new RefusedException("The store no longer holds lines that this import has written");
     }
     byte[] after = step.apply(cells, at).bytes();
-    markCell.set(after);
+    for (int i = 0; i < MARKS; i++) {
+      cells.<byte[]>at(i).set(after);
+    }
     return after;
   }
 

@@ -8,8 +8,10 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.Limits;
 import dev.leasehold.Page;
 import dev.leasehold.Table;
+import dev.leasehold.internal.api.EntryCopies;
 import dev.leasehold.server.config.Protection;
 import dev.leasehold.server.inspect.TestCluster.Outcome;
+import dev.leasehold.store.Key;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import writes each line exactly once, however it is interrupted and run again. */
@@ -184,6 +187,80 @@ class ImportOnceTest {
     assertThat(gold.get("p0")).isZero();
   }
 
+  /** Returns the keys of a table's imports that one of two shards would hold. */
+  private static List<String> progressOn(int shard, String table) {
+    return marks().keys(table + "/", null, 1000).items().stream()
+        .filter(key -> new Key(ImportLane.TABLE, key).slot(2) == shard)
+        .toList();
+  }
+
+  private static Table<byte[]> marks() {
+    return game.table(ImportLane.TABLE, Codecs.bytes());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 1", "40, 0"})
+  void aRerunAfterTheLossOfAShardUndoesNothingAndTellsOfIt(int count, int shard)
+      throws IOException {
+    String table = "lost" + count + "on" + shard;
+    String file = purses(count);
+    assertThat(cluster.run("import", table, file).status()).isZero();
+    Map<String, Long> spent = all(game, table);
+    spent.replaceAll((key, one) -> 0L);
+    game.table(table, Codecs.int64()).putAll(spent);
+    progressOn(shard, table).forEach(marks()::delete);
+
+    Outcome again = cluster.run("import", table, file);
+
+    assertThat(all(game, table)).isEqualTo(spent);
+    assertThat(again.status()).isEqualTo(Report.INCOMPLETE);
+    assertThat(again.out() + again.err()).contains("has lost", "--if-absent");
+  }
+
+  @Test
+  void anUnfinishedImportGoesOnAfterTheLossOfAShard() throws Exception {
+    String file = purses(MANY);
+    Map<String, Long> spent = interrupted("torn", file);
+    spent.replaceAll((key, one) -> 0L);
+    game.table("torn", Codecs.int64()).putAll(spent);
+    int guarding = new Key(ImportLane.TABLE, "torn/" + ImportFile.digestOf(file)).slot(2);
+    progressOn(1 - guarding, "torn").forEach(marks()::delete);
+
+    Outcome again = cluster.run("import", "torn", file);
+
+    assertThat(all(game, "torn")).hasSize(MANY).containsAllEntriesOf(spent);
+    assertThat(again.status()).isEqualTo(Report.INCOMPLETE);
+  }
+
+  /** The other line was bad for a release before 0.10.0, or its lane's only mark is lost. */
+  @Test
+  void anImportThatAnEarlierReleaseFinishedWritesNoMore() throws IOException {
+    String file = write(line("ada", 1), line("bo", 1));
+    marks()
+        .put(
+            "ended/2dd48dc24117cc3b3931fa159ff7aeecdc584f7da781552a578f7b6e5780b9fa/4",
+            new ImportLane.Mark(1, 1, 0).bytes());
+    game.table("ended", Codecs.int64()).put("bo", 500L);
+
+    Outcome again = cluster.run("import", "ended", file);
+
+    assertThat(all(game, "ended")).isEqualTo(Map.of("bo", 500L));
+    assertThat(again.status()).isEqualTo(Report.INCOMPLETE);
+  }
+
+  @Test
+  void aLostEntrysCopyStillKeepsBadLinesOut() throws IOException {
+    game.table("model", Codecs.json(Player.class)).put("ada", new Player(1));
+    Table<byte[]> entries = game.table("leasehold.schemas", Codecs.bytes());
+    entries.put(EntryCopies.namesOf("orphan").get(1), entries.get("model"));
+
+    Outcome run =
+        cluster.run("import", "orphan", write("{\"key\":\"ada\",\"value\":{\"gold\":[]}}"));
+
+    assertThat(game.table("orphan", Codecs.bytes()).get("ada")).isNull();
+    assertThat(run.status()).isEqualTo(Report.INCOMPLETE);
+  }
+
   record Player(long gold) {}
 
   record FamousPlayer(long gold, long fame) {}
@@ -284,6 +361,12 @@ class ImportOnceTest {
         .put(
             "sample/2dd48dc24117cc3b3931fa159ff7aeecdc584f7da781552a578f7b6e5780b9fa/4",
             HexFormat.of().parseHex("01" + "0000000000000001".repeat(2) + "0000000000000000"));
+    try (ImportFile source = new ImportFile(Path.of(file))) {
+      marks()
+          .put(
+              "sample/" + ImportFile.digestOf(file),
+              ("\n" + source.digest).getBytes(StandardCharsets.UTF_8));
+    }
 
     assertThat(cluster.run("import", "sample", file).out()).contains("Imported 2 keys");
     assertThat(all(game, "sample")).isEqualTo(Map.of("bo", 1L));
