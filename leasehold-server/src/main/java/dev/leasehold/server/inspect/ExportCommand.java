@@ -68,6 +68,7 @@ public final class ExportCommand extends MemberCommand {
       if (channel.tryLock() == null) {
         throw new IOException("Another export is writing " + partial);
       }
+      partial.toFile().deleteOnExit();
       try {
         channel.truncate(0);
         // Release 0.4.0 kept this file, which names a key.

@@ -7,6 +7,7 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.store.Storage.Entry;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -20,6 +21,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies a whole store, as it was at one moment, to a {@link BackupFile}, and fills a new cluster's
@@ -53,13 +56,27 @@ public final class Backups {
     }
     Path folder = Objects.requireNonNull(target.toAbsolutePath().getParent());
     Path partial = Files.createTempFile(folder, target.getFileName() + ".", ".partial");
+    partial.toFile().deleteOnExit();
     try {
       long rows = fill(partial);
       Files.move(partial, target);
       Folders.sync(folder);
+      deleteLeftovers(folder, target);
       return rows;
     } finally {
       Files.deleteIfExists(partial);
+    }
+  }
+
+  /** Those of killed runs. One that still runs would fail anyway, now that its target exists. */
+  private static void deleteLeftovers(Path folder, Path target) {
+    String pattern = Pattern.quote(target.getFileName() + ".") + "\\d{10,}\\.partial";
+    File[] found = folder.toFile().listFiles((parent, name) -> name.matches(pattern));
+    for (File leftover : found == null ? new File[0] : found) {
+      if (!leftover.delete() && leftover.exists()) {
+        LoggerFactory.getLogger(Backups.class)
+            .warn("Cannot delete the unfinished backup {}", leftover);
+      }
     }
   }
 

@@ -68,6 +68,17 @@ class BackupTest {
   }
 
   @Test
+  void aBackupDeletesWhatAKilledOneOfItsNameLeft() throws IOException {
+    Path own = Files.createFile(file.resolveSibling("backup.3292450475221556354.partial"));
+    Path other = Files.createFile(file.resolveSibling("backup.2.3292450475221556354.partial"));
+
+    backups(source, request -> {}).write(file);
+
+    assertThat(own).doesNotExist();
+    assertThat(other).exists();
+  }
+
+  @Test
   void aRestoreSendsWholeRows() throws IOException {
     source.commit(1, a, b);
     source.commit(source.patchOf(2, "-", a, b));
