@@ -20,12 +20,15 @@ final class CatchUpMargin {
   private final int[] sizes = new int[1024];
 
   private final LongSupplier nanos;
+  private final LongSupplier terms;
+  private long term;
   private long count;
   private long period;
   private int inPeriod;
   private int inPeriodBefore;
 
-  CatchUpMargin(LongSupplier nanos) {
+  CatchUpMargin(LongSupplier nanos, LongSupplier terms) {
+    this.terms = terms;
     this.nanos = nanos;
   }
 
@@ -47,6 +50,12 @@ final class CatchUpMargin {
   }
 
   private void advance() {
+    long presentTerm = terms.getAsLong();
+    if (presentTerm != term) {
+      // Another leader's entries, of any size, may have followed those that were counted.
+      term = presentTerm;
+      count = 0;
+    }
     long present = nanos.getAsLong() / PERIOD_NANOS;
     if (present != period) {
       inPeriodBefore = present == period + 1 ? inPeriod : 0;

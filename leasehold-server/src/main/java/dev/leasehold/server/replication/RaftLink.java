@@ -90,7 +90,7 @@ final class RaftLink implements Actor {
     this.background = background;
     this.raftThread = raftThread;
     this.timers = new LoopTimers(raftThread);
-    this.margin = new CatchUpMargin(env.clock()::nanos);
+    this.margin = new CatchUpMargin(env.clock()::nanos, folder::term);
     long now = env.clock().nanos();
     this.rule =
         new RestartRule(settings.self(), settings.replicas(), folder, env.random().nextLong(), now);

@@ -10,10 +10,22 @@ import org.junit.jupiter.api.Test;
 
 class CatchUpMarginTest {
   private long nanos;
-  private final CatchUpMargin margin = new CatchUpMargin(() -> nanos);
+  private long term;
+  private final CatchUpMargin margin = new CatchUpMargin(() -> nanos, () -> term);
 
   private void propose(int entries, int bytes) {
     margin.proposed(Collections.nCopies(entries, new Task(ByteBuffer.allocate(bytes), null)));
+  }
+
+  @Test
+  void smallEntriesOfAnEarlierTermAreNoLongerTheLast() {
+    propose(1000, 100);
+    nanos += 2 * Timing.SECOND_NANOS;
+    term += 2;
+    assertThat(margin.entries()).isZero();
+
+    propose(3, 100);
+    assertThat(margin.entries()).isEqualTo(3);
   }
 
   @Test
