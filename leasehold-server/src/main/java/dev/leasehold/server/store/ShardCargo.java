@@ -86,7 +86,6 @@ final class ShardCargo implements Cargo {
     summary.epochFloor = Math.max(summary.epochFloor, other.epochFloor);
     summary.versionFloor = Math.max(summary.versionFloor, other.versionFloor);
     summary.leastVersions = summary.leastVersions.with(other.leastVersions);
-    summary.formerHorizonMillis = Math.max(summary.formerHorizonMillis, other.formerHorizonMillis);
     summary.hasErased |= other.hasErased;
     summary.history.merge(other.history);
   }

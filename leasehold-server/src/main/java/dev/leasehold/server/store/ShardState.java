@@ -149,7 +149,7 @@ final class ShardState {
       forgetWrongStart(tick);
       advance(tick.timeMillis(), tick.horizonMillis());
     } else if (step instanceof SetBack back) {
-      setBack(back);
+      summary.timeMillis = Math.min(summary.timeMillis, back.timeMillis());
     } else if (step instanceof Purge purge) {
       if (lockOn(purge.key()) == null && !summary.loading && holdings.serves(purge.key())) {
         rows.purge(purge.key(), purge.version());
@@ -354,18 +354,6 @@ final class ShardState {
       summary.horizonMillis = horizonMillis;
       storage.expire(Records.RECEIPTS, Records.receiptsFrom(horizonMillis + 1));
       names.expire();
-    }
-  }
-
-  private void setBack(SetBack step) {
-    summary.timeMillis = Math.min(summary.timeMillis, step.timeMillis());
-    long formerMillis = summary.horizonMillis;
-    if (step.horizonMillis() < formerMillis) {
-      // Or the storage could drop these ranges later, with the receipts that are still to come.
-      storage.deleteRange(Records.RECEIPTS, Records.receiptsFrom(formerMillis + 1));
-      storage.deleteRange(Records.NAMES, Records.namesFrom(formerMillis + 1));
-      summary.formerHorizonMillis = Math.max(summary.formerHorizonMillis, formerMillis);
-      summary.horizonMillis = step.horizonMillis();
     }
   }
 

@@ -131,7 +131,10 @@ final class Steps {
     }
   }
 
-  /** Lowers the shard's time and its horizon to at most these. It waits for level 0.10. */
+  /**
+   * Lowers the shard's time to at most this. It waits for level 0.10. The horizon is always {@code
+   * Long.MAX_VALUE}, since 0.10.0 would lower its own to it.
+   */
   @Tag(219)
   record SetBack(long timeMillis, long horizonMillis) implements Message {}
 

@@ -33,9 +33,6 @@ final class Summary {
 
   long horizonMillis;
 
-  /** The highest horizon that has been set back, or 0. */
-  long formerHorizonMillis;
-
   /** The highest epoch of any purged key. A claim of a key with no record must exceed it. */
   long epochFloor;
 
@@ -155,12 +152,12 @@ final class Summary {
                 Wire.putNumber(out, home);
                 Wire.putNumber(out, reign);
               });
-          boolean more = formerHorizonMillis != 0 || !erasedTimers.keys().isEmpty();
+          boolean more = !erasedTimers.keys().isEmpty();
           if (fence.isSet() || more) {
             fence.write(out);
           }
           if (more) {
-            erasedTimers.write(out.writeLong(formerHorizonMillis));
+            erasedTimers.write(out.writeLong(0));
           }
         });
   }
@@ -211,7 +208,7 @@ final class Summary {
       summary.fence.read(in);
     }
     if (in.isReadable()) {
-      summary.formerHorizonMillis = in.readLong();
+      in.readLong(); // Every release writes 0.
       summary.erasedTimers.read(in);
     }
     return summary;

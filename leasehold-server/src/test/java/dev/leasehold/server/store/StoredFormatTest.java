@@ -255,16 +255,15 @@ class StoredFormatTest {
   }
 
   @Test
-  void aSummaryThatEndsWithAFormerHorizonAndErasedTimers() {
+  void aSummaryThatEndsWithErasedTimers() {
     HexFormat hex = HexFormat.of();
     byte[] stored =
         hex.parseHex(
-            "02" + "00".repeat(46) + "01" + "00".repeat(19) + "00000000000003e8" + "010174016b07");
+            "02" + "00".repeat(46) + "01" + "00".repeat(19) + "00".repeat(8) + "010174016b07");
     Key erased = new Key("t", "k");
 
     Summary summary = Summary.of(stored);
 
-    assertThat(summary.formerHorizonMillis).isEqualTo(1000);
     assertThat(summary.erasedTimers.hides(erased, hex.parseHex("00000000000000090005"))).isTrue();
     assertThat(summary.erasedTimers.hides(erased, hex.parseHex("0000000000000009000507")))
         .isFalse();
