@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,8 @@ import picocli.CommandLine.Option;
 @CommandLine.Command(name = "server", description = "Runs what the cluster file gives one address.")
 @SuppressWarnings("NullAway.Init") // picocli sets the options
 final class ServerCommand implements Callable<Integer> {
+  private static final long STOP_SECONDS = 20;
+
   @Mixin ConfigOption config;
 
   @Option(
@@ -95,17 +98,26 @@ final class ServerCommand implements Callable<Integer> {
     return run(groups, server.ready(), server.failure(), server::close);
   }
 
+  /** A clean stop waits for the disk, which may hang. Nothing that was confirmed depends on it. */
+  private static void stopInTime(Runnable stop) {
+    boolean stopped =
+        CompletableFuture.runAsync(stop, task -> new Thread(task, "close").start())
+            .thenApply(unused -> true)
+            .completeOnTimeout(false, STOP_SECONDS, TimeUnit.SECONDS)
+            .join();
+    if (!stopped) {
+      System.err.println(
+          "error: this server did not stop within " + STOP_SECONDS + " s, and ends now");
+    }
+    StandardError.drain();
+  }
+
   private int run(
       String roles,
       CompletableFuture<Void> ready,
       CompletableFuture<Throwable> failure,
       Runnable stop) {
-    Runnable stopAndDrain =
-        () -> {
-          stop.run();
-          StandardError.drain();
-        };
-    Runtime.getRuntime().addShutdownHook(new Thread(stopAndDrain, "stop"));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopInTime(stop), "stop"));
     CompletableFuture.anyOf(ready.exceptionallyCompose(e -> new CompletableFuture<>()), failure)
         .join();
     if (!failure.isDone()) {

@@ -138,6 +138,9 @@ public final class Monitor implements AutoCloseable {
   }
 
   private static String whyNotReady(Vitals vitals) {
+    if (vitals.diskStalls()) {
+      return "has a disk that stalls";
+    }
     return vitals.status().state() == ReplicaStatus.State.CATCHING_UP
         ? "is catching up"
         : "has no leader, or is stopping";

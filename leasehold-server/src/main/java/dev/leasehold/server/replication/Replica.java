@@ -58,6 +58,7 @@ public final class Replica<T> implements AutoCloseable {
   private final Node raftNode;
   private final FileLog log;
   private final VoteFile votes;
+  private final List<DiskWatch> diskWatches;
   private final SnapshotStore snapshots;
   private final RoleHost<T> host;
   private final Reception reception;
@@ -112,6 +113,8 @@ public final class Replica<T> implements AutoCloseable {
     Path folder = GroupFolder.take(settings, network.clusterId());
     this.votes = new VoteFile(folder.resolve("vote"), this::fail);
     this.log = new FileLog(folder.resolve("log"), settings.segmentBytes(), pool, this::fail);
+    this.diskWatches =
+        List.of(new DiskWatch(log.writes::present), new DiskWatch(votes.writes::present));
     GroupFolder disk = new GroupFolder(folder, votes, log);
     Node bound = null;
     try {
@@ -259,7 +262,7 @@ public final class Replica<T> implements AutoCloseable {
 
   /** It has a thread from the start, since a lack of threads may be what fails the replica. */
   private void reportFailure() {
-    ending.acquireUninterruptibly();
+    watchDisk();
     Throwable cause = failure.get();
     if (cause != null) {
       try {
@@ -267,6 +270,20 @@ public final class Replica<T> implements AutoCloseable {
       } finally {
         onFailure.accept(cause);
       }
+    }
+  }
+
+  /** Returns when the replica ends. Its other threads may all be waiting for the disk. */
+  private void watchDisk() {
+    try {
+      while (!ending.tryAcquire(DiskWatch.CHECK_MILLIS, TimeUnit.MILLISECONDS)) {
+        diskWatches.forEach(DiskWatch::check);
+        if (diskWatches.stream().anyMatch(DiskWatch::hangs)) {
+          host.env.execute(() -> host.guard(host::diskHangs));
+        }
+      }
+    } catch (InterruptedException | RuntimeException | Error e) {
+      fail(e);
     }
   }
 
@@ -281,7 +298,8 @@ public final class Replica<T> implements AutoCloseable {
 
   /** Completes within a second: with nothing, if the role's thread is too busy to say. */
   public CompletableFuture<Optional<Vitals>> vitals() {
-    return CompletableFuture.supplyAsync(() -> Optional.of(host.vitals()), host.env)
+    boolean diskStalls = diskWatches.stream().anyMatch(DiskWatch::stalls);
+    return CompletableFuture.supplyAsync(() -> Optional.of(host.vitals(diskStalls)), host.env)
         .completeOnTimeout(Optional.empty(), 1, TimeUnit.SECONDS);
   }
 

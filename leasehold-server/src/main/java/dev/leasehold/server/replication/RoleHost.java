@@ -265,10 +265,21 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     return leaderChangedNanos;
   }
 
-  Vitals vitals() {
+  /** Entries that are committed without this disk show that the others can do without it. */
+  void diskHangs() throws IOException {
+    if (leading != null && appliedIndex > disk.lastIndex()) {
+      throw new IOException("This leader's disk hangs, while its followers' work");
+    }
+  }
+
+  Vitals vitals(boolean diskStalls) {
     boolean working = serves() && !failed && !stopping;
     return new Vitals(
-        status(), working && isReady(), working ? role().figures() : List.of(), env.detours());
+        status(),
+        working && isReady() && !diskStalls,
+        diskStalls,
+        working ? role().figures() : List.of(),
+        env.detours());
   }
 
   /** Returns the status with the older of two lists, if one of these replicas is in that. */

@@ -5,8 +5,13 @@ import java.util.List;
 /**
  * How a replica is doing, as its role's thread sees it.
  *
- * @param ready it has caught up, knows its group's leader, and is not stopping
+ * @param ready it has caught up, knows its group's leader, is not stopping, and its disk works
+ * @param diskStalls a write of its log or its vote takes seconds, or has just done so
  * @param detours a sentence for each other leader that it reaches only through a follower
  */
 public record Vitals(
-    ReplicaStatus status, boolean ready, List<Figure> figures, List<String> detours) {}
+    ReplicaStatus status,
+    boolean ready,
+    boolean diskStalls,
+    List<Figure> figures,
+    List<String> detours) {}

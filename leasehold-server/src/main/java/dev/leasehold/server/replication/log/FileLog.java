@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class FileLog implements LogStorage {
   private static final int SCRATCH_BYTES = 1 << 20;
 
+  public final Writes writes = new Writes();
+
   private final ConcurrentSkipListMap<Long, Segment> byFirstIndex = new ConcurrentSkipListMap<>();
   private final List<ConfigurationEntry> configurationsFound = new ArrayList<>();
   private final RecentEntries recent = new RecentEntries();
@@ -259,12 +261,15 @@ public final class FileLog implements LogStorage {
   }
 
   private boolean change(Change change) {
+    writes.begin();
     try {
       change.run();
       return true;
     } catch (IOException e) {
       onFailure.accept(e);
       return false;
+    } finally {
+      writes.end();
     }
   }
 

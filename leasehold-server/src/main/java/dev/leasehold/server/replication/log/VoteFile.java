@@ -16,6 +16,8 @@ import java.util.function.Consumer;
 public final class VoteFile implements RaftMetaStorage {
   private static final int KIND = 0x4C485654; // "LHVT"
 
+  public final Writes writes = new Writes();
+
   private final Path path;
   private final Consumer<Throwable> onFailure;
   private volatile long term;
@@ -45,6 +47,7 @@ public final class VoteFile implements RaftMetaStorage {
     if (withheld && !newVote.isEmpty()) {
       return false;
     }
+    writes.begin();
     try (FileChannel file = DiskFiles.open(path)) {
       Invariant.check(newTerm >= term, "a replica's term never falls");
       Invariant.check(
@@ -57,6 +60,8 @@ public final class VoteFile implements RaftMetaStorage {
     } catch (IOException | IllegalStateException e) {
       onFailure.accept(e);
       return false;
+    } finally {
+      writes.end();
     }
   }
 
