@@ -4,7 +4,6 @@ import dev.leasehold.CodecException;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Puts;
-import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -20,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * on every shard rest on the entry, so it must outlive the loss of its own.
  */
 public final class EntryCopies {
-  private static final long THIRD = RangeMap.SPACE / 3;
-  private static final long LEEWAY = RangeMap.SPACE / 64;
-
   private final Gate gate;
   private final TableCalls<byte[]> entries;
   private final String table;
@@ -37,17 +33,7 @@ public final class EntryCopies {
 
   /** Returns their keys in {@link SchemaEntry#TABLE}. Stored data depends on it. */
   public static List<String> namesOf(String table) {
-    return List.of(nameAt(table, THIRD), nameAt(table, 2 * THIRD));
-  }
-
-  private static String nameAt(String table, long distance) {
-    long wanted = new Key(SchemaEntry.TABLE, table).position() + distance;
-    for (int number = 0; ; number++) {
-      Key copy = new Key(SchemaEntry.TABLE, "leasehold.copy/" + table + "/" + number);
-      if (Math.floorMod(copy.position() - wanted, RangeMap.SPACE) < LEEWAY) {
-        return copy.name();
-      }
-    }
+    return FarKeys.from(new Key(SchemaEntry.TABLE, table), "leasehold.copy/" + table + "/");
   }
 
   /**
