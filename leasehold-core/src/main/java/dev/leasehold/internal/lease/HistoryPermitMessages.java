@@ -23,6 +23,18 @@ public final class HistoryPermitMessages {
     }
   }
 
+  /**
+   * Says that the members and the store are ready for events. One member tells the coordinator,
+   * which from then on sends this with each lease.
+   */
+  @Tag(159)
+  public record EventsInUse() implements Message {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_11) ? this : null;
+    }
+  }
+
   /** The members that are too old for history. If there is none, none will be admitted. */
   @Tag(175)
   public record TooOldForHistory(List<Address> members) implements Message {}

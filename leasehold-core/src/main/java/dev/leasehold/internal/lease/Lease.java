@@ -14,6 +14,7 @@ public final class Lease {
   private volatile boolean ended;
   private volatile boolean allowsExpiry;
   private volatile boolean allowsTimers;
+  private volatile boolean allowsEvents;
   private volatile long retentionMillis;
 
   /** {@code renewEarly} runs, on any thread, when the clocks are found to disagree about it. */
@@ -73,6 +74,15 @@ public final class Lease {
 
   public void allowTimers() {
     allowsTimers = true;
+  }
+
+  /** Whether the coordinator has said that the cluster has events. */
+  public boolean allowsEvents() {
+    return allowsEvents;
+  }
+
+  void allowEvents() {
+    allowsEvents = true;
   }
 
   /** Returns how long receipts are kept, if a renewal has told that. */

@@ -78,6 +78,7 @@ public final class LeaseKeeper implements Actor {
   private boolean expiryInUse;
 
   private boolean timersInUse;
+  private boolean eventsInUse;
 
   /** The last time that each coordinator has told since the present question was asked. */
   private final Map<Address, TimeBetween> times = new HashMap<>();
@@ -141,6 +142,11 @@ public final class LeaseKeeper implements Actor {
       if (held != null && !held.lease.allowsTimers()) {
         held.lease.allowTimers();
         membership.allowedTimers();
+      }
+    } else if (message instanceof HistoryPermitMessages.EventsInUse) {
+      eventsInUse = true;
+      if (held != null) {
+        held.lease.allowEvents();
       }
     } else if (message instanceof RetentionIs retention) {
       followed.onceAccepted(from, () -> told(retention));
@@ -299,6 +305,9 @@ public final class LeaseKeeper implements Actor {
     if (timersInUse) {
       lease.allowTimers();
     }
+    if (eventsInUse) {
+      lease.allowEvents();
+    }
     held = new Held(lease, new Identity(clusterId, joined.member(), nonce));
     // A rebuilt coordinator's partitions may be elsewhere than the book says.
     coordinators.askForServers();
@@ -325,6 +334,7 @@ public final class LeaseKeeper implements Actor {
     dueNanos = 0;
     expiryInUse = false;
     timersInUse = false;
+    eventsInUse = false;
     membership.expired(lease);
   }
 

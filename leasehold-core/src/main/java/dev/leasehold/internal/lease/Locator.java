@@ -1,6 +1,7 @@
 package dev.leasehold.internal.lease;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.DirectoryMessages.Guess;
 import dev.leasehold.internal.lease.DirectoryMessages.Locate;
@@ -49,10 +50,19 @@ public final class Locator {
         new UseHistory(), answer -> reply.accept(((TooOldForHistory) answer).members()));
   }
 
+  /** Sends each replica of the lease group a message that needs no answer. */
+  public void tellLeases(Env env, Message news) {
+    leases().addresses().forEach(replica -> env.send(replica, news));
+  }
+
+  private ReplicaGroup leases() {
+    leases = leases != null ? leases : dial.get();
+    return leases;
+  }
+
   /** Asks the lease group's leader. */
   public Call askLeases(Message question, Consumer<Message> reply) {
-    leases = leases != null ? leases : dial.get();
-    return leases.call(question, reply);
+    return leases().call(question, reply);
   }
 
   /** Like {@link #locate}, but any replica answers, so the hint may lack the last few grants. */

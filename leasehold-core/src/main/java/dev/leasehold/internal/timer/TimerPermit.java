@@ -1,6 +1,7 @@
 package dev.leasehold.internal.timer;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.lease.HistoryPermitMessages.EventsInUse;
 import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
@@ -29,6 +30,7 @@ public final class TimerPermit {
 
   private final Context context;
   private final Timer askAgain = Timer.of(unused -> shutOutOlderMembers());
+  private final Timer tellAgain = Timer.of(unused -> tellCoordinator());
   private Runnable onChange = () -> {};
   private Stage stage = Stage.UNASKED;
   private Call asked = () -> {};
@@ -48,6 +50,7 @@ public final class TimerPermit {
   public void reset() {
     asked.cancel();
     context.timers.cancel(askAgain);
+    context.timers.cancel(tellAgain);
     stage = Stage.UNASKED;
   }
 
@@ -59,6 +62,8 @@ public final class TimerPermit {
     boolean setsTimer = intents.stream().anyMatch(Intent.SetTimer.class::isInstance);
     if (setsTimer) {
       wantTimers();
+    } else if (eventsAreLogged()) {
+      return null;
     } else {
       prepare();
     }
@@ -82,6 +87,10 @@ public final class TimerPermit {
   /** Whether the coordinator has logged that there are timers. */
   public boolean isLogged() {
     return context.joined() && context.incarnation().lease().allowsTimers();
+  }
+
+  private boolean eventsAreLogged() {
+    return isLogged() || (context.joined() && context.incarnation().lease().allowsEvents());
   }
 
   private void prepare() {
@@ -111,7 +120,16 @@ public final class TimerPermit {
   private void storeIsReady() {
     if (!context.isAbandoned()) {
       stage = Stage.READY;
+      tellCoordinator();
       onChange.run();
+    }
+  }
+
+  /** Spares all later leases the question to every shard, of which one may be down by then. */
+  private void tellCoordinator() {
+    if (context.joined() && !eventsAreLogged()) {
+      Objects.requireNonNull(context.locator()).tellLeases(context.env, new EventsInUse());
+      context.timers.set(tellAgain, context.now() + Tuning.SLOW_SERVER_NANOS);
     }
   }
 }

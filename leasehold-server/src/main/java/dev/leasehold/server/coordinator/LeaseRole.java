@@ -127,6 +127,7 @@ public final class LeaseRole implements Role<Runnable> {
     parts.add(facts);
     parts.add(new AnchorPart(new PartContext()));
     parts.add(new HistoryPermit(env, log, () -> table.holders(), historyPermit, facts));
+    parts.add(new EventsPermit(env, log, () -> table.holders()));
     parts.add(new TimerRunners(new PartContext(), timersInUse));
   }
 
