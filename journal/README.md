@@ -5,7 +5,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 
 ## Members and their calls
 
-- ["Reused" is said only on proof](argument-forms.md)
+- ["Reused" is said only on proof](argument-forms.md), replaced by [A receipt keeps its argument](kept-arguments.md)
 - [What callers do with their threads](callers-threads.md)
 - [Checks on the way to 0.9.0](checks-0.9.0.md)
 - [What no rule on clocks can mend](clocks-that-cannot-tell.md)
@@ -14,10 +14,11 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [Which clock ends a key](expiry-clock.md)
 - [Expiry](expiry.md)
 - [The feed: the members' half](feed.md)
+- [Bounds on a feed's reads, and a cursor within a page](feed-bounds.md)
 - [How a shard keeps feeds and timers](feeds-and-timers-in-the-shard.md)
 - [The first touch of a key](first-touch.md)
 - [Refusing every change that is not known to be safe](forms.md)
-- [Five changes of meaning that have a plain fact (not released)](plain-facts.md)
+- [Changes of meaning that have a plain fact](plain-facts.md)
 - [Six stops in a deploy, and the codec's goals checked again](values-0.9.1.md)
 - [Forward or move](forward-or-move.md)
 - [What was built after 0.9.0's candidate, and held back](held-back.md)
@@ -27,6 +28,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [A caller's name is checked inside its commit (not released)](names-in-the-commit.md)
 - [Outcomes: never telling a caller what is not so](outcomes.md)
 - [Showing that a process cannot work](problems.md)
+- [One account of what a member can reach](reach.md)
 - [Copies of keys that everyone reads](read-copies.md)
 - [Receipts: where a write's outcome is kept](receipts.md)
 - [Shared loans: two hot keys, and many keys at once](shared-loans.md)
@@ -48,6 +50,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 ## Values
 
 - [A new field stops only its own key](added-fields.md)
+- [A check of meaning in each value (not released)](check-in-each-value.md)
 - [Reading users' class files](class-files.md)
 - [A second look at the codec](codec-second-look.md)
 - [Checking the API, other libraries' versions and the manifests](compatibility.md)
@@ -56,6 +59,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [Values that read back, in every build](json-codec.md)
 - [Code on large values](large-values.md)
 - [Arguments, results and events carry their own legend](legends.md)
+- [What deploys and decoding still get wrong, and why](limits-of-deploys.md)
 - [Objects that decoding has not made](shared-objects.md)
 - [Reading back with the same behaviour](read-back.md)
 - [A codec that stores state](stored-state.md)
@@ -100,6 +104,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [Snapshots get a storage of their own](snapshot-storage.md)
 - [What `trust-disk` orders](trust-disk.md)
 - [A leader that one caller cannot reach](unreachable-leader.md)
+- [What a repair cannot see](unseen-by-repairs.md)
 - [The vote of a replica that is catching up](votes-while-catching-up.md)
 - [Members as witnesses of a group's log](witnesses.md)
 
@@ -115,6 +120,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [Our code against RocksDB's and Netty's source](rocksdb-and-netty.md)
 - [Scanning and importing](scan-and-import.md)
 - [The store's engine](store-engine.md)
+- [Commits that unrelated keys share](unshared-commits.md)
 - [When a shard's disk falls behind](write-backlog.md)
 
 ## Overload

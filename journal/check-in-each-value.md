@@ -46,3 +46,11 @@ From reading, and not tried:
 - **The digest of code.** Older values have no check, and an older process neither writes nor reads one. So the entry must go on refusing, and `SettingOfOneProcessRefusesRestart`, `MachineLocaleRefusesRestart`, `ChangedCheckRefusesBuild` and `RenamedRuleRefusesBuild` stay.
 - **`ClockMakesValueUnreadable`.** That read already fails loudly. A record can be made only by its constructor, so no reader can be given the buffs that it drops. Showing the rest would break P8, unless the class allows it with `@Retired`, as it can today.
   Refusing every constructor that looks at a clock would lock out stored values that read.
+
+## Using a digest only to lift a refusal
+
+[A second patch](lifted-refusal.patch) stores a digest of the decoded state in the legend of an argument, a result or an event. It refuses nothing: a reader with another form is let through if it decodes the same state.
+`SettingOfOneProcessStrandsTimer` passes with it. **It is not in 0.11.0, and awaits an independent test** of whether it lets a misreading through.
+
+The refusal would stay for payloads that 0.10.0 wrote, classes with `transient` or ignored fields, and ciphers. A payload with a user's serializer gains 53 bytes, and its writer decodes twice more and encodes once more, which we did not time.
+A deterministic cipher outside `javax.crypto` would have a 30-bit digest of its plain text stored.

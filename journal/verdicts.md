@@ -1,23 +1,56 @@
 # Verdicts on the suspects of 0.9.1
 
-A model's reading of the code, the manual and this journal listed 95 suspects, J1 to J95. These have a verdict in 0.10.0. The rest are not yet tried.
+A model's reading of the code, the manual and this journal listed 95 suspects, J1 to J95. These have a verdict as of 0.11.0. The rest have none yet.
 
 | Id | Suspect | Verdict |
 |---|---|---|
 | J1 | A copy into another class loses a field | Open: `FieldIsLostThroughAnotherType` |
+| J3 | A second order begins an empty cluster; a wrong or cloned database is served | Open, with [an argument](unseen-by-repairs.md): `KnownOperatorIssuesTest`. The half on PostgreSQL has no test |
+| J4 | Three replicas that lose a growth take themselves for the group | Tried in the simulation, and not shown: `UnseenServersTest`. By reading, what is left is the unwitnessed rollback |
+| J5 | A false `--gone` splits a group | Open, with an argument: `UnseenServersTest` |
+| J6 | `trust-disk` takes transfers' parts from healthy shards | Open, with an argument: `KnownRepairIssuesTest` |
+| J7 | A copy keeps the grant of `adopt` | Fixed: `OneCoordinatorTest`. Not tried on separate processes |
+| J8 | An old lease outlasts `adopt` | Fixed: `AnchorPartTest`. Not tried on separate processes |
+| J9 | A catalogue's items swap their codes | Open: `RenumberedCatalogueGoesUnnoticed` |
+| J10 | A change in code that no converter holds | Open after [an attempt](check-in-each-value.md), whose argument has had no second reading: `PluggedRuleGoesUnnoticed`. A `toString` that the JDK calls has no program, and a plain number's meaning cannot be told |
 | J11 | Timers and events read in a new sense | Fixed for what 0.10.0 writes with `Codecs.json`. Otherwise open: `ReleasedTimerReadsInNewSense` |
-| J12 | A request with an added field passes as a retry | Open: `RequestWithAddedFieldPassesAsRetry` |
+| J12 | A request with an added field passes as a retry | Fixed: `RequestWithAddedFieldPassesAsRetry` |
+| J13 | With an encrypted default, a reused id hears "already applied" | Fixed by construction. No test has two JVMs |
+| J14 | A retry is called reused after a changed condition | Fixed: it hears "unverified". `RetryCheckTest` |
+| J15 | A retry gets no result after a change of class | Aliased constants and added defaults get the result again. A changed default or constructor hears "unverified", since nothing can tell |
+| J16 | A retired coordinator's partition begins a move | Fixed. Shown only in a unit test |
+| J17 | Old coordinators serve through a rebuild | Open, with an argument: `UnseenServersTest` |
 | J18 | `put` stores what no build reads | Fixed for types: `PutLeavesKeyUnreadable` |
+| J24 | A member is out for 13 s after a full heap | Open, and not tried. `LostDialTest` covers the recovery. No test is expected to fail |
+| J25 | Hung calls stop a function until a restart | Open, and not tried. A JVM cannot end a hung thread; `isLive()` and `problems()` report it. No test is expected to fail |
 | J27 | `trust-disk` refuses a second run | Fixed: `TrustDiskRefusesSecondRun` |
-| J38 | A stale swap succeeds | Fixed, but for a case with ciphers: `StaleSwapLosesItem` |
-| J39 | A returned field is dropped | Fixed, but for [two gaps](../docs/known-issues.md#with-no-program): `ReturnedFieldIsDropped` |
+| J29 | A first `send` fails beside a gateway of 0.8.0 | No bug, by reading only: it is the documented wait for every server to run 0.9.0 |
+| J38 | A stale swap succeeds | Fixed, but for [a narrow case](../docs/known-issues.md#with-no-program): `StaleSwapLosesItem` |
+| J39 | A returned field is dropped | Fixed, unless members of 0.10.0 or 0.9.1 take part: `ReturnedFieldIsDropped` |
+| J40 | An asynchronous replica vouches for the standby | No loss: `CascadedReplicaVouchesForStandby2`. The runbook is corrected |
 | J41 | An old build's start shortens a retention | Fixed for builds on 0.10.0: `OldBuildsStartCutsHistory` |
-| J44 | Another request hears that it was applied | Open: `OtherRequestHearsAlreadyApplied` |
-| J48, J49 | Gaps in the codec's checks | Open, with no program. J48 was only read |
+| J42 | A damaged follower is not found | Open: `KnownRepairIssuesTest`. No fix was attempted, and one may exist |
+| J43 | Clocks that are ahead drop PostgreSQL's history early | Fixed: `AgeingTest`. Steps of under 15 s still count |
+| J44 | Another request hears that it was applied | Fixed: `OtherRequestHearsAlreadyApplied` |
+| J45 | A switched lambda, or a setting in a concurrent map | Open after the same attempt as J10: `SwitchedLambdaGoesUnnoticed`, `SettingInConcurrentMapGoesUnnoticed` |
+| J46 | Arguments are told apart by 28 bits | Fixed: 64 bits. Older receipts and owners keep 28 |
+| J47 | A paused member outlives `trust-disk` | Open, with an argument: `PausedMemberOutlivesTrustDisk` |
+| J48 | Gaps in the check that a value reads back | Open: `CipherHidesDroppedPart`, `OverlappingViewsReadBackApart`. Letters in any order were not tried |
+| J49 | A `transient` cache fails the swap of an equal value | Fixed: `ExcusedStateTest`. Object ids take the same path, untested |
 | J50 | A name runs again while PostgreSQL lacks its index | Fixed: `MigrationTest` |
+| J51, J52 | A stalled first timer; four stale reads among 1,000 members | Only read. The journal's explanations fit, for J52 about 10 ms of drift against misses of 1.6 ms. Neither run can be repeated |
 | J53 | Waiting callbacks take every thread | Open: `CombinedWaitsTakeEveryCallbackThread` |
-| J54 | A read in part stops other keys | Open: `ReadInPartStopsOtherKeys` |
-| J61 | A default that differs between JVMs refuses a build | Open: `DefaultOfOneProcessRefusesRestart` |
+| J54 | A read in part stops other keys | Open: `ReadInPartStopsOtherKeys`. [No rule](limits-of-deploys.md) passes both this and J1 |
+| J55 | A confirmed value becomes unreadable | Fixed for the locale: `GetterMakesValueUnreadable`. Open for the clock: `ClockMakesValueUnreadable` |
+| J61 | A default that differs between JVMs refuses a build | Fixed, but for [two cases](../docs/known-issues.md#with-no-program): `DefaultOfOneProcessRefusesRestart`, its only test |
 | J62 | Expired keys outgrow the sweeper | Open: `ExpiredKeysOutgrowSweeper` |
-| J79 | 0.9.0 refuses a build after a rollback of the library | Only read. It is the released 0.9.0's behaviour |
-| J80 | Two more false gaps in a feed | Open, with no program |
+| J73 | Erased data stays, or reaches a handler | Open, with an argument: `ErasureAndReadAheadTest`. Logs, backups and other keys' events have no test |
+| J74 | `erase` misses arguments, and samples in `pg_stats` | Open: `ErasureAfterLossTest`, `ReportsTest`. No fix was attempted, and one may exist |
+| J76 | The assumption on ids was weakened | Both exceptions have left the promises |
+| J77, J82 | No reads while the store is down after the coordinator's absence; early failures beside a silent shard | Open. The cases that are expected to fail are only in [a patch](unshared-commits.md) |
+| J79 | 0.9.0 refuses a build after a rollback of the library | Not run. The refusal is in the released 0.9.0, which no change reaches |
+| J80 | Two more false gaps in a feed | Fixed: `ShardFeedTest` |
+| J81 | Writes stall for over a lease across a cut link | Open: `KnownIssuesTest`. The 40 dead owners were not tried |
+| J85 | Tests of retries were weakened | `ArgumentsTest` requires a retry or another request again, but for three cases that cannot be proven, and hear "unverified": a stored getter that the retry's class lacks, another request against a receipt of 0.8.0 or earlier, and an old build against a set added field. Not restored: a retry against a receipt of 0.6.0 after two classes gained fields |
+| J89 | Four programs on lost fields end at a refusal | Run once with the hold allowed, and a refused opening counted as a refusal, they reach all 13 cases and lose nothing. `CopyAndOriginalBothServe` was not run |
+| J90 | Tests of deploys were loosened | No bug. Refused awards are the documented hold, and the old build starts first in J89's runs, `AddedFieldTest` and `DeploySeedsTest` |
