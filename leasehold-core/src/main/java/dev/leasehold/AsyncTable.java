@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * that the blocking call would throw. Cancelling one does not stop its write.
  */
 public interface AsyncTable<V> {
-  /** See {@link Table#get}. The future is already complete if this process owns the key. */
+  /** See {@link Table#get}. The future is already complete if the heap has the answer. */
   CompletableFuture<@Nullable V> get(String key);
 
   /** See {@link Table#getAll}. */

@@ -20,8 +20,8 @@ public interface Cell<V> {
    * Sets or renews the key's time to live, counted from now, whether or not its value is set. Null
    * makes the key permanent. It does nothing to a key that ends up absent.
    *
-   * @throws IllegalStateException if a time is given and the call was not made through {@link
-   *     Table#expiringAfter}, or this cell is not the library's own
+   * @throws IllegalStateException if a time is given and the call is neither a timer's nor made
+   *     through {@link Table#expiringAfter}, or this cell is not the library's own
    */
   default void expireAfter(@Nullable Duration timeToLive) {
     throw new IllegalStateException("This cell has no time to live");

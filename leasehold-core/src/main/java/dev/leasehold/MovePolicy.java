@@ -10,6 +10,9 @@ public enum MovePolicy {
    * compare against.
    */
   ALWAYS_MOVE,
-  /** No call but {@link Table#prefer} moves a key. Its owner may still give it up, or fail. */
+  /**
+   * No call but {@link Table#prefer} moves a key for speed. Its owner may still give it up, fail,
+   * or hand it to a newer build that can read its value.
+   */
   NEVER_MOVE
 }

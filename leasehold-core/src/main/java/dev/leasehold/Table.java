@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keys and values of one type. Reads are linearizable from every process. A write is durable when
  * it returns, and takes effect at most once; {@link Leasehold} lists its other outcomes. Null
- * stands for an absent key. Each call waits for at most the member's timeout, or its view's. Writes
- * to one key that one thread starts never take effect in another order.
+ * stands for an absent key. Each call waits for at most the member's timeout, or its view's, but
+ * for {@link #getAll} and {@link #putAll}, which work in rounds. Writes to one key that one thread
+ * starts never take effect in another order.
  *
  * <p>Each write takes an optional {@link RequestId}, which makes the caller's own retries safe.
  */
@@ -174,7 +175,10 @@ public interface Table<V> {
    */
   Page<Page.Item<V>> scan(String prefix, @Nullable String after, int limit);
 
-  /** As {@link #scan}, without the values. */
+  /**
+   * As {@link #scan}, without the values. Unless this process has called {@link #expiringAfter} for
+   * the table, it removes no key whose time is up, and lists one that nothing has removed yet.
+   */
   Page<String> keys(String prefix, @Nullable String after, int limit);
 
   /** Returns the calls that keep and read the past of this table's keys. It is cheap to make. */
