@@ -6,10 +6,8 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdException;
 import dev.leasehold.Limits;
 import dev.leasehold.Table;
-import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.api.LocalTables;
 import dev.leasehold.internal.api.RepairCheck;
-import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.server.inspect.ImportLane.Line;
@@ -22,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import picocli.CommandLine;
@@ -213,8 +212,7 @@ public final class ImportCommand extends MemberCommand {
       return tryOut(source, lanes, earlier);
     }
     Counts counts;
-    try (ImportPump pump =
-        new ImportPump(lanes, (lane, lines) -> lane.write(lines, keepsValues()))) {
+    try (ImportPump pump = pump(lanes, (lane, lines) -> lane.write(lines, keepsValues()))) {
       counts = feed(source, lanes, pump, guard::begin);
     }
     if (counts.bad > 0) {
@@ -233,6 +231,11 @@ public final class ImportCommand extends MemberCommand {
         counts.good - done(lanes),
         lanes.stream().anyMatch(ImportLane::isTorn),
         false);
+  }
+
+  private ImportPump pump(List<ImportLane> lanes, BiConsumer<ImportLane, List<Line>> work) {
+    long earlier = done(lanes);
+    return new ImportPump(lanes, work, lines -> say((earlier + lines) + " keys so far."));
   }
 
   private static List<ImportLane> readLanes(String table, String id, List<Leasehold> members) {
@@ -265,8 +268,7 @@ public final class ImportCommand extends MemberCommand {
       throws IOException, InterruptedException {
     LongAdder present = new LongAdder();
     Counts counts;
-    try (ImportPump pump =
-        new ImportPump(lanes, (lane, lines) -> present.add(lane.countPresent(lines)))) {
+    try (ImportPump pump = pump(lanes, (lane, lines) -> present.add(lane.countPresent(lines)))) {
       counts = feed(source, lanes, pump, () -> {});
     }
     long kept = sum(lanes, Mark::kept) + (keepsValues() ? present.sum() : 0);
@@ -289,7 +291,6 @@ public final class ImportCommand extends MemberCommand {
     long good = 0;
     long bad = 0;
     long fed = 0;
-    long saidNanos = Clock.SYSTEM.nanos();
     for (byte[] text = lines.next(); text != null; text = lines.next()) {
       if (isBlank(text)) {
         continue;
@@ -336,10 +337,6 @@ public final class ImportCommand extends MemberCommand {
       if (isDue) {
         fed++;
         pump.add(new Line(lines.number(), read.key(), read.value(), read.expires()));
-      }
-      if (Clock.SYSTEM.nanos() - saidNanos >= Timing.SECOND_NANOS) {
-        saidNanos = Clock.SYSTEM.nanos();
-        say((dryRun ? good : done(lanes)) + " keys so far.");
       }
     }
     pump.finish();

@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,15 +58,23 @@ final class ImportPump implements AutoCloseable {
 
   private final List<Backlog> backlogs;
   private final BiConsumer<ImportLane, List<Line>> work;
+  private final LongConsumer progress;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final Queue<Backlog> ready = new ArrayDeque<>();
   private long waitingBytes;
+  private long doneLines;
+  private long reportedNanos = Clock.SYSTEM.nanos();
   private int running;
   private double mostRunning = FEWEST_RUNNING;
   private volatile @Nullable Throwable failure;
 
-  /** {@code work} may be repeated, with the same lines or fewer. */
-  ImportPump(List<ImportLane> lanes, BiConsumer<ImportLane, List<Line>> work) {
+  /**
+   * {@code work} may be repeated, with the same lines or fewer. {@code progress} hears each second
+   * how many lines are done, on the thread that adds them or waits for them.
+   */
+  ImportPump(
+      List<ImportLane> lanes, BiConsumer<ImportLane, List<Line>> work, LongConsumer progress) {
+    this.progress = progress;
     backlogs = lanes.stream().map(Backlog::new).toList();
     this.work = work;
   }
@@ -99,8 +108,8 @@ final class ImportPump implements AutoCloseable {
   }
 
   private synchronized void awaitAtMost(long bytes) throws IOException, InterruptedException {
-    while (failure == null && waitingBytes > bytes) {
-      wait();
+    for (reportIfDue(); failure == null && waitingBytes > bytes; reportIfDue()) {
+      wait(1000);
     }
     Throwable cause = failure;
     if (cause != null) {
@@ -109,6 +118,13 @@ final class ImportPump implements AutoCloseable {
               + (cause instanceof LeaseholdException ? cause.getMessage() : cause)
               + ". Run it again to go on",
           cause);
+    }
+  }
+
+  private void reportIfDue() {
+    if (Clock.SYSTEM.nanos() - reportedNanos >= Timing.SECOND_NANOS) {
+      reportedNanos = Clock.SYSTEM.nanos();
+      progress.accept(doneLines);
     }
   }
 
@@ -156,7 +172,9 @@ final class ImportPump implements AutoCloseable {
 
   private synchronized void done(Backlog backlog, boolean quick) {
     running--;
-    waitingBytes -= backlog.full.remove().bytes;
+    Chunk chunk = backlog.full.remove();
+    waitingBytes -= chunk.bytes;
+    doneLines += chunk.lines.size();
     if (!backlog.full.isEmpty()) {
       ready.add(backlog);
     }

@@ -21,6 +21,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -88,6 +89,34 @@ class ImportOnceTest {
     Map<String, Long> written = all(game, table);
     assertThat(written).isNotEmpty().hasSizeLessThan(MANY);
     return written;
+  }
+
+  @Test
+  void progressIsReportedAfterTheWholeFileHasBeenRead() throws Exception {
+    List<ImportLane> lanes =
+        IntStream.range(0, ImportLane.COUNT)
+            .mapToObj(i -> new ImportLane(game, "reported", "reported/1", i))
+            .toList();
+    CompletableFuture<Long> heardOfFirst = new CompletableFuture<>();
+    assertThat(ImportLane.of("first")).isNotEqualTo(ImportLane.of("last"));
+    try (ImportPump pump =
+        new ImportPump(
+            lanes,
+            (lane, lines) -> {
+              if (lines.get(0).key().equals("last")) {
+                heardOfFirst.orTimeout(30, TimeUnit.SECONDS).join();
+              }
+            },
+            lines -> {
+              if (lines > 0) {
+                heardOfFirst.complete(lines);
+              }
+            })) {
+      pump.add(new ImportLane.Line(1, "first", new byte[1], null));
+      pump.add(new ImportLane.Line(2, "last", new byte[1], null));
+      pump.finish();
+    }
+    assertThat(heardOfFirst).isCompletedWithValue(1L);
   }
 
   @Test
