@@ -30,7 +30,7 @@ public final class Committer {
 
   private long lastNumber;
 
-  /** The largest open batch of keys that are in busy company. */
+  /** The largest open batch with a transaction that {@linkplain #mayCrowd may share any commit}. */
   private @Nullable Batch crowd;
 
   public Committer(
@@ -84,7 +84,7 @@ public final class Committer {
       batch = new Batch();
       due.add(batch);
     }
-    if (isInBusyCompany(job, state)
+    if (mayCrowd(job, state)
         && (crowd == null || !crowd.isOpen || crowd.jobs.size() < batch.jobs.size())) {
       crowd = batch;
     }
@@ -98,7 +98,7 @@ public final class Committer {
    * market would soon use one of its keys, and then have to wait for that commit too.
    */
   private boolean joinsCrowd(Job job, @Nullable KeyState lead) {
-    if (crowd == null || !crowd.isOpen || crowd.isFull() || !isInBusyCompany(job, lead)) {
+    if (crowd == null || !crowd.isOpen || crowd.isFull() || !mayCrowd(job, lead)) {
       return false;
     }
     for (int i = 0; i < job.drafts.size(); i++) {
@@ -110,12 +110,23 @@ public final class Committer {
     return true;
   }
 
-  private static boolean isInBusyCompany(Job job, @Nullable KeyState lead) {
+  /**
+   * Whether a write may share a commit with others that have none of its keys. A shard that is down
+   * locks every key of its unfinished commits, so the write must need every shard by itself.
+   */
+  private boolean mayCrowd(Job job, @Nullable KeyState lead) {
     return job.isTransaction()
         && lead != null
         && lead.entry.traffic != null
         && lead.entry.traffic.hasBusyCompany()
-        && !lead.entry.standsIn();
+        && !lead.entry.standsIn()
+        && needsEveryShard(job);
+  }
+
+  private boolean needsEveryShard(Job job) {
+    int shards = context.shards.count();
+    return shards == 1
+        || job.neededKeys().stream().mapToInt(context.shards::of).distinct().count() == shards;
   }
 
   /** Sends what waits for no commit. It comes last in a turn, so that the turn's writes fold in. */
