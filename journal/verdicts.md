@@ -47,7 +47,7 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J73 | Erased data stays, or reaches a handler | Open, with an argument: `ErasureAndReadAheadTest`. Logs, backups and other keys' events have no test |
 | J74 | `erase` misses arguments, and samples in `pg_stats` | Open: `ErasureAfterLossTest`, `ReportsTest`. No fix was attempted, and one may exist |
 | J76 | The assumption on ids was weakened | Both exceptions have left the promises |
-| J77, J82 | No reads while the store is down after the coordinator's absence; early failures beside a silent shard | Open. The cases that are expected to fail are only in [a patch](unshared-commits.md) |
+| J77, J82 | No reads while the store is down after the coordinator's absence; early failures beside a silent shard | Open. `SpreadingOutageTest` expects both to fail |
 | J79 | 0.9.0 refuses a build after a rollback of the library | Not run. The refusal is in the released 0.9.0, which no change reaches |
 | J80 | Two more false gaps in a feed | Fixed: `ShardFeedTest` |
 | J81 | Writes stall for over a lease across a cut link | Open: `KnownIssuesTest`. The 40 dead owners were not tried |
