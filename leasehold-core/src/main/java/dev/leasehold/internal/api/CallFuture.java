@@ -100,14 +100,14 @@ final class CallFuture<A, T> implements Completion<A>, Runnable, AnswerFuture.Wo
     fail(
         stamp == null
             ? new NotAppliedException(reason)
-            : new OutcomeUnknownException(reason, stamp.id()));
+            : new OutcomeUnknownException(reason, stamp.givenId()));
   }
 
   /** Ends a call that the engine will never see. A retry leaves an unknown outcome unknown. */
   void refuse(String reason) {
     failure =
         stamp != null && stamp.retriesUnknown()
-            ? new OutcomeUnknownException(reason, stamp.id())
+            ? new OutcomeUnknownException(reason, stamp.givenId())
             : new NotAppliedException(reason);
     step = Step.REFUSED;
     if (executor == AT_ONCE) {

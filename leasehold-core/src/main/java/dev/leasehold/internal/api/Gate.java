@@ -157,7 +157,7 @@ public final class Gate {
               + id
               + " is that of a recorded write to this key, which took effect. This call cannot be compared with it, and has not run");
     }
-    return arguments.stamp(RecordedIds.unmarked(id));
+    return arguments.stamp(id);
   }
 
   /** Whether this process has registered other code under a procedure's name and version. */

@@ -62,7 +62,7 @@ public final class EarlierReceipt {
             write.router.context.store(),
             write.router.context.env.clock(),
             write.router.context.retentionMillis(),
-            stamp.id(),
+            stamp.givenId(),
             write.keys,
             found -> write.answered(judge(stamp, found, reused)));
   }

@@ -35,18 +35,18 @@ public final class Endings {
       Completion<Value> caller, Change change, Result result, List<Value> sent) {
     Stamp stamp = change.stamp();
     if (result instanceof Result.Reused reused) {
-      caller.fail(new RequestIdReusedException(stamp.id(), Receipts.outcome(reused.first())));
+      caller.fail(new RequestIdReusedException(stamp.givenId(), Receipts.outcome(reused.first())));
       return;
     }
     Result.ResultGone gone = (Result.ResultGone) result;
     // An erased receipt has no fingerprint, so a caller's name may stand for any other request.
     boolean isErased = gone.digest().bytes() == null;
-    if (gone.equals(EarlierReceipt.WITHHELD) || (isErased && !stamp.id().generated())) {
-      caller.fail(new UnverifiedRetryException(stamp.id(), isErased ? ERASED : UNCOMPARED));
+    if (gone.equals(EarlierReceipt.WITHHELD) || (isErased && !stamp.hasOwnId())) {
+      caller.fail(new UnverifiedRetryException(stamp.givenId(), isErased ? ERASED : UNCOMPARED));
       return;
     }
     Value known =
-        change.ifApplied() != null && stamp.id().generated()
+        change.ifApplied() != null && stamp.hasOwnId()
             ? change.ifApplied()
             : landed(gone, change, sent);
     if (known != null) {
@@ -55,7 +55,7 @@ public final class Endings {
     }
     caller.fail(
         new AlreadyAppliedException(
-            "Request " + stamp.id() + " took effect, once. " + (isErased ? ERASED : REPLACED),
+            "Request " + stamp.givenId() + " took effect, once. " + (isErased ? ERASED : REPLACED),
             null));
   }
 

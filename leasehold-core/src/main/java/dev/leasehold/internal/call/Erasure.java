@@ -67,7 +67,7 @@ public final class Erasure implements Completion<Value> {
             write.key
                 + " is erased, but other keys' histories may still hold the arguments of its"
                 + " transactions, since a part of the store did not answer in time",
-            change.stamp().id()));
+            change.stamp().givenId()));
   }
 
   @Override

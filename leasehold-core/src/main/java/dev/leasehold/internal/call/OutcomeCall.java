@@ -34,7 +34,7 @@ public final class OutcomeCall extends Inquiry<RequestOutcome> {
               router.context.store(),
               router.context.env.clock(),
               router.context.retentionMillis(),
-              RecordedIds.unmarked(id),
+              id,
               keys,
               result -> {
                 // A recorded write may have been a transaction with these keys too.

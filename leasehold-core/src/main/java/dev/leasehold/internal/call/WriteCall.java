@@ -432,7 +432,7 @@ public final class WriteCall extends PendingCall {
     } else if (result == Result.Plain.FORGOTTEN) {
       router.end(this);
       String reason = "The request is too old to tell whether it has run, so it was not run again";
-      completion.fail(new OutcomeUnknownException(reason, change.stamp().id(), true));
+      completion.fail(new OutcomeUnknownException(reason, change.stamp().givenId(), true));
     } else if (result instanceof Result.Reused
         && earlierReceipt != null
         && !earlierReceipt.wasSought()) {
@@ -499,7 +499,7 @@ public final class WriteCall extends PendingCall {
             return;
           } else if (worthAnotherTry) {
             runsHere = change.procedure() == null;
-          } else if (inDoubt && change.stamp().id().generated()) {
+          } else if (inDoubt && change.stamp().hasOwnId()) {
             // Only a receipt can settle what became of the copy that got no answer.
             change = change.conclusive();
             runsHere = true;
@@ -625,7 +625,7 @@ public final class WriteCall extends PendingCall {
   void giveUp(String reason) {
     completion.fail(
         inDoubt
-            ? new OutcomeUnknownException(reason, change.stamp().id())
+            ? new OutcomeUnknownException(reason, change.stamp().givenId())
             : new NotAppliedException(reason));
   }
 

@@ -74,6 +74,9 @@ public final class Job extends Timer {
   /** The receipt that a look-up found for it. */
   public @Nullable Archived archived;
 
+  /** Whether its id is from a record, and the archive has the recorded write's own receipt. */
+  public boolean originalIsArchived;
+
   /** If not, a late copy of it may still run, so no write may count on following it. */
   public boolean leavesReceipt = true;
 

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.owner;
 
+import dev.leasehold.RequestId;
 import dev.leasehold.internal.key.Batch;
 import dev.leasehold.internal.key.Committer;
 import dev.leasehold.internal.key.Draft;
@@ -14,6 +15,7 @@ import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.placement.Mover;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.protocol.IssueTimes;
+import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.receipt.ArchiveCache;
 import dev.leasehold.internal.receipt.Archived;
 import dev.leasehold.internal.receipt.Finding;
@@ -46,35 +48,80 @@ final class Repeats {
   /**
    * Returns true if the request has certainly never run. Otherwise it deals with the job itself.
    */
-  boolean isFirstRun(Job job, Stamp stamp, List<Draft> drafts, @Nullable KeyState state) {
+  boolean isFirstRun(Job job, Stamp given, List<Draft> drafts, @Nullable KeyState state) {
     if (job.archived != null && mayBeErased(job.archived, drafts)) {
       job.archived = null;
     }
-    if (job.archived != null) {
+    long wallMillis = context.env.clock().wallMillis();
+    Stamp stamp = asFiled(job, given, drafts, wallMillis);
+    Draft holder = null;
+    Receipt receipt = null;
+    for (int i = 0; i < drafts.size(); i++) {
+      Receipt found = find(drafts.get(i), stamp, wallMillis);
+      if (found != null && (receipt == null || RecordedIds.isOriginal(found))) {
+        holder = drafts.get(i);
+        receipt = found;
+      }
+    }
+    if (job.archived != null && !RecordedIds.isOriginal(receipt)) {
       // The commit that stored it may be so new that its owner still shows the value from before.
       // A commit of our own lands only once no owner does.
       committer.add(
           job, Receipts.replay(stamp, job.archived.receipt(), drafts.get(0).value), 0, state);
       return false;
+    } else if (holder == null || receipt == null) {
+      return !lookUp(job, stamp, drafts, state, wallMillis);
+    } else if (!RecordedIds.decides(receipt)
+        && lookUp(job, stamp, lacking(stamp, drafts, wallMillis), state, wallMillis)) {
+      return false;
     }
-    long wallMillis = context.env.clock().wallMillis();
-    for (int i = 0; i < drafts.size(); i++) {
-      Receipt receipt =
-          drafts.get(i).ledger.find(stamp.id(), wallMillis, context.retentionMillis());
-      if (receipt != null
-          && !(IssueTimes.succeeds(receipt.id(), stamp.id())
-              && needsLookUp(drafts.get(i), stamp, wallMillis))) {
-        Result result = Receipts.replay(stamp, receipt, drafts.get(i).value);
-        if (isCurrent(drafts.get(i), state)) {
-          replay(job, receipt, result, Objects.requireNonNull(state));
-        } else {
-          // Another owner may have erased the result. If there has been one, this commit fails.
-          committer.add(job, result, 0, state);
-        }
-        return false;
-      }
+    Result result = Receipts.replay(stamp, receipt, holder.value);
+    if (isCurrent(holder, state)) {
+      replay(job, given, receipt, result, Objects.requireNonNull(state));
+    } else {
+      // Another owner may have erased the result. If there has been one, this commit fails.
+      committer.add(job, result, 0, state);
     }
-    return !startsLookUp(job, stamp, drafts, state, wallMillis);
+    return false;
+  }
+
+  /**
+   * Returns the stamp of the receipt of a first run under an id from a record. A recorded write's
+   * own receipt is kept from now on, so that each repeat is led to the one beside it.
+   */
+  Stamp makeRoom(Job job, Stamp given, List<Draft> drafts) {
+    Stamp stamp = asFiled(job, given, drafts, context.env.clock().wallMillis());
+    drafts.forEach(draft -> draft.ledger.keep(given.id()));
+    return stamp;
+  }
+
+  /** Returns the stamp under which a request's receipt is filed, as far as is known by now. */
+  private Stamp asFiled(Job job, Stamp given, List<Draft> drafts, long wallMillis) {
+    if (!given.isFromRecord()) {
+      return given;
+    } else if (job.archived != null && RecordedIds.isOriginal(job.archived.receipt())) {
+      job.originalIsArchived = true;
+      job.archived = null;
+    }
+    boolean isTaken =
+        job.originalIsArchived
+            || drafts.stream()
+                .anyMatch(draft -> RecordedIds.isOriginal(find(draft, given, wallMillis)));
+    return isTaken ? given.beside() : given;
+  }
+
+  /** Returns a key's receipt for a request, if no look-up is needed to find it. */
+  private @Nullable Receipt find(Draft draft, Stamp stamp, long wallMillis) {
+    Receipt receipt = draft.ledger.find(stamp.id(), wallMillis, context.retentionMillis());
+    return receipt != null
+            && IssueTimes.succeeds(receipt.id(), stamp.id())
+            && needsLookUp(draft, stamp, wallMillis)
+        ? null
+        : receipt;
+  }
+
+  private List<Draft> lacking(Stamp stamp, List<Draft> drafts, long wallMillis) {
+    return drafts.stream().filter(draft -> find(draft, stamp, wallMillis) == null).toList();
   }
 
   /** A look-up can pass the commit of an erasure that has run, and must then be made again. */
@@ -97,6 +144,11 @@ final class Repeats {
 
   /** Returns whether the job has gone away to look for its receipt in the archive. */
   boolean startsLookUp(
+      Job job, Stamp given, List<Draft> drafts, @Nullable KeyState state, long wallMillis) {
+    return lookUp(job, asFiled(job, given, drafts, wallMillis), drafts, state, wallMillis);
+  }
+
+  private boolean lookUp(
       Job job, Stamp stamp, List<Draft> drafts, @Nullable KeyState state, long wallMillis) {
     LookUps lookUps = null;
     for (int i = 0; i < drafts.size(); i++) {
@@ -120,9 +172,9 @@ final class Repeats {
    * <p>But a repeat that would end before its thread's earlier write commits behind that one. No
    * write could follow it otherwise, so all the rest of its thread's would have to be sent again.
    */
-  private void replay(Job job, Receipt receipt, Result result, KeyState state) {
-    Batch awaited =
-        Fingerprints.lacksResult(receipt) ? state.newest() : state.committing(receipt.id());
+  private void replay(Job job, Stamp given, Receipt receipt, Result result, KeyState state) {
+    RequestId first = given.isFromRecord() ? given.id() : receipt.id();
+    Batch awaited = Fingerprints.lacksResult(receipt) ? state.newest() : state.committing(first);
     if (!job.earlierEndBy(awaited, state)) {
       committer.add(job, result, 0, state);
     } else if (awaited == null) {
@@ -141,6 +193,9 @@ final class Repeats {
     private final long sentNanos = context.now();
     private final Timer late = Timer.of(this::areLate);
     private boolean tooLate;
+
+    /** A receipt that answers unless another key has the original. */
+    private @Nullable Archived best;
 
     LookUps(Job job, Stamp stamp) {
       this.job = job;
@@ -200,17 +255,20 @@ final class Repeats {
       owingShards.remove(Integer.valueOf(shard));
       long wallMillis = context.env.clock().wallMillis();
       Finding finding = Finding.of(stamp.id(), found, wallMillis, context.retentionMillis());
-      job.archived = finding.receipt() == null ? null : new Archived(finding.receipt(), key, life);
-      if (job.archived != null) {
-        cancel();
-        goOn();
-        return;
-      }
-      if (Receipts.isTooLate(stamp, found, wallMillis, context.retentionMillis())) {
+      if (finding.receipt() != null) {
+        best = new Archived(finding.receipt(), key, life);
+      } else if (Receipts.isTooLate(stamp, found, wallMillis, context.retentionMillis())) {
         tooLate = true;
       } else {
         archive.noteAbsent(stamp.id(), mark);
       }
+      if (best != null && (owingShards.isEmpty() || RecordedIds.decides(best.receipt()))) {
+        job.archived = best;
+        cancel();
+        goOn();
+        return;
+      }
+      job.archived = null;
       if (!owingShards.isEmpty()) {
         return;
       }

@@ -406,6 +406,9 @@ final class Writer {
       // It changes a timer alone. The value and its history stay, but the request takes effect.
       receipt = stamp.receipt(Receipt.Outcome.APPLIED, null);
     }
+    if (stamp.isFromRecord() && job.leavesReceipt) {
+      receipt = repeats.makeRoom(job, stamp, drafts).receipt(receipt.outcome(), receipt.result());
+    }
     for (int i = 0; i < drafts.size(); i++) {
       Draft draft = drafts.get(i);
       draft.value = effect.values().get(i);

@@ -5,6 +5,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.codec.FieldRefusal;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
+import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Wire;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param timer null unless the write runs or postpones a timer. Only level 0.9 reads that.
  * @param proof see {@link Receipt#proof}
  * @param call see {@link Receipt#call}
+ * @param mark empty unless the id is from another key's record; see {@link RecordedIds}. An owner
+ *     is told only that there is one.
  */
 public record Stamp(
     RequestId id,
@@ -26,12 +29,14 @@ public record Stamp(
     long fingerprint,
     @Nullable DueTimer timer,
     long proof,
-    byte @Nullable [] call) {
+    byte @Nullable [] call,
+    String mark) {
   private static final int SUPPLIED = 1;
   private static final int HAS_TIMER = 2;
   private static final int HAS_PROOF = 3;
   private static final int HAS_HUNG_TIMER = 4;
   private static final int HAS_CALL = 5;
+  private static final int HAS_CALL_AND_MARK = 6;
 
   /**
    * A timer of the write's key. The write commits only while the store has it, with this token.
@@ -53,6 +58,42 @@ public record Stamp(
     this(id, supplied, fingerprint, timer, 0, null);
   }
 
+  public Stamp(
+      RequestId id,
+      boolean supplied,
+      long fingerprint,
+      @Nullable DueTimer timer,
+      long proof,
+      byte @Nullable [] call) {
+    this(
+        RecordedIds.unmarked(id),
+        supplied,
+        fingerprint,
+        timer,
+        proof,
+        call,
+        RecordedIds.isMarked(id) ? id.name() : "");
+  }
+
+  /** Returns the id as its caller knows it, and must give it to a retry. */
+  public RequestId givenId() {
+    return isFromRecord() ? RecordedIds.named(mark, id) : id;
+  }
+
+  public boolean isFromRecord() {
+    return !mark.isEmpty();
+  }
+
+  /** Whether the library made the id for this very request, so that no other can have it. */
+  public boolean hasOwnId() {
+    return id.generated() && !isFromRecord();
+  }
+
+  /** Returns the stamp under which its receipt is kept {@link RecordedIds#beside} another. */
+  public Stamp beside() {
+    return new Stamp(RecordedIds.beside(id), supplied, fingerprint, timer, proof, call, mark);
+  }
+
   public Receipt receipt(Receipt.Outcome outcome, byte @Nullable [] result) {
     return new Receipt(id, fingerprint, outcome, result, proof, call);
   }
@@ -66,12 +107,9 @@ public record Stamp(
     return new Stamp(id, supplied, fingerprint, timer, level.has(Level.V0_9) ? proof : 0, null);
   }
 
-  /**
-   * Whether it repeats a call whose outcome was unknown: only then does a caller have the library's
-   * id.
-   */
+  /** Whether it repeats a call whose outcome was unknown, under that exception's id. */
   public boolean retriesUnknown() {
-    return supplied && id.generated();
+    return supplied && hasOwnId();
   }
 
   /**
@@ -80,19 +118,22 @@ public record Stamp(
    * order then. So must the library's, while the call may yet go to such a build.
    */
   public boolean outlives(@Nullable Throwable thrown) {
-    return thrown instanceof CodecException
-        && (!id.generated() || FieldRefusal.isTentative(thrown));
+    return thrown instanceof CodecException && (!hasOwnId() || FieldRefusal.isTentative(thrown));
+  }
+
+  private int form() {
+    if (timer != null) {
+      return timer.form();
+    } else if (call != null) {
+      return isFromRecord() ? HAS_CALL_AND_MARK : HAS_CALL;
+    }
+    return proof != 0 ? HAS_PROOF : supplied ? SUPPLIED : 0;
   }
 
   static void put(Buffer out, Stamp stamp) {
     Encodings.putRequestId(out, stamp.id);
     DueTimer timer = stamp.timer;
-    out.writeByte(
-        timer != null
-            ? timer.form()
-            : stamp.call != null
-                ? HAS_CALL
-                : stamp.proof != 0 ? HAS_PROOF : stamp.supplied ? SUPPLIED : 0);
+    out.writeByte(stamp.form());
     Wire.putNumber(out, stamp.fingerprint);
     if (timer != null) {
       Wire.putString(out, timer.name);
@@ -107,15 +148,17 @@ public record Stamp(
   static Stamp get(Buffer in) {
     RequestId id = Encodings.getRequestId(in);
     int form = in.readUnsignedByte();
+    boolean hasCall = form == HAS_CALL || form == HAS_CALL_AND_MARK;
     return new Stamp(
         id,
-        form == SUPPLIED || form == HAS_PROOF || form == HAS_CALL,
+        form == SUPPLIED || form == HAS_PROOF || hasCall,
         Wire.getNumber(in),
         form == HAS_TIMER || form == HAS_HUNG_TIMER
             ? new DueTimer(
                 Wire.getString(in), in.readLong(), Wire.getNumber(in), form == HAS_HUNG_TIMER)
             : null,
-        (form == HAS_PROOF || form == HAS_CALL) ? in.readLong() : 0,
-        form == HAS_CALL ? Wire.getBytes(in) : null);
+        (form == HAS_PROOF || hasCall) ? in.readLong() : 0,
+        hasCall ? Wire.getBytes(in) : null,
+        form == HAS_CALL_AND_MARK ? RecordedIds.MARK : "");
   }
 }

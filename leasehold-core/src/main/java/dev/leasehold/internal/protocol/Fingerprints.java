@@ -61,6 +61,11 @@ public final class Fingerprints {
     return fingerprint & OTHER;
   }
 
+  /** Whether a receipt was stored with {@link #NONE}, and has not been erased since. */
+  static boolean isNone(Receipt receipt) {
+    return (receipt.fingerprint() & ~DIGEST) == NONE;
+  }
+
   public static long markDigest(long fingerprint) {
     return fingerprint | DIGEST;
   }

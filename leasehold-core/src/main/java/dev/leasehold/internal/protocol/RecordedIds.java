@@ -3,15 +3,20 @@ package dev.leasehold.internal.protocol;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The library's ids as history and feeds show them. The receipt of such an id was dropped when its
  * caller had the answer. But only an applied write has a record, so the id is marked as it leaves
  * one, and then stands in for its receipt on that record's key.
+ *
+ * <p>On other keys it names a new request. But a transaction may have left its receipt on one of
+ * those. That then stays, and the new request's is kept {@link #beside} it.
  */
 public final class RecordedIds {
   /**
@@ -19,6 +24,9 @@ public final class RecordedIds {
    * follows.
    */
   public static final String MARK = "-applied-";
+
+  /** No member numbers its requests that high. */
+  private static final long BESIDE = 1L << 62;
 
   private RecordedIds() {}
 
@@ -42,6 +50,24 @@ public final class RecordedIds {
     return isMarked(id) ? named("", id) : id;
   }
 
+  /** Returns the id of a request's receipt on keys of which one has the recorded write's. */
+  public static RequestId beside(RequestId id) {
+    return new RequestId("", id.member(), id.sequence() ^ BESIDE, id.issuedAtMillis());
+  }
+
+  /** Whether a receipt is of the very call for which the library made its id. */
+  public static boolean isOriginal(@Nullable Receipt receipt) {
+    return receipt != null && receipt.id().generated() && Fingerprints.isNone(receipt);
+  }
+
+  /**
+   * Whether a receipt answers for its id whatever a transaction's other keys have. One under the
+   * library's id may be of a later request, which had that id from a record.
+   */
+  public static boolean decides(Receipt receipt) {
+    return !receipt.id().generated() || isOriginal(receipt);
+  }
+
   public static boolean isMarked(RequestId id) {
     return id.generated() && !id.name().isEmpty();
   }
@@ -51,7 +77,7 @@ public final class RecordedIds {
     return isMarked(id) && keys.stream().map(RecordedIds::markOf).anyMatch(id.name()::equals);
   }
 
-  private static RequestId named(String name, RequestId id) {
+  public static RequestId named(String name, RequestId id) {
     return new RequestId(name, id.member(), id.sequence(), id.issuedAtMillis());
   }
 

@@ -162,6 +162,14 @@ public final class Ledger {
     }
   }
 
+  /** Moves a receipt from the row to the archive, where it stays though its caller settles it. */
+  public void keep(RequestId id) {
+    Receipt receipt = inRow.remove(id);
+    if (receipt != null) {
+      toArchive(receipt);
+    }
+  }
+
   public void settle(RequestId id) {
     if (inRow.remove(id) != null && largeUpdates != null) {
       largeUpdates.remove(id);

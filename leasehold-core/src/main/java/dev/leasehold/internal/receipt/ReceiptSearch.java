@@ -3,6 +3,7 @@ package dev.leasehold.internal.receipt;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestOutcome;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Call;
@@ -29,27 +30,35 @@ public final class ReceiptSearch implements Call {
   private final Clock clock;
   private final long retentionMillis;
   private final RequestId id;
+  private final boolean isFromRecord;
+  private final List<Key> keys;
   private final Consumer<Found> listener;
   private final List<Call> calls = new ArrayList<>();
   private int keysLeft;
   private boolean pastHorizon;
+  private @Nullable Found best;
 
   private ReceiptSearch(
       Store store,
       Clock clock,
       long retentionMillis,
       RequestId id,
-      int keys,
+      List<Key> keys,
       Consumer<Found> listener) {
     this.clock = clock;
     this.retentionMillis = retentionMillis;
     this.store = store;
-    this.id = id;
+    this.id = RecordedIds.unmarked(id);
+    this.keys = keys;
+    isFromRecord = RecordedIds.isMarked(id);
     this.listener = listener;
-    keysLeft = keys;
+    keysLeft = keys.size();
   }
 
-  /** Looks on all keys, since a transaction under one of the library's ids marks only one. */
+  /**
+   * Looks on all keys, since a transaction under one of the library's ids marks only one. For an id
+   * from a record it finds a later request's receipt, and never the recorded write's.
+   */
   public static Call start(
       Store store,
       Clock clock,
@@ -57,8 +66,7 @@ public final class ReceiptSearch implements Call {
       RequestId id,
       List<Key> keys,
       Consumer<Found> listener) {
-    ReceiptSearch search =
-        new ReceiptSearch(store, clock, retentionMillis, id, keys.size(), listener);
+    ReceiptSearch search = new ReceiptSearch(store, clock, retentionMillis, id, keys, listener);
     keys.forEach(search::lookInRow);
     return search;
   }
@@ -87,20 +95,33 @@ public final class ReceiptSearch implements Call {
       return;
     }
     pastHorizon |= finding.mayBeForgotten();
+    endKey();
+  }
+
+  private void endKey() {
     if (--keysLeft == 0) {
       RequestOutcome none = pastHorizon ? RequestOutcome.UNKNOWN : RequestOutcome.NOT_SO_FAR;
-      listener.accept(new Found(none, null, Value.ABSENT, 0));
+      listener.accept(best != null ? best : new Found(none, null, Value.ABSENT, 0));
     }
   }
 
   private void found(Receipt receipt, Store.Reading reading) {
-    cancel();
-    listener.accept(
+    best =
         new Found(
             Receipts.outcome(receipt.effect()),
             receipt,
             Value.of(reading.row().value()),
-            Math.max(0, Timing.surelyAfter(reading.waitNanos()))));
+            Math.max(0, Timing.surelyAfter(reading.waitNanos())));
+    if (!RecordedIds.decides(receipt)) {
+      endKey();
+      return;
+    }
+    cancel();
+    if (isFromRecord) {
+      calls.add(start(store, clock, retentionMillis, RecordedIds.beside(id), keys, listener));
+    } else {
+      listener.accept(best);
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.peer.Stamp.DueTimer;
+import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Wire;
@@ -27,6 +28,14 @@ class StampTest {
     check(stamp, "010203050500000000000000060107");
     check(stamp.forOlder(Level.V0_9), "01020303050000000000000006");
     check(stamp.forOlder(Level.V0_8), "0102030105");
+  }
+
+  @Test
+  void aWriteUnderAnIdFromARecord() {
+    Stamp stamp =
+        new Stamp(RecordedIds.named(RecordedIds.MARK, ID), true, 5, null, 6, new byte[] {7});
+    check(stamp, "010203060500000000000000060107");
+    check(stamp.forOlder(Level.V0_9), "01020303050000000000000006");
   }
 
   @Test

@@ -126,19 +126,34 @@ public final class RequestCommand extends InspectCommand {
     return found;
   }
 
+  /** On a partner of a recorded transaction, its id may have named a later request too. */
+  private static Verdict verdict(Inquiry inquiry, Key key, RequestId given, Receipt receipt)
+      throws IOException {
+    if (!RecordedIds.isMarked(given)
+        || !RecordedIds.isOriginal(receipt)
+        || RecordedIds.isAppliedTo(given, List.of(key))) {
+      return Verdict.of(key, receipt);
+    }
+    Receipt later = inquiry.findReceipt(key, RecordedIds.beside(given)).receipt();
+    return later != null
+        ? Verdict.of(key, later)
+        : Verdict.of(key, receipt)
+            .adding("That is the recorded write. No later call under its id has run on this key.");
+  }
+
   private static Verdict verdict(Inquiry inquiry, Key key, RequestId given) throws IOException {
     RequestId id = RecordedIds.unmarked(given);
     // A receipt moves from the row to the archive and never back, so this order cannot miss it.
     Row row = inquiry.read(key);
     Receipt inRow = Receipts.inRow(row, id);
     if (inRow != null) {
-      return Verdict.of(key, inRow);
+      return verdict(inquiry, key, given, inRow);
     }
     Store.Lookup lookup = inquiry.findReceipt(key, id);
     long retentionMillis = inquiry.cluster.receiptRetention().toMillis();
     Finding finding = Finding.of(id, lookup, System.currentTimeMillis(), retentionMillis);
     if (finding.receipt() != null) {
-      return Verdict.of(key, finding.receipt());
+      return verdict(inquiry, key, given, finding.receipt());
     }
     if (RecordedIds.isAppliedTo(given, List.of(key))) {
       return new Verdict(
