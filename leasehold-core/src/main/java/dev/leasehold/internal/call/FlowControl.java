@@ -5,6 +5,7 @@ import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.value.TableNames;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.store.Key;
 import java.util.List;
 import java.util.Objects;
@@ -66,7 +67,7 @@ final class FlowControl {
   }
 
   private CallWindow.Cause causeOfTimeout(PendingCall call) {
-    if (context.env.queuedNanos() > Tuning.STARVED_NANOS) {
+    if (context.env.queuedNanos() > Tuning.STARVED_NANOS || isOverrun(call.key)) {
       return CallWindow.Cause.QUEUE;
     }
     // Reads that wait for a silent shard must not hold up those which an owner can answer.
@@ -74,6 +75,10 @@ final class FlowControl {
     boolean forStore =
         call instanceof WriteCall ? late : !late && call.awaited().equals(Waits.STORE);
     return forStore ? CallWindow.Cause.STORE : CallWindow.Cause.OTHER;
+  }
+
+  private boolean isOverrun(Key key) {
+    return context.hasStore() && context.store() instanceof ShardedStore store && store.isOverrun(key);
   }
 
   /** See {@link Router#room}. */

@@ -45,6 +45,11 @@ final class Probes {
     return answer.call() >= baseId && answer.call() <= idAt(nowNanos);
   }
 
+  /** Returns when the probe that has this answer was sent, to the millisecond. */
+  long sentNanos(Answer answer) {
+    return (answer.call() - baseId) * Timing.MILLISECOND_NANOS;
+  }
+
   private long idAt(long nanos) {
     return baseId + nanos / Timing.MILLISECOND_NANOS;
   }

@@ -110,7 +110,7 @@ public final class ReplicaGroup {
   public Call call(Message body, Consumer<Message> reply) {
     return start(
         Kind.LEADER,
-        queued.size == 0 && active.size < window.size() ? active : queued,
+        queued.size == 0 && window.hasRoom(active.size) ? active : queued,
         body,
         reply);
   }
@@ -136,6 +136,11 @@ public final class ReplicaGroup {
   /** Whether no replica is known to lead, so that calls to the leader cannot be sent. */
   boolean lacksLeader() {
     return leader == null;
+  }
+
+  /** Whether the leader has reported a queue that is too long, and has not caught up since. */
+  boolean isOverrun() {
+    return window.overrunNanos(rpc.now()) > 0;
   }
 
   /** Hears that a replica has just acted as the leader, which saves looking for it. */
@@ -221,20 +226,31 @@ public final class ReplicaGroup {
     } else {
       call.heldNanos = now;
     }
-    if (leader == null) {
+    if (leader == null || (list == queued && active.size == 0)) {
       rpc.checkBy(probeNanos());
     }
     return call;
   }
 
-  void end(WaitingCall call) {
+  void cancel(WaitingCall call) {
+    if (call.list == active && call.sentTo != null && mayWait()) {
+      window.abandoned(call.sentNanos);
+    }
+    end(call);
+  }
+
+  private void end(WaitingCall call) {
     if (call.list == null) {
       return;
     }
     call.list.remove(call);
     rpc.waiting.remove(call.request.call());
+    sendQueued();
+  }
+
+  private void sendQueued() {
     for (WaitingCall next = queued.oldest;
-        next != null && active.size < window.size();
+        next != null && window.hasRoom(active.size);
         next = queued.oldest) {
       queued.remove(next);
       active.add(next);
@@ -290,6 +306,7 @@ public final class ReplicaGroup {
       }
       if (call.kind == Kind.LEADER) {
         window.answered();
+        window.reached(call.firstSentNanos, now);
         reportedQueue(from, reply);
       }
       end(call);
@@ -298,7 +315,7 @@ public final class ReplicaGroup {
       } else {
         progressNanos = now;
         heardNanos = now;
-        replyOwed = active.size > 0;
+        replyOwed = awaitsReply();
       }
       if (call.kind == Kind.LEADER) {
         long tookNanos = Math.min(now - call.sentNanos, LONGEST_PAUSE_NANOS / 4);
@@ -366,22 +383,41 @@ public final class ReplicaGroup {
     } else if (from.equals(leader)) {
       heardNanos = now;
       allowFor(patienceNanos, now);
+      window.reached(probes.sentNanos(answer), now);
+      sendQueued();
     } else if (leader == null || now - progressNanos >= SILENCE_NANOS) {
       follow(from, now);
     }
   }
 
-  /** Hears a reply, even one that has come too late for its call. */
-  void reportedQueue(Address from, Reply reply) {
-    if (reply.queuedMillis() > 0 && from.equals(leader)) {
-      allowFor(2 * Timing.MILLISECOND_NANOS * reply.queuedMillis(), rpc.now());
+  /** Hears a reply that has come too late for its call, which may have been another group's. */
+  void answeredLate(Address from, Reply reply) {
+    if (from.equals(leader)) {
+      window.answeredLate();
+      reportedQueue(from, reply);
+      sendQueued();
     }
+  }
+
+  private void reportedQueue(Address from, Reply reply) {
+    if (from.equals(leader) && mayWait()) {
+      long now = rpc.now();
+      long queuedNanos = reply.queuedMillis() * Timing.MILLISECOND_NANOS;
+      window.queued(queuedNanos, active.size, now);
+      if (queuedNanos > 0) {
+        allowFor(2 * queuedNanos, now);
+      }
+    }
+  }
+
+  /** A lease could run out while its renewal was held back, or a lost one was waited for. */
+  private boolean mayWait() {
+    return !id.equals(GroupId.LEASES);
   }
 
   private void allowFor(long nanos, long now) {
     long untilNanos = now + Math.min(nanos, LONGEST_PAUSE_NANOS);
-    // A lease could run out while its lost renewal was being waited for.
-    if (untilNanos > delayUntilNanos && !id.equals(GroupId.LEASES)) {
+    if (untilNanos > delayUntilNanos && mayWait()) {
       delayUntilNanos = untilNanos;
       delayNanos = untilNanos - now;
     }
@@ -405,6 +441,7 @@ public final class ReplicaGroup {
           call.tries = 0;
           send(call, now);
         });
+    sendQueued();
   }
 
   /** A hint is checked with a probe, since stale hints can point at each other or at the dead. */
@@ -472,7 +509,7 @@ public final class ReplicaGroup {
           }
           rpc.checkBy(call.resendNanos);
         });
-    if (active.size + parked.size == 0) {
+    if (!awaitsReply() && parked.size == 0) {
       return;
     }
     leaveReplacedLeader();
@@ -491,13 +528,17 @@ public final class ReplicaGroup {
     }
   }
 
+  private boolean awaitsReply() {
+    return active.size + queued.size > 0;
+  }
+
   private void probe(long now) {
     // A parked call is no sign of trouble, so the others are asked only if the leader is mute.
     boolean leaderOnly =
-        (active.size == 0 && heardNanos >= probedNanos)
+        (!awaitsReply() && heardNanos >= probedNanos)
             || (elects
                 && now - heardNanos < ELECTION_NANOS
-                && (active.size == 0 || now - progressNanos < ELECTION_NANOS));
+                && (!awaitsReply() || now - progressNanos < ELECTION_NANOS));
     if (!probes.sendDue(leader != null && leaderOnly ? List.of(leader) : replicas.all(), now)) {
       return;
     }
@@ -522,6 +563,11 @@ public final class ReplicaGroup {
   }
 
   private long wantedProbeNanos() {
+    if (leader != null && isOverrun()) {
+      // Its silence is explained, and a fleet's search would take the CPU that it lacks.
+      long gapNanos = Math.min(2 * window.overrunNanos(rpc.now()), LONGEST_PAUSE_NANOS);
+      return Math.max(probedNanos, Math.max(progressNanos, heardNanos)) + gapNanos;
+    }
     // An outage that outlasts an election is not ended sooner by a thousand members probing.
     long outageNanos = probedNanos - Math.max(progressNanos, heardNanos);
     if (outageNanos > OUTAGE_NANOS) {
@@ -531,7 +577,7 @@ public final class ReplicaGroup {
     if (leader == null) {
       return probedNanos + SEARCH_NANOS;
     }
-    boolean calm = active.size == 0 && heardNanos >= probedNanos;
+    boolean calm = !awaitsReply() && heardNanos >= probedNanos;
     long silenceNanos =
         Math.max(
             calm ? PARKED_SILENCE_NANOS : SILENCE_NANOS,

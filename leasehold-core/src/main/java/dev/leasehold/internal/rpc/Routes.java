@@ -97,6 +97,12 @@ public final class Routes {
     return group == null || group.lacksLeader();
   }
 
+  /** Whether a key's group has reported a queue of a second or more, and no shorter one since. */
+  public boolean isOverrun(Key key) {
+    ReplicaGroup group = groupOf(key);
+    return group != null && group.isOverrun();
+  }
+
   /** Hears that a replica has just acted as the leader for a key. */
   public void heardFromLeader(Key key, Address replica) {
     ReplicaGroup group = groupOf(key);

@@ -155,7 +155,7 @@ public final class Rpc implements Actor {
     }
     for (ReplicaGroup group : groups) {
       if (answer instanceof Reply late) {
-        group.reportedQueue(from, late);
+        group.answeredLate(from, late);
       } else {
         group.probeAnswered(from, answer);
       }

@@ -48,6 +48,6 @@ final class WaitingCall implements Call {
 
   @Override
   public void cancel() {
-    group.end(this);
+    group.cancel(this);
   }
 }

@@ -4,6 +4,9 @@ package dev.leasehold.internal.rpc;
  * How many calls a leader is asked to work on at once. The rest wait at the caller, where they cost
  * nothing. A thousand members that each repeat thousands of refused calls would leave the leader no
  * time for anything but refusing them.
+ *
+ * <p>A request keeps its place after its caller has given up, since the leader still has to work
+ * through it. Otherwise a leader whose answers come too late would be sent more for each of them.
  */
 final class Window {
   static final int MOST = 4096;
@@ -13,9 +16,15 @@ final class Window {
   private static final int REPLIES_PER_STEP = 4;
 
   private final int least;
+  private final Overrun overrun = new Overrun();
   private int size = MOST;
   private int replies;
   private long cutNanos = Long.MIN_VALUE;
+
+  /** The requests that nobody waits for any more, and when the newest of them was sent. */
+  private int abandoned;
+
+  private long abandonedSentNanos = Long.MIN_VALUE;
 
   Window(int least) {
     this.least = least;
@@ -23,6 +32,45 @@ final class Window {
 
   int size() {
     return size;
+  }
+
+  boolean hasRoom(int callsOut) {
+    return callsOut + abandoned < Math.min(size, overrun.limit());
+  }
+
+  /** See {@link Overrun#queueNanos}. */
+  long overrunNanos(long nowNanos) {
+    return overrun.queueNanos(nowNanos);
+  }
+
+  void abandoned(long sentNanos) {
+    if (yields()) {
+      abandoned++;
+      abandonedSentNanos = Math.max(abandonedSentNanos, sentNanos);
+    }
+  }
+
+  void answeredLate() {
+    abandoned = Math.max(0, abandoned - 1);
+  }
+
+  /** Hears an answer to a call or a probe. Requests that were sent before it are in no queue. */
+  void reached(long sentNanos, long nowNanos) {
+    if (sentNanos > abandonedSentNanos) {
+      abandoned = 0;
+    }
+    overrun.answeredWithin(nowNanos - sentNanos);
+  }
+
+  /** Hears how long a request has queued at the leader. */
+  void queued(long queuedNanos, int callsOut, long nowNanos) {
+    if (yields()) {
+      overrun.reported(queuedNanos, callsOut + abandoned, nowNanos);
+    }
+  }
+
+  private boolean yields() {
+    return least < MOST;
   }
 
   void answered() {
@@ -41,6 +89,8 @@ final class Window {
 
   /** Starts small, since every member brings its backlog to a new leader at the same moment. */
   void restart() {
+    abandoned = 0;
+    overrun.end();
     size = Math.max(least, Math.min(size, AT_A_NEW_LEADER));
   }
 }

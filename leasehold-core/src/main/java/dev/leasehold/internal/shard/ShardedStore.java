@@ -40,6 +40,11 @@ public final class ShardedStore extends RemoteStore {
     return shards.lacksLeader(key);
   }
 
+  /** See {@link Routes#isOverrun}. */
+  public boolean isOverrun(Key key) {
+    return shards.isOverrun(key);
+  }
+
   @Override
   public Call commit(Commit commit, Consumer<Boolean> reply) {
     return super.commit(Deliveries.addTo(commit), reply);

@@ -381,6 +381,45 @@ class RpcTest implements Env, Clock {
   }
 
   @Test
+  void requestsThatWereGivenUpKeepTheirPlacesUntilTheLeaderIsHeard() {
+    callAShardAsAMember();
+    a.frozen = true;
+    for (int i = 0; i < 2 * Window.MOST; i++) {
+      call().cancel();
+    }
+    run(5000);
+    assertThat(a.requests).isEqualTo(Window.MOST);
+
+    a.frozen = false;
+    call();
+    run(10);
+    assertThat(replies).isOne();
+  }
+
+  @Test
+  void aLateAnswerThatReportsALongQueueHoldsCallsBackUntilOneReportsNone() {
+    callAShardAsAMember();
+    a.queuedMillis = 5000;
+    call().cancel();
+    run(10);
+
+    a.queuedMillis = 0;
+    a.replyMillis = 500;
+    for (int i = 0; i < 1000; i++) {
+      call();
+    }
+    run(400);
+    assertThat(a.requests).isEqualTo(1 + 2);
+    run(700);
+    assertThat(replies).isEqualTo(1000);
+  }
+
+  private void callAShardAsAMember() {
+    rpc = Rpc.yielding(this, new AddressBook());
+    group = rpc.group(GroupId.shard(0), List.copyOf(replicas.keySet()));
+  }
+
+  @Test
   void aCancelledCallGetsNoReply() {
     call().cancel();
     run(1000);
