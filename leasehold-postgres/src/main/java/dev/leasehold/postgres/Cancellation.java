@@ -18,7 +18,7 @@ import org.slf4j.Logger;
  */
 final class Cancellation {
   private static final Logger LOG = Logs.of(Cancellation.class);
-  private static final long AFTER_MILLIS = Link.PATIENCE_SECONDS * 1000L - 500;
+  private static final long EARLY_MILLIS = 500;
   private static final ScheduledThreadPoolExecutor TIMER =
       new ScheduledThreadPoolExecutor(1, Link::helperThread);
 
@@ -34,11 +34,11 @@ final class Cancellation {
    * Returns what the caller must cancel when its statement ends. It repeats, since a server that is
    * still reading a large statement ignores the request.
    */
-  static Future<?> schedule(Connection connection) {
+  static Future<?> schedule(Connection connection, int patienceSeconds) {
     return TIMER.scheduleWithFixedDelay(
         () -> Link.HELPERS.execute(() -> cancel(connection)),
-        AFTER_MILLIS,
-        AFTER_MILLIS,
+        patienceSeconds * 1000L - EARLY_MILLIS,
+        Link.PATIENCE_SECONDS * 1000L - EARLY_MILLIS,
         TimeUnit.MILLISECONDS);
   }
 

@@ -4,23 +4,12 @@ import dev.leasehold.store.Key;
 import java.sql.SQLException;
 import java.util.List;
 
-/** Removes old records, and erased keys' arguments, in steps that each end soon. */
+/** Removes erased keys' arguments, in steps that each end soon. */
 final class HistoryRemovals {
   static final int STEP_RECORDS = 5000;
-  private static final long STEP_BYTES = 32 << 20;
+  static final long STEP_BYTES = 32 << 20;
 
   private HistoryRemovals() {}
-
-  /** Drops some old records, and returns whether there are more. */
-  static boolean purge(Session session, boolean fromStart) throws SQLException {
-    return session.call(
-        Boolean.class,
-        "purge_history",
-        STEP_RECORDS,
-        STEP_BYTES,
-        System.currentTimeMillis(),
-        fromStart);
-  }
 
   /** Takes one step. The lane sends the erasures again that this leaves unanswered. */
   static void eraseArguments(Session session, List<Erasure> batch) throws SQLException {

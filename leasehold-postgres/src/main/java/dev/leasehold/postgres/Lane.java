@@ -47,6 +47,9 @@ final class Lane<R extends Request> {
    */
   private static final Set<String> CONTENT_ERRORS = Set.of("21", "22", "23", "54", "P0", "XX");
 
+  private static final String CANCELLED = "57014";
+  private static final int MOST_PATIENCE_SECONDS = 80;
+
   final Kind kind;
 
   /** That of the request whose reply is running, or 0. Only the thread of replies uses it. */
@@ -200,7 +203,7 @@ final class Lane<R extends Request> {
       take(room, batch);
       if (!batch.isEmpty()) {
         long sentNanos = System.nanoTime();
-        sendOrSplit(session, batch);
+        sendPatiently(session, batch);
         long tookNanos = System.nanoTime() - sentNanos;
         for (R request : batch) {
           request.queuedNanos = QueueTime.ofWait(sentNanos - request.madeNanos, tookNanos);
@@ -253,6 +256,30 @@ final class Lane<R extends Request> {
       answered.get(i).deliver();
     }
     queuedNanos = 0;
+  }
+
+  /**
+   * A batch that the server was still working on when it was cancelled gets twice the time with its
+   * next try. A server that says nothing at all earns none, since it may be gone.
+   */
+  private void sendPatiently(Session session, List<R> batch) throws SQLException {
+    int seconds = Link.PATIENCE_SECONDS;
+    for (R request : batch) {
+      seconds = Math.max(seconds, request.patienceSeconds);
+    }
+    session.allow(seconds);
+    try {
+      sendOrSplit(session, batch);
+    } catch (SQLException e) {
+      if (CANCELLED.equals(e.getSQLState())) {
+        for (R request : batch) {
+          request.patienceSeconds = Math.min(2 * request.patienceSeconds, MOST_PATIENCE_SECONDS);
+        }
+      }
+      throw e;
+    } finally {
+      session.allow(Link.PATIENCE_SECONDS);
+    }
   }
 
   /** Halves a batch that was refused for its content, until the request at fault is alone. */

@@ -56,6 +56,8 @@ class Link implements AutoCloseable {
   private final boolean preparesStatements;
 
   private volatile @Nullable Connection connection;
+  private int patienceSeconds = PATIENCE_SECONDS;
+  private boolean waitedLonger;
   private long usedNanos;
   private long quietUntilNanos = System.nanoTime();
 
@@ -80,7 +82,7 @@ class Link implements AutoCloseable {
     // until the system gives up, which takes a quarter of an hour.
     Future<Object> result = HELPERS.submit(() -> run(open, sql, arguments));
     try {
-      long seconds = 2L * PATIENCE_SECONDS + bytes / SLOWEST_BYTES_PER_SECOND;
+      long seconds = PATIENCE_SECONDS + patienceSeconds + bytes / SLOWEST_BYTES_PER_SECOND;
       return answer.cast(result.get(seconds, TimeUnit.SECONDS));
     } catch (ExecutionException e) {
       throw e.getCause() instanceof SQLException cause ? cause : new SQLException(e.getCause());
@@ -108,7 +110,7 @@ class Link implements AutoCloseable {
 
   private Object run(Connection open, String sql, @Nullable Object[] arguments)
       throws SQLException {
-    Future<?> cancellation = Cancellation.schedule(open);
+    Future<?> cancellation = limitTime(open);
     try (PreparedStatement statement = open.prepareStatement(sql)) {
       // A named statement would be lost when a pooler changes the server connection.
       if (!preparesStatements) {
@@ -131,6 +133,19 @@ class Link implements AutoCloseable {
     }
   }
 
+  /** Sets how long the server may work on each of the next statements. */
+  void allow(int seconds) {
+    patienceSeconds = seconds;
+  }
+
+  private Future<?> limitTime(Connection open) throws SQLException {
+    if (waitedLonger || patienceSeconds != PATIENCE_SECONDS) {
+      waitAtMost(open, patienceSeconds * 1000);
+      waitedLonger = patienceSeconds != PATIENCE_SECONDS;
+    }
+    return Cancellation.schedule(open, patienceSeconds);
+  }
+
   /**
    * Lets a query run on a standby too, which runs none if transactions are serializable by default.
    */
@@ -147,7 +162,7 @@ class Link implements AutoCloseable {
 
   void execute(String sql) throws SQLException {
     Connection open = connection();
-    Future<?> cancellation = Cancellation.schedule(open);
+    Future<?> cancellation = limitTime(open);
     try (Statement statement = open.createStatement()) {
       statement.execute(sql);
       checkWarnings(statement.getWarnings());

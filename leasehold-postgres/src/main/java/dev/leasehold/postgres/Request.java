@@ -11,6 +11,9 @@ abstract class Request implements Call {
   /** How long it had waited behind other requests, when the batch that answered it left. */
   long queuedNanos;
 
+  /** How long the server may work on a batch that has it. */
+  int patienceSeconds = Link.PATIENCE_SECONDS;
+
   private volatile boolean cancelled;
   private boolean wasRefused;
   private boolean delivered;

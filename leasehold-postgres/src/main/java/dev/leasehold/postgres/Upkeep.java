@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +36,7 @@ final class Upkeep {
   private final Connections connections;
   private final Admission admission;
   private final Lane<Chore<?>> chores;
+  private final HistoryPurge history = new HistoryPurge();
   private final Thread thread = new Thread(this::run, "leasehold-postgres-upkeep");
 
   private volatile boolean closed;
@@ -96,8 +98,11 @@ final class Upkeep {
       heartbeat();
     } else if (now - purgeAtNanos >= 0) {
       purge(now);
-    } else if (now - historyAtNanos >= 0) {
-      purgeHistory(now);
+    } else if (!history.isInPass() && now - historyAtNanos >= 0) {
+      history.beginPass(historyFromStart);
+      historyFromStart = false;
+    } else if (history.next() != null) {
+      purgeHistory(Objects.requireNonNull(history.next()));
     } else {
       LockSupport.parkNanos(
           Math.min(heartbeatAtNanos - now, Math.min(purgeAtNanos - now, historyAtNanos - now)));
@@ -137,13 +142,11 @@ final class Upkeep {
     }
   }
 
-  private void purgeHistory(long now) throws InterruptedException {
-    boolean fromStart = historyFromStart;
-    historyFromStart = false;
-    Boolean hasMore = await(session -> HistoryRemovals.purge(session, fromStart));
-    if (hasMore == null || !hasMore) {
-      historyAtNanos = now + LONGEST_PURGE_GAP_NANOS;
+  private void purgeHistory(HistoryPurge.Step step) throws InterruptedException {
+    if (history.isInPass()) {
+      historyAtNanos = System.nanoTime() + LONGEST_PURGE_GAP_NANOS;
     }
+    history.ended(step, await(step::run));
   }
 
   /** Returns the time up to which all is purged, or -1 if there is more to do. */

@@ -55,16 +55,18 @@ BEGIN
   COMMIT;
 END $$;
 
--- Drops some of the records and entries whose time has passed or whose era has ended, and answers whether
--- there are more.
+-- Drops some of the records and entries whose time has passed or whose era has ended, of the tables and feeds
+-- in a range of ids. It answers 1 if there are more, plus 2 if there are higher ids.
 -- As in purge_3, the horizon rises only to what has been dropped, the search goes on where it ended,
 -- and time moves in steps. A commit that was slow can file a record behind that place, which only a search
 -- from_start finds. No read shows it meanwhile.
-CREATE OR REPLACE PROCEDURE leasehold.purge_history(
+CREATE OR REPLACE PROCEDURE leasehold.purge_history_range(
   ticket bigint[], known_lineage uuid, declared text, max_rows integer, max_bytes bigint,
-  caller_now_millis bigint, from_start boolean, INOUT answer boolean) LANGUAGE plpgsql
+  caller_now_millis bigint, from_start boolean, first_id integer, last_id integer,
+  INOUT answer integer) LANGUAGE plpgsql
 AS $$
 DECLARE
+  more boolean := false;
   t record;
   oldest_era bigint;
   step bigint;
@@ -77,19 +79,24 @@ BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   PERFORM leasehold.enter_3(ticket, known_lineage, declared);
-  answer := false;
+  answer := 0;
+  IF leasehold.has_format_4() THEN
+    answer := 2 * EXISTS (SELECT FROM leasehold.history_tables WHERE name < '\xff' AND id > last_id)::integer;
+  END IF;
   IF leasehold.has_format_4() AND pg_try_advisory_xact_lock(1818583411, 5)
     AND pg_try_advisory_xact_lock(1818583411, 6)
   THEN
     counted := leasehold.count_time(caller_now_millis, bound);
     -- In a fixed order, one table with very much to drop would keep the others' records past their time.
-    FOR t IN SELECT * FROM leasehold.history_tables WHERE name < '\xff' ORDER BY random() LOOP
+    FOR t IN SELECT * FROM leasehold.history_tables WHERE name < '\xff' AND id BETWEEN first_id AND last_id
+      ORDER BY random()
+    LOOP
       step := greatest(1, least(10000, t.keep_millis / 8));
       due := leasehold.due_millis(counted, t.keep_millis) / step * step;
       IF leasehold.is_feed(t.name) THEN
         SELECT * INTO max_rows, max_bytes
           FROM leasehold.purge_feed(t.name, due, bound, from_start, max_rows, max_bytes) AS left_over(count, bytes);
-        answer := answer OR max_rows <= 0 OR max_bytes <= 0;
+        more := more OR max_rows <= 0 OR max_bytes <= 0;
         EXIT WHEN max_rows <= 0 OR max_bytes <= 0;
         CONTINUE;
       ELSIF from_start THEN
@@ -117,9 +124,23 @@ BEGIN
         WHERE name = t.name;
       max_rows := max_rows - cardinality(gone.places);
       max_bytes := max_bytes - gone.bytes;
-      answer := answer OR oldest_era < t.era OR max_rows <= 0 OR max_bytes <= 0;
+      more := more OR oldest_era < t.era OR max_rows <= 0 OR max_bytes <= 0;
       EXIT WHEN max_rows <= 0 OR max_bytes <= 0;
     END LOOP;
   END IF;
+  answer := answer + more::integer;
   COMMIT;
+END $$;
+
+-- What releases before 0.11.0 call. It answers whether there are more.
+CREATE OR REPLACE PROCEDURE leasehold.purge_history(
+  ticket bigint[], known_lineage uuid, declared text, max_rows integer, max_bytes bigint,
+  caller_now_millis bigint, from_start boolean, INOUT answer boolean) LANGUAGE plpgsql
+AS $$
+DECLARE
+  flags integer;
+BEGIN
+  CALL leasehold.purge_history_range(
+    ticket, known_lineage, declared, max_rows, max_bytes, caller_now_millis, from_start, 0, 2147483647, flags);
+  answer := flags = 1;
 END $$;

@@ -83,7 +83,7 @@ class AgeingTest {
         """
             .formatted(seconds * 1000));
     try (Session session = SERVER.session()) {
-      HistoryRemovals.purge(session, true);
+      new HistoryPurge.Step(0, true).run(session);
     }
   }
 

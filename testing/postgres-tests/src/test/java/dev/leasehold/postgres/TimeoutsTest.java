@@ -103,6 +103,21 @@ class TimeoutsTest {
   }
 
   @Test
+  void aCommitThatTakesLongerThanTheUsualPatienceLands() throws Exception {
+    TestMember member = SERVER.member("member");
+    member.create("ada", "1");
+    SERVER.sql(
+        """
+        create function leasehold.dawdle() returns trigger language plpgsql
+        as $$ begin perform pg_sleep(6); return new; end $$;
+        create trigger dawdles before update on leasehold.rows
+          for each row execute function leasehold.dawdle()
+        """);
+
+    assertThat(member.commit(write("ada", 1, 2, "2")).get(50, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
   void aLongErasureHoldsUpNoOtherCall() throws Exception {
     TestMember member = SERVER.member("member");
     member.claim("guild", 1).get();
