@@ -8,6 +8,7 @@ import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes a key that a read has found due, and gets the value to show instead: none, unless the key
@@ -17,6 +18,7 @@ final class ExpireCall extends PendingCall {
   private final Ask.Expire ask;
   private final Completion<?> read;
   private final Consumer<Value> then;
+  private @Nullable PendingCall finder;
 
   private ExpireCall(
       Router router, Key key, long byMillis, Completion<?> read, Consumer<Value> then) {
@@ -29,8 +31,9 @@ final class ExpireCall extends PendingCall {
   /** Starts it with the time that {@code finder} has left. If that runs out, {@code read} fails. */
   static void start(
       PendingCall finder, Key key, long byMillis, Completion<?> read, Consumer<Value> then) {
-    finder.router.start(
-        new ExpireCall(finder.router, key, byMillis, read, then), finder.deadlineNanos);
+    ExpireCall call = new ExpireCall(finder.router, key, byMillis, read, then);
+    call.finder = finder;
+    finder.router.start(call, finder.deadlineNanos);
   }
 
   /** Returns what starts such calls for an owner, which does not wait for them. */
@@ -53,6 +56,9 @@ final class ExpireCall extends PendingCall {
       attempt();
     } else {
       router.end(this);
+      if (finder != null) {
+        finder.queuedNanos = Math.max(finder.queuedNanos, queuedNanos);
+      }
       then.accept(found.value());
     }
   }

@@ -3,9 +3,9 @@ package dev.leasehold.internal.call;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.internal.value.TableNames;
 import dev.leasehold.internal.value.Value;
-import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.store.Key;
 import java.util.List;
 import java.util.Objects;
@@ -78,7 +78,9 @@ final class FlowControl {
   }
 
   private boolean isOverrun(Key key) {
-    return context.hasStore() && context.store() instanceof ShardedStore store && store.isOverrun(key);
+    return context.hasStore()
+        && context.store() instanceof ShardedStore store
+        && store.isOverrun(key);
   }
 
   /** See {@link Router#room}. */

@@ -39,6 +39,9 @@ public final class ScanCall extends Inquiry<Scan.Page> {
   /** No key that expires later is removed, whatever this member's clock says. */
   long latestMillis = Long.MAX_VALUE;
 
+  /** Its page ends after so many due keys. */
+  int mostDue = MOST_DUE;
+
   /** How many keys of its page were due. */
   int due;
 
@@ -114,7 +117,7 @@ public final class ScanCall extends Inquiry<Scan.Page> {
     long byMillis = Math.min(latestMillis, router.context.env.clock().expiryMillis());
     List<Integer> places = new ArrayList<>();
     int end = 0;
-    for (; end < page.items().size() && places.size() < MOST_DUE; end++) {
+    for (; end < page.items().size() && places.size() < mostDue; end++) {
       if (ExpiryHeader.millis(page.items().get(end).row().value()) <= byMillis) {
         places.add(end);
       }

@@ -23,6 +23,9 @@ final class Sweeper extends Timer {
   private @Nullable String after;
   private int limit = ScanCall.MOST_DUE;
 
+  /** How many keys it removes at once. That grows while it is behind and meets no queue. */
+  private int mostDue = ScanCall.MOST_DUE;
+
   /** What this pass has added to the rest after it. A slow store must not, so it counts pages. */
   private long gapNanos;
 
@@ -63,6 +66,7 @@ final class Sweeper extends Timer {
       out = page;
       // One wrong clock must not empty the table.
       page.call.latestMillis = terms.nowMillis();
+      page.call.mostDue = mostDue;
       router.start(page.call, nowNanos + Tuning.SWEEP_PAGE_NANOS);
     }
   }
@@ -71,15 +75,26 @@ final class Sweeper extends Timer {
     final ScanCall call =
         new ScanCall(router, new Scan(table, "", after, limit, true), false, this);
 
-    /** It rests for as long as the page took, so a busy cluster slows it down. */
+    /**
+     * It rests for as long as the page took, so a busy cluster slows it down. While it is behind,
+     * and its removals meet no long queue, it rests only for as long as they queued.
+     */
     @Override
     public boolean succeed(Scan.Page page) {
       long restNanos = context.now() - call.startNanos;
       asideUntilNanos = 0;
       after = page.next();
+      boolean behind = call.due >= ScanCall.MOST_DUE;
+      long queuedNanos = call.queuedNanos + context.env.queuedNanos();
+      if (queuedNanos > Tuning.QUEUE_NANOS || !behind) {
+        mostDue = Math.max(ScanCall.MOST_DUE, mostDue / 2);
+      } else {
+        mostDue = Math.min(LONGEST_PAGE, 2 * mostDue);
+        restNanos = queuedNanos;
+      }
       // The rest of a page that was cut short is read again.
-      limit = call.due == ScanCall.MOST_DUE ? call.due : Math.min(LONGEST_PAGE, 2 * limit);
-      gapNanos += call.due == ScanCall.MOST_DUE ? 0 : Tuning.SWEEP_GAP_PER_PAGE_NANOS;
+      limit = call.due == call.mostDue ? mostDue : Math.min(LONGEST_PAGE, 2 * limit);
+      gapNanos += behind ? 0 : Tuning.SWEEP_GAP_PER_PAGE_NANOS;
       if (after == null) {
         restNanos =
             Math.min(Tuning.LONGEST_SWEEP_GAP_NANOS, Math.max(Tuning.SWEEP_NANOS, gapNanos));
