@@ -1,13 +1,12 @@
 package dev.leasehold.internal.rpc;
 
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Calls from oldest to newest. Any one of them is removed in constant time. */
 final class CallList {
   @Nullable WaitingCall oldest;
-  private @Nullable WaitingCall newest;
+  @Nullable WaitingCall newest;
   int size;
 
   void add(WaitingCall call) {
@@ -20,14 +19,6 @@ final class CallList {
     }
     newest = call;
     size++;
-  }
-
-  /** Moves the newest call of another list to the head of this one. */
-  WaitingCall takeBack(CallList from) {
-    WaitingCall call = Objects.requireNonNull(from.newest);
-    from.remove(call);
-    addFirst(call);
-    return call;
   }
 
   void addFirst(WaitingCall call) {

@@ -6,6 +6,7 @@ import dev.leasehold.internal.rpc.WaitingCall.Kind;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,7 @@ public final class ReplicaGroup {
   private final RoundTrip anyRoundTrip = new RoundTrip();
   private final Window window;
   private final CallList active = new CallList();
-  private final CallList queued = new CallList();
+  private final HeldCalls queued = new HeldCalls();
   private final CallList parked = new CallList();
   private final CallList anywhere = new CallList();
 
@@ -108,11 +109,8 @@ public final class ReplicaGroup {
 
   /** Calls the leader. */
   public Call call(Message body, Consumer<Message> reply) {
-    return start(
-        Kind.LEADER,
-        queued.size == 0 && window.hasRoom(active.size) ? active : queued,
-        body,
-        reply);
+    boolean fits = queued.size() == 0 && window.hasRoom(active.size);
+    return start(Kind.LEADER, fits ? active : queued.lineOf(body), body, reply);
   }
 
   /** Calls whichever replica answers. */
@@ -183,7 +181,7 @@ public final class ReplicaGroup {
   public void retire(Message answer) {
     finalAnswer = answer;
     rpc.groups.remove(this);
-    for (CallList calls : List.of(active, queued, parked, anywhere)) {
+    for (CallList calls : List.of(active, queued.lasting, queued.perishable, parked, anywhere)) {
       calls.forEach(call -> endLater(call, answer));
     }
   }
@@ -219,14 +217,15 @@ public final class ReplicaGroup {
     WaitingCall call = new WaitingCall(this, kind, new Request(rpc.nextId(), id, body), reply);
     rpc.waiting.put(call.request.call(), call);
     list.add(call);
+    boolean isHeld = kind == Kind.LEADER && list != active;
     if (finalAnswer != null) {
       endLater(call, finalAnswer);
-    } else if (list != queued) {
+    } else if (!isHeld) {
       send(call, now);
     } else {
       call.heldNanos = now;
     }
-    if (leader == null || (list == queued && active.size == 0)) {
+    if (leader == null || (isHeld && active.size == 0)) {
       rpc.checkBy(probeNanos());
     }
     return call;
@@ -249,12 +248,11 @@ public final class ReplicaGroup {
   }
 
   private void sendQueued() {
-    for (WaitingCall next = queued.oldest;
-        next != null && window.hasRoom(active.size);
-        next = queued.oldest) {
-      queued.remove(next);
+    while (queued.size() > 0 && window.hasRoom(active.size)) {
+      long now = rpc.now();
+      WaitingCall next = queued.remove(now);
       active.add(next);
-      send(next, rpc.now());
+      send(next, now);
     }
   }
 
@@ -350,10 +348,14 @@ public final class ReplicaGroup {
     if (call.list == active) {
       window.refused(active.size, call.sentNanos, now);
       if (active.size > window.size()) {
-        active.remove(call);
-        queued.addFirst(call);
+        holdAgain(call);
       }
     }
+  }
+
+  private void holdAgain(WaitingCall call) {
+    active.remove(call);
+    queued.lineOf(call.request.body()).addFirst(call);
   }
 
   private void pause(WaitingCall call, long now) {
@@ -432,7 +434,8 @@ public final class ReplicaGroup {
     delayUntilNanos = now;
     window.restart();
     while (active.size > window.size()) {
-      WaitingCall later = queued.takeBack(active);
+      WaitingCall later = Objects.requireNonNull(active.newest);
+      holdAgain(later);
       later.sentTo = null;
       later.tries = 0;
     }
@@ -529,7 +532,7 @@ public final class ReplicaGroup {
   }
 
   private boolean awaitsReply() {
-    return active.size + queued.size > 0;
+    return active.size + queued.size() > 0;
   }
 
   private void probe(long now) {

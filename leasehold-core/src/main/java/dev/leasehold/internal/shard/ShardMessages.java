@@ -2,6 +2,7 @@ package dev.leasehold.internal.shard;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.rpc.Perishable;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
@@ -146,7 +147,7 @@ public final class ShardMessages {
   }
 
   /** Asks for {@link Store#read}. */
-  public record ReadKey(Key key) implements Message {
+  public record ReadKey(Key key) implements Message, Perishable {
     @Override
     public int tag() {
       return READ_KEY;

@@ -42,6 +42,16 @@ class RpcTest implements Env, Clock {
     public void write(Buffer out) {}
   }
 
+  private record Read() implements Message, Perishable {
+    @Override
+    public int tag() {
+      return 201;
+    }
+
+    @Override
+    public void write(Buffer out) {}
+  }
+
   private final class Replica {
     final Address address = new Address("replica", replicas.size() + 1);
     Replica believedLeader = this;
@@ -412,6 +422,20 @@ class RpcTest implements Env, Clock {
     assertThat(a.requests).isEqualTo(1 + 2);
     run(700);
     assertThat(replies).isEqualTo(1000);
+  }
+
+  @Test
+  void aFloodOfReadsHoldsUpNeitherAnotherCallNorTheNewestRead() {
+    callAShardAsAMember();
+    a.replyMillis = 1000;
+    for (int i = 0; i < 4 * Window.MOST; i++) {
+      group.call(new Read(), unused -> {});
+    }
+    group.call(new Read(), unused -> replies++);
+    call();
+
+    run(2100);
+    assertThat(replies).isEqualTo(2);
   }
 
   private void callAShardAsAMember() {

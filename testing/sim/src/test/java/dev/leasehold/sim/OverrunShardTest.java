@@ -10,6 +10,8 @@ import dev.leasehold.Codecs;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.sim.world.Cores;
 import dev.leasehold.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,11 +28,13 @@ class OverrunShardTest {
   @ValueSource(longs = {1, 2, 3, 4})
   void readsGetMostOfWhatItCanDoAndAllOfThemSucceedOnceTheyAreFewer(long seed) {
     try (Fleet fleet = new Fleet(seed, AsyncTable::get)) {
-      fleet.done(600, 35);
-      assertThat(fleet.done(600, 10)).isGreaterThan(10 * 250 / 2);
+      fleet.offer(600, 35);
+      int before = fleet.succeeded;
+      fleet.offer(600, 10);
+      assertThat(fleet.succeeded - before).isGreaterThan(10 * 250 / 2);
 
-      fleet.done(20, 5);
-      assertThat(fleet.done(20, 20)).isEqualTo(400);
+      fleet.offer(20, 5);
+      assertThat(fleet.allSucceed(20, 20)).isTrue();
     }
   }
 
@@ -38,10 +42,10 @@ class OverrunShardTest {
   @ValueSource(longs = {1, 2})
   void writesSucceedOnceTheyAreFewer(long seed) {
     try (Fleet fleet = new Fleet(seed, (table, key) -> table.put(key, 1L))) {
-      fleet.done(600, 45);
+      fleet.offer(600, 45);
 
-      fleet.done(20, 30);
-      assertThat(fleet.done(20, 20)).isEqualTo(400);
+      fleet.offer(20, 30);
+      assertThat(fleet.allSucceed(20, 20)).isTrue();
     }
   }
 
@@ -50,6 +54,7 @@ class OverrunShardTest {
     private final Cluster cluster;
     private final BiFunction<AsyncTable<Long>, String, CompletableFuture<?>> call;
     private int keys;
+    int succeeded;
 
     Fleet(long seed, BiFunction<AsyncTable<Long>, String, CompletableFuture<?>> call) {
       this.call = call;
@@ -60,17 +65,22 @@ class OverrunShardTest {
       cluster.servers.storeMachines.forEach(machine -> machine.runOn(core, FOREVER));
     }
 
-    /** Calls for new keys at a rate, and returns how many of those calls have soon succeeded. */
-    int done(int rate, int seconds) {
-      int[] done = {0};
+    /** Calls for new keys at a rate. */
+    List<CompletableFuture<?>> offer(int rate, int seconds) {
+      List<CompletableFuture<?>> calls = new ArrayList<>();
       for (int i = 0; i < rate * seconds; i++) {
         AsyncTable<Long> table =
             world.pick(cluster.services).leasehold().table("blob", Codecs.int64()).async();
-        var unused = call.apply(table, "cold" + keys++).thenRun(() -> done[0]++);
+        calls.add(call.apply(table, "cold" + keys++).thenRun(() -> succeeded++));
         world.runFor(SECOND / rate);
       }
+      return calls;
+    }
+
+    boolean allSucceed(int rate, int seconds) {
+      List<CompletableFuture<?>> calls = offer(rate, seconds);
       world.runFor(SECOND / 2);
-      return done[0];
+      return calls.stream().allMatch(each -> each.isDone() && !each.isCompletedExceptionally());
     }
 
     @Override

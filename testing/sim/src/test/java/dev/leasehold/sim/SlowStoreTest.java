@@ -62,24 +62,15 @@ class SlowStoreTest {
   }
 
   /**
-   * Until the store first answers, a lender cannot tell it from one that its borrower has lost, and
-   * fences a key that is wanted. The claim and the next commit of such a key do not fit in one
-   * timeout.
+   * Until the store first answers, a lender cannot tell it from one that its borrower has lost. It
+   * must leave the key lent, since a claim and the next commit do not fit in one timeout.
    */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-  void aStoreThatSuddenlyTakesMostOfTheTimeoutFailsAFewCallsAtFirst(long seed) {
+  void aStoreThatSuddenlyTakesMostOfTheTimeoutFailsNoCall(long seed) {
     cluster.close();
     begin(seed);
-    offer(
-        2500,
-        number -> {
-          callOnNextKeys(number);
-          if (number == 9 * CALLS_A_SECOND) {
-            assertThat(failures).hasSizeLessThan(number / 10);
-            failures.clear();
-          }
-        });
+    offer(2500, this::callOnNextKeys);
     assertThat(cluster.services).allMatch(each -> each.leasehold().stats().moves() == 0);
   }
 
