@@ -197,7 +197,8 @@ public sealed interface PeerMessage extends Message {
           other,
           after,
           startByMillis,
-          retry);
+          retry,
+          alsoAfter);
     }
 
     @Override
