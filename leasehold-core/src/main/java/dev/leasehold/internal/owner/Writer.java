@@ -357,7 +357,9 @@ final class Writer {
       return;
     }
     Draft draft = state.draft();
-    draft.ledger.erase(context.env.clock().issueMillis());
+    // By this member's clock alone, a life could be above all that follow its loss.
+    Clock clock = context.env.clock();
+    draft.ledger.erase(clock.historyMillis() - clock.advancedMillis());
     if (context.store().keepsHistory()) {
       draft.records.erase(draft.ledger.life());
     }

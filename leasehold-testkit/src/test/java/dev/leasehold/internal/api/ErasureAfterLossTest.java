@@ -10,6 +10,7 @@ import dev.leasehold.Table;
 import dev.leasehold.Transfer;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.receipt.Ledger;
 import dev.leasehold.internal.runtime.Hooks;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
@@ -56,14 +57,24 @@ class ErasureAfterLossTest {
     }
   }
 
+  @Test
+  void aLostErasureWhoseOwnersClockWasAheadKeepsNoArgument() {
+    assertThat(argumentAfterLostErasure(0)).isEqualTo(ArgumentStatus.ERASED);
+    assertThat(argumentAfterLostErasure(Duration.ofHours(1).toMillis()))
+        .isEqualTo(ArgumentStatus.ERASED);
+  }
+
   /** An open bug of the known issues. It says what should hold, and is expected to fail. */
   @Test
-  void aLostErasureWhoseClockWasAhead() {
-    assertThat(argumentAfterLostErasure(0)).isEqualTo(ArgumentStatus.ERASED);
+  void aLostErasureWhoseCoordinatorsClockWasAhead() {
+    Ledger lost = new Ledger();
+    lost.erase(System.currentTimeMillis() + Duration.ofHours(1).toMillis());
+    Ledger repaired = new Ledger();
+    repaired.erase(System.currentTimeMillis());
 
-    assertThat(argumentAfterLostErasure(Duration.ofHours(1).toMillis()))
-        .as("This now holds, so take it off the known issues: no clock keeps an argument")
-        .isEqualTo(ArgumentStatus.KEPT);
+    assertThat(repaired.life())
+        .as("This now holds, so take it off the known issues: the next life is above the lost one")
+        .isLessThan(lost.life());
   }
 
   private static ArgumentStatus argumentAfterLostErasure(long aheadMillis) {
