@@ -15,6 +15,7 @@ import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.RequestOutcome;
 import dev.leasehold.Table;
 import dev.leasehold.UnverifiedRetryException;
+import dev.leasehold.UpdateFailedException;
 import dev.leasehold.testkit.Fault;
 import java.time.Duration;
 import java.time.Instant;
@@ -101,7 +102,8 @@ class RetryTest extends ClusterTest {
     a.blobs().expiringAfter(Duration.ofHours(1)).update("k", old -> small, order);
     a.blobs().delete("k");
     a.blobs().release("k");
-    assertThat(b.blobs().update("k", old -> small, order)).isEqualTo(small);
+    assertThat(b.blobs().expiringAfter(Duration.ofHours(1)).update("k", old -> small, order))
+        .isEqualTo(small);
   }
 
   @Test
@@ -111,7 +113,8 @@ class RetryTest extends ClusterTest {
     for (Table<byte[]> view : List.of(a.blobs().expiringAfter(Duration.ofHours(2)), a.blobs())) {
       view.put("k", large);
       a.blobs().release("k");
-      assertThat(b.blobs().update("k", old -> large, order)).isEqualTo(large);
+      assertThat(b.blobs().expiringAfter(Duration.ofHours(1)).update("k", old -> large, order))
+          .isEqualTo(large);
     }
   }
 
@@ -191,6 +194,43 @@ class RetryTest extends ClusterTest {
       }
       a.banks().release("k");
     }
+  }
+
+  @Test
+  void soIsAnUpdates() {
+    a.banks().expiringAfter(Duration.ofHours(1)).update("k", old -> 1L, order);
+    for (Game game : List.of(a, b)) {
+      Table<Long> banks = game.banks();
+      assertThat(banks.expiringAfter(Duration.ofHours(1)).update("k", old -> 1L, order)).isOne();
+      for (Table<Long> view : List.of(banks, banks.expiringAfter(Duration.ofHours(2)))) {
+        assertThatThrownBy(() -> view.update("k", old -> 1L, order))
+            .isInstanceOf(UnverifiedRetryException.class);
+      }
+      assertThatThrownBy(() -> banks.put("k", 1L, order))
+          .isInstanceOf(RequestIdReusedException.class);
+      a.banks().release("k");
+    }
+  }
+
+  @Test
+  void aCallThatCannotBeComparedIsNotGivenTheFirstOnesRefusal() {
+    RequestId late = RequestId.of("late", Instant.now());
+    a.banks().put("k", 1L);
+    assertThatThrownBy(() -> a.banks().apply("k", ADD, -9L, order))
+        .isInstanceOf(RefusedException.class);
+    assertThat(a.banks().putIfAbsent("k", 2L, late)).isFalse();
+    a.banks().delete("k");
+
+    Table<Long> brief = b.banks().expiringAfter(Duration.ofHours(1));
+    List<ThrowingCallable> uncompared =
+        List.of(() -> brief.apply("k", ADD, -9L, order), () -> brief.putIfAbsent("k", 2L, late));
+    for (ThrowingCallable call : uncompared) {
+      assertThatThrownBy(call)
+          .isInstanceOf(UpdateFailedException.class)
+          .hasMessageContaining("may or may not be the same request");
+    }
+    assertThatThrownBy(() -> b.banks().apply("k", ADD, -9L, order)).hasMessage("no gold");
+    assertThat(b.banks().putIfAbsent("k", 2L, late)).isFalse();
   }
 
   record Sum(long gold) {}

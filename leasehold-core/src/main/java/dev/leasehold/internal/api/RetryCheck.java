@@ -67,8 +67,9 @@ final class RetryCheck {
     boolean areKnown =
         first.state() != ArgumentState.UNKNOWN && own.state() != ArgumentState.UNKNOWN;
     if (areKnown && first.state() == own.state()) {
-      // This outranks a difference in the decodings, which a cipher's new key can bring about.
-      return decoded == Verdict.RETRY || (first.isStateWhole() && own.isStateWhole())
+      // If the decodings differ, the digests have collided or a cipher has a new key.
+      boolean areWhole = first.isStateWhole() && own.isStateWhole();
+      return decoded == Verdict.RETRY || (areWhole && decoded != Verdict.OTHER)
           ? Verdict.RETRY
           : Verdict.UNCOMPARED;
     } else if (decoded != null) {

@@ -252,7 +252,8 @@ final class TableCalls<V> {
   PreparedCall<Value, V> update(String name, UnaryOperator<V> update, @Nullable RequestId id) {
     Objects.requireNonNull(update, "update");
     Key key = key(name);
-    Stamp stamp = gate.stamp(id, "=update", List.of(key), codec);
+    Arguments arguments = new Arguments("=update", List.of(key), codec, List.of(), lives());
+    Stamp stamp = gate.stamp(id, arguments);
     Logic logic =
         new Logic.Named(
             update.getClass().getName(),
@@ -265,6 +266,7 @@ final class TableCalls<V> {
         "update",
         "",
         running(key, stamp, null, Value.ABSENT, logic),
+        arguments,
         value -> decode(key, value, pastOf(key)));
   }
 

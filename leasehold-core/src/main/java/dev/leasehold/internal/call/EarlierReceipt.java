@@ -32,8 +32,8 @@ public final class EarlierReceipt {
   /** Withholds a result that may be another procedure's. No other answer has an empty digest. */
   static final Result.ResultGone WITHHELD = new Result.ResultGone(Value.of(new byte[0]));
 
-  private static final Value MISMATCH =
-      Value.of("The key held another value".getBytes(StandardCharsets.UTF_8));
+  /** The same for a receipt that does not keep its call. No digest is that short. */
+  static final Result.ResultGone ONLY_SUMS = new Result.ResultGone(Value.of(new byte[1]));
 
   private final Function<Receipt, Verdict> verdicts;
   private @Nullable Call search;
@@ -78,13 +78,28 @@ public final class EarlierReceipt {
       isProven = true;
       return reused;
     } else if (verdict == Verdict.UNCOMPARED && receipt.effect() == Receipt.Outcome.APPLIED) {
-      return WITHHELD;
+      return receipt.call() == null && receipt.fingerprint() != Receipt.ERASED
+          ? ONLY_SUMS
+          : WITHHELD;
+    } else if (verdict == Verdict.UNCOMPARED && receipt.fingerprint() != Receipt.ERASED) {
+      return unapplied(stamp, receipt);
     }
-    // What a compare-and-set returned means nothing to another call.
-    boolean isMismatch = verdict == Verdict.UNCOMPARED && receipt.effect() != receipt.outcome();
-    return isMismatch
-        ? new Result.Done(Receipt.Outcome.REFUSED, MISMATCH, null)
-        : Receipts.replay(new Stamp(stamp.id(), true, Fingerprints.NONE), receipt, found.present());
+    return Receipts.replay(
+        new Stamp(stamp.id(), true, Fingerprints.NONE), receipt, found.present());
+  }
+
+  /**
+   * The first request's refusal may be no answer to this one. {@link
+   * dev.leasehold.UnverifiedRetryException} would be taken for a success.
+   */
+  private static Result unapplied(Stamp stamp, Receipt receipt) {
+    String reason =
+        "The first request under the id %s %s. This call did not run, and may or may not be the same request"
+            .formatted(
+                stamp.givenId(),
+                receipt.effect() == Receipt.Outcome.REFUSED ? "was refused" : "failed");
+    return new Result.Done(
+        Receipt.Outcome.FAILED, Value.of(reason.getBytes(StandardCharsets.UTF_8)), null);
   }
 
   private Verdict verdictOn(Receipt receipt) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class Endings {
   private static final String UNCOMPARED =
       "The two differ only where a deploy, a setting or a codec could make a retry differ too";
+  private static final String ONLY_SUMS =
+      "An earlier release stored only checksums of its arguments";
   private static final String ERASED =
       "The key has been erased since, so neither its arguments nor its result are kept";
   private static final String REPLACED =
@@ -41,8 +43,12 @@ public final class Endings {
     Result.ResultGone gone = (Result.ResultGone) result;
     // An erased receipt has no fingerprint, so a caller's name may stand for any other request.
     boolean isErased = gone.digest().bytes() == null;
-    if (gone.equals(EarlierReceipt.WITHHELD) || (isErased && !stamp.hasOwnId())) {
-      caller.fail(new UnverifiedRetryException(stamp.givenId(), isErased ? ERASED : UNCOMPARED));
+    if (gone.equals(EarlierReceipt.WITHHELD)
+        || gone.equals(EarlierReceipt.ONLY_SUMS)
+        || (isErased && !stamp.hasOwnId())) {
+      String reason =
+          isErased ? ERASED : gone.equals(EarlierReceipt.WITHHELD) ? UNCOMPARED : ONLY_SUMS;
+      caller.fail(new UnverifiedRetryException(stamp.givenId(), reason));
       return;
     }
     Value known =

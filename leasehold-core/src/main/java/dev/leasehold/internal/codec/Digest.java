@@ -167,7 +167,8 @@ public final class Digest {
       // A java.sql.Date has no instant, and a program need not have the module java.sql.
       boolean precise = date.getClass().getName().equals("java.sql.Timestamp");
       int nanos = precise ? date.toInstant().get(ChronoField.NANO_OF_SECOND) % NANOS_PER_MILLI : 0;
-      return nanos == 0 ? date.getTime() : mix(date.getTime(), nanos);
+      // Otherwise the epoch's digest is that of null, as in the receipts of earlier releases.
+      return nanos == 0 && !takesFractionsByBits ? date.getTime() : mix(date.getTime(), nanos);
     }
     if (skipsUnset) {
       // A bare object, such as a lock, has no state.

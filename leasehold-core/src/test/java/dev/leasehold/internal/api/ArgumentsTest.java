@@ -196,8 +196,9 @@ class ArgumentsTest {
   @Test
   void throughACipherNeitherANamesakeNorACollectionsOwnFieldIsOverlooked() {
     Cloakroom codec = new Cloakroom();
-    requireAllDiffer(
-        of(codec, new Deposit.Request(30)),
+    requireAllDiffer(of(codec, new Deposit.Request(30)), of(codec, new Withdrawal.Request(30)));
+    requireIfKept(Verdict.OTHER, of(codec, new Deposit.Request(30)), of(codec, new Cart("Rome")));
+    requireAllDifferIfKept(
         of(codec, new Withdrawal.Request(30)),
         of(codec, new Cart("Paris")),
         of(codec, new Cart("Rome")));
@@ -265,7 +266,7 @@ class ArgumentsTest {
   @Test
   void besideASetNoStateIsOverlooked() {
     Cloakroom codec = new Cloakroom();
-    requireAllDiffer(
+    requireAllDifferIfKept(
         Stream.of(new Cart("Paris"), new Cart("Rome"), new Tally(1), new Tally(2))
             .map(part -> of(codec, List.of(part, Set.of("a", "b"))))
             .toArray(Arguments[]::new));
@@ -291,7 +292,9 @@ class ArgumentsTest {
         requireAllDiffer(fingerprints.get(0), of(codec, op.getField("SELL").get(null)));
       }
     }
-    assertThat(fingerprints).allMatch(each -> isRetry(each, fingerprints.get(0)));
+    // This codec hands back another build's constant, so its decodings say nothing.
+    assertThat(fingerprints).allMatch(each -> bySums(each, fingerprints.get(0)) == Verdict.RETRY);
+    assertThat(fingerprints.stream().map(each -> KeptCall.of(each).state()).distinct()).hasSize(1);
   }
 
   static class Purchase {
@@ -323,7 +326,7 @@ class ArgumentsTest {
     Set<Coins> parts = Set.of(new Coins(1, null), new Coins(2, null), new Coins(3, null));
     assertThat(isRetry(before, of(new Gold(5, parts)))).isTrue();
     requireAllDiffer(of(new Gold(5, parts)), of(new Gold(6, parts)));
-    requireAllDiffer(before, of(new Gold(6, parts)));
+    requireIfKept(Verdict.OTHER, before, of(new Gold(6, parts)));
   }
 
   record CountFirst(int count, String item, List<ItemFirst> extras) {}
@@ -343,7 +346,7 @@ class ArgumentsTest {
     assertThat(isRetry(before, of(new Later.CountFirst(same, "axe", 2)))).isTrue();
     // The first holds a label where this one has no such field.
     requireUncompared(before, of(new ItemFirst(extras, "axe", 2)));
-    requireAllDiffer(before, of(new ItemFirst(extras, "axe", 1)));
+    requireIfKept(Verdict.OTHER, before, of(new ItemFirst(extras, "axe", 1)));
     requireAllDiffer(
         of(new ItemFirst(extras, "axe", 2)),
         of(new ItemFirst(extras, "axe", 1)),
@@ -439,7 +442,7 @@ class ArgumentsTest {
   void aFieldThatTellsSubtypesApartCountsThoughItIsUnset() {
     Codec<Deal> deals = Codecs.json(Deal.class);
     requireAllDiffer(of(deals, new Buy()), of(deals, new Sell()));
-    assertThat(isRetry(of(deals, new Buy()), of(new Typed("buy")))).isTrue();
+    requireIfKept(Verdict.RETRY, of(deals, new Buy()), of(new Typed("buy")));
   }
 
   static class Gem {
@@ -480,8 +483,8 @@ class ArgumentsTest {
   @Test
   void theElementsOfAMapThatIsShownAsAListMayGainAField() {
     Arguments before = filled(new OldPouch(), Gem::new, "Aa", "BB");
-    assertThat(isRetry(before, filled(new NewPouch(), CutGem::new, "BB", "Aa"))).isTrue();
-    requireAllDiffer(before, filled(new NewPouch(), CutGem::new, "BB", "C"));
+    requireIfKept(Verdict.RETRY, before, filled(new NewPouch(), CutGem::new, "BB", "Aa"));
+    requireIfKept(Verdict.OTHER, before, filled(new NewPouch(), CutGem::new, "BB", "C"));
     requireAllDiffer(
         filled(new NewPouch(), CutGem::new, "BB", "Aa"),
         filled(new NewPouch(), CutGem::new, "BB", "C"));
@@ -529,7 +532,7 @@ class ArgumentsTest {
   @Test
   void aClassThatIsStoredAsAnArrayMayGainALastField() {
     assertThat(isRetry(of(new Flat(1, 0)), of(new Later.Flat(1, 0, 0)))).isTrue();
-    assertThat(isRetry(of(new Flat(1, 0)), of(new Solid(1, 0, 0)))).isTrue();
+    requireIfKept(Verdict.RETRY, of(new Flat(1, 0)), of(new Solid(1, 0, 0)));
     requireAllDiffer(of(new Solid(1, 0, 0)), of(new Solid(0, 1, 0)), of(new Solid(1, 0, 1)));
   }
 
@@ -544,7 +547,7 @@ class ArgumentsTest {
   void thatLastFieldMayDefaultToAnObject() {
     Marked marked = new Marked();
     marked.x = 1;
-    assertThat(isRetry(of(new Flat(1, 0)), of(marked))).isTrue();
+    requireIfKept(Verdict.RETRY, of(new Flat(1, 0)), of(marked));
   }
 
   static final class TaggedGem extends Gem {
@@ -553,7 +556,7 @@ class ArgumentsTest {
 
   @Test
   void anAddedFieldMayDefaultToAHashSet() {
-    assertThat(isRetry(of(new Gem()), of(new TaggedGem()))).isTrue();
+    requireIfKept(Verdict.RETRY, of(new Gem()), of(new TaggedGem()));
   }
 
   record Odds(double value) {}
@@ -647,10 +650,13 @@ class ArgumentsTest {
             of(new CheckedPrice(NewMoney.GOLD, 5, null)));
     for (Arguments first : builds) {
       assertThat(builds).noneMatch(retry -> verdict(first, retry) == Verdict.OTHER);
+      assertThat(builds).noneMatch(retry -> bySums(first, retry) == Verdict.OTHER);
     }
-    assertThat(List.of(1, 2, 4)).allMatch(at -> isRetry(builds.get(0), builds.get(at)));
+    List.of(1, 2, 4).forEach(at -> requireIfKept(Verdict.RETRY, builds.get(0), builds.get(at)));
     assertThat(isRetry(builds.get(1), builds.get(4))).isTrue();
+    // A field that is set could as well be what another request differs in.
     requireUncompared(builds.get(1), builds.get(3));
+    assertThat(isRetry(builds.get(1), of(new Charge(NewMoney.GOLD, 5, null)))).isTrue();
   }
 
   @Test
@@ -704,9 +710,9 @@ class ArgumentsTest {
     assertThat(isRetry(first, of(new Included.Sale(1, "Ada", null)))).isTrue();
     assertThat(isRetry(first, of(new Apart.Sale(null, 1, "Ada", 0)))).isTrue();
     assertThat(isRetry(of(new Apart.Sale(null, 1, "Ada", 0)), first)).isTrue();
-    requireAllDiffer(first, of(new Included.Sale(5, "Ada", null)));
-    requireAllDiffer(first, of(new Apart.Sale(null, 5, "Ada", 0)));
-    requireAllDiffer(of(new Apart.Sale(null, 5, "Ada", 0)), first);
+    requireIfKept(Verdict.OTHER, first, of(new Included.Sale(5, "Ada", null)));
+    requireIfKept(Verdict.OTHER, first, of(new Apart.Sale(null, 5, "Ada", 0)));
+    requireIfKept(Verdict.OTHER, of(new Apart.Sale(null, 5, "Ada", 0)), first);
   }
 
   @Test
@@ -868,12 +874,35 @@ class ArgumentsTest {
     return first.stamp(ID).receipt(Receipt.Outcome.APPLIED, null);
   }
 
+  /** Judges by a receipt as releases 0.9.0 to 0.10.0 stored it. */
+  static Verdict bySums(Arguments first, Arguments later) {
+    return verdict(receiptOf(first).withCall(null), later);
+  }
+
+  /** Both kinds of receipt must agree. */
   private static boolean isRetry(Arguments first, Arguments later) {
-    return verdict(first, later) == Verdict.RETRY;
+    boolean isRetry = verdict(first, later) == Verdict.RETRY;
+    assertThat(bySums(first, later) == Verdict.RETRY).as("by sums").isEqualTo(isRetry);
+    return isRetry;
   }
 
   private static void requireUncompared(Arguments first, Arguments later) {
-    assertThat(verdict(first, later)).isEqualTo(Verdict.UNCOMPARED);
+    requireIfKept(Verdict.UNCOMPARED, first, later);
+  }
+
+  /** Only a receipt that keeps its call can tell. */
+  private static void requireIfKept(Verdict expected, Arguments first, Arguments later) {
+    assertThat(verdict(first, later)).isEqualTo(expected);
+    assertThat(bySums(first, later)).as("by sums").isEqualTo(Verdict.UNCOMPARED);
+  }
+
+  /** For arguments with no digest, whose sums a cipher changes at every try. */
+  private static void requireAllDifferIfKept(Arguments... requests) {
+    for (int i = 0; i < requests.length; i++) {
+      for (int j = 0; j < i; j++) {
+        requireIfKept(Verdict.OTHER, requests[j], requests[i]);
+      }
+    }
   }
 
   private static void requireAllDiffer(Arguments... requests) {
@@ -881,6 +910,9 @@ class ArgumentsTest {
       for (int j = 0; j < i; j++) {
         assertThat(verdict(requests[j], requests[i]))
             .as("%d after %d", i, j)
+            .isEqualTo(Verdict.OTHER);
+        assertThat(bySums(requests[j], requests[i]))
+            .as("%d after %d, by sums", i, j)
             .isEqualTo(Verdict.OTHER);
       }
     }

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.api;
 
+import static dev.leasehold.internal.api.ArgumentsTest.bySums;
 import static dev.leasehold.internal.api.ArgumentsTest.receiptOf;
 import static dev.leasehold.internal.api.ArgumentsTest.verdict;
 import static dev.leasehold.internal.call.EarlierReceipt.Verdict.OTHER;
@@ -15,6 +16,9 @@ import dev.leasehold.Stored;
 import dev.leasehold.internal.call.EarlierReceipt.Verdict;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Date;
 import java.util.EventObject;
 import java.util.HexFormat;
 import java.util.List;
@@ -290,6 +294,73 @@ class RetryCheckTest {
     requireBothWays(OTHER, json(Gold.of(5)), json(new Gold(5, List.of("gift"))));
   }
 
+  record Pass(String pad, List<Date> visits) {}
+
+  @Test
+  @SuppressWarnings("JavaUtilDate") // Applications' arguments may hold one.
+  void aDateAtTheEpochIsNoNull() {
+    for (String pad : PADS) {
+      requireBothWays(
+          OTHER,
+          json(new Pass(pad, Arrays.asList(new Date(0)))),
+          json(new Pass(pad, Arrays.asList((Date) null))));
+    }
+  }
+
+  @Test
+  void anEqualDigestDoesNotOutrankArgumentsThatDiffer() {
+    Codec<Order> codec =
+        new Text<>(
+            order -> Long.toString(order.gems() + longestNote),
+            text -> new Order("", Long.parseLong(text) - longestNote));
+    longestNote = 5;
+    Receipt first = receiptOf(ArgumentsTest.of(codec, new Order("", 1)));
+    longestNote = 9;
+    assertThat(verdict(first, ArgumentsTest.of(codec, new Order("", 1)))).isEqualTo(UNCOMPARED);
+  }
+
+  record Wish(String note) {
+    static Wish cut(String note) {
+      return new Wish(note.substring(0, Math.min(note.length(), longestNote)));
+    }
+  }
+
+  /** An open bug of the known issues. It says what should hold, and is expected to fail. */
+  @Test
+  void aRetryThroughAFactoryWhoseSettingHasChanged() {
+    longestNote = 5;
+    Arguments first = json(Wish.cut("Happy birthday"));
+    longestNote = 9;
+    assertThat(verdict(first, json(Wish.cut("Happy birthday"))))
+        .as("This now holds, so take it off the known issues: it is not called another request")
+        .isEqualTo(OTHER);
+  }
+
+  record Bid(long gold, Instant placed) {
+    static Bid now(long gold) {
+      return new Bid(gold, Instant.now());
+    }
+  }
+
+  @Test
+  void aFactoryThatReadsTheClockHidesNoOtherRequest() {
+    Bid first = Bid.now(500);
+    requireBothWays(OTHER, json(first), json(new Bid(1, first.placed())));
+  }
+
+  /** An open bug of the known issues. It says what should hold, and is expected to fail. */
+  @Test
+  void aReceiptOfAnEarlierReleaseAndAnotherTimeToLive() {
+    Arguments lasting = ArgumentsTest.of(Codecs.int64(), 5L);
+    Arguments brief =
+        new Arguments(
+            lasting.call(), lasting.keys(), lasting.codec(), lasting.values(), List.of(1000L));
+    requireBothWays(UNCOMPARED, lasting, brief);
+    assertThat(bySums(lasting, brief))
+        .as("This now holds, so take it off the known issues: it does not pass for a retry")
+        .isEqualTo(RETRY);
+  }
+
   @Test
   void aReceiptIsBoundedAndALargeArgumentIsStillCompared() {
     assertThat(receiptOf(ArgumentsTest.of(Codecs.string(), LARGE)).call()).hasSize(18);
@@ -324,11 +395,6 @@ class RetryCheckTest {
 
   private static Arguments json(Object value) {
     return ArgumentsTest.of(value);
-  }
-
-  /** Judges by a receipt as releases 0.9.0 to 0.10.0 stored it. */
-  private static Verdict bySums(Arguments first, Arguments later) {
-    return verdict(receiptOf(first).withCall(null), later);
   }
 
   private static void requireBothWays(Verdict expected, Arguments one, Arguments other) {

@@ -67,13 +67,13 @@ class ReleasedReceiptsTest {
   @Test
   void aReceiptOf072MatchesOnlyItsRetry() throws Exception {
     retryRequestMadeWith(
-        Releases.classPath("0.7.2"), UnverifiedRetryException.class, "This call did not run");
+        Releases.classPath("0.7.2"), UnverifiedRetryException.class, "An earlier release");
   }
 
   @Test
   void aReceiptOf080MatchesOnlyItsRetry() throws Exception {
     retryRequestMadeWith(
-        Releases.classPath("0.8.0"), UnverifiedRetryException.class, "This call did not run");
+        Releases.classPath("0.8.0"), UnverifiedRetryException.class, "An earlier release");
   }
 
   @Test

@@ -4,9 +4,7 @@ import dev.leasehold.internal.codec.PerClass;
 import dev.leasehold.internal.codec.Structure;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
-import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.lang.reflect.ParameterizedType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -24,9 +22,9 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TableSwitchInsnNode;
 
 /**
- * The fields that a class's own code fills by something other than its instructions and what it is
- * given, such as a static limit. One call can fill them differently in two processes whose {@link
- * FillingCode} is the same.
+ * The fields that a class's constructors and setters fill by something other than its instructions
+ * and what it is given, such as a static limit. One call can fill them differently in two processes
+ * whose {@link FillingCode} is the same.
  */
 public final class AdjustedFields {
   private static final PerClass<Set<Field>> FIELDS = new PerClass<>(AdjustedFields::find);
@@ -66,15 +64,9 @@ public final class AdjustedFields {
 
   private static List<Field> adjustedBy(Executable code, Class<?> type, ClassFiles files) {
     boolean takesArguments = code.getParameterCount() > 0;
-    if (code instanceof Method method && Modifier.isStatic(method.getModifiers())) {
-      boolean isFactory =
-          takesArguments
-              && (method.getReturnType() == type
-                  || (method.getGenericReturnType() instanceof ParameterizedType holder
-                      && List.of(holder.getActualTypeArguments()).contains(type)));
-      return isFactory && (reachesOutside(code, files) || readsConstants(code, files))
-          ? Structure.of(type).declared()
-          : List.of();
+    if (Modifier.isStatic(code.getModifiers())) {
+      // Nothing says whether a call has used a factory, so that counts as its caller's code.
+      return List.of();
     }
     Flow flow = files.flowOf(type, code);
     // A constant default is part of the form.
@@ -95,15 +87,6 @@ public final class AdjustedFields {
       }
     }
     return adjusted;
-  }
-
-  private static boolean reachesOutside(Executable factory, ClassFiles files) {
-    Class<?> type = factory.getDeclaringClass();
-    Reach reach = new Reach(files, files.find(type, factory));
-    return reach.outside != null
-        && reach.reads.stream()
-            .filter(field -> field.getType() == type)
-            .noneMatch(shared -> (type.getName() + "." + shared.getName()).equals(reach.outside));
   }
 
   /** Whether some way through the code returns without itself assigning the field. */
