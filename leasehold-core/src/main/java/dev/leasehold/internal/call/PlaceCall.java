@@ -20,16 +20,28 @@ public final class PlaceCall extends PendingCall {
 
   @Override
   void attempt() {
-    if (here || router.host.keys.get(key) != null) {
+    if (here && lacksStore() && !router.host.keys.serves(key)) {
+      router.backOff(this);
+    } else if (here || router.host.keys.get(key) != null) {
       router.route(this);
     } else {
       answered(Result.Plain.OK);
     }
   }
 
+  /** It could not load the key then, and would only take it from a member that can serve it. */
+  private boolean lacksStore() {
+    return router.context.reach.isLate(router.context.shards.of(key), router.context.now());
+  }
+
+  @Override
+  String awaited() {
+    return here && lacksStore() ? Waits.STORE : super.awaited();
+  }
+
   @Override
   boolean followsKey() {
-    return here;
+    return here && !lacksStore();
   }
 
   @Override
@@ -39,7 +51,7 @@ public final class PlaceCall extends PendingCall {
 
   @Override
   void answered(Result result) {
-    if (result == Result.Plain.NO_LEASE) {
+    if (result == Result.Plain.NO_LEASE || (here && result instanceof Result.Redirect)) {
       router.backOff(this);
       return;
     }

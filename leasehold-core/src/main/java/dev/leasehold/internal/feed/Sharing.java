@@ -74,6 +74,7 @@ final class Sharing {
     this.calls = calls;
     this.delivery = delivery;
     this.random = random;
+    savedNanos = calls.clock().nanos() - ROUND_NANOS;
   }
 
   /** Begins to leave. Unless {@code atOnce}, the batch that is being handled ends first. */
@@ -246,13 +247,15 @@ final class Sharing {
     // Only a write takes the key from an owner that has lost the store, and so can offer nothing.
     boolean isQuiet = isShared(state, self) && Arrays.equals(stored.value(), seen);
     seen = stored.value();
+    long unsavedNanos = calls.clock().nanos() - savedNanos;
+    // Saves in every quick round would win the races against the write that those rounds wait for.
     boolean hasNews =
-        isQuiet
-            || batches != savedBatches
+        ((isQuiet || batches != savedBatches) && unsavedNanos >= ROUND_NANOS / 2)
             || delivery.awaitsSave()
-            || (!held.isEmpty() && calls.clock().nanos() - savedNanos > IDLE_SAVE_NANOS);
+            || (!held.isEmpty() && unsavedNanos > IDLE_SAVE_NANOS);
+    boolean changesParts = !Arrays.equals(state.toBytes(), stored.value());
     // One that leaves always writes, so that no earlier claim of its own can land afterwards.
-    if (!leaves && !hasNews && Arrays.equals(state.toBytes(), stored.value())) {
+    if (!leaves && !hasNews && !changesParts) {
       rest(state, self);
       return;
     }
@@ -266,7 +269,7 @@ final class Sharing {
         inThisRound(
             (Boolean replaced) -> {
               if (!replaced) {
-                lostRace();
+                lostRace(changesParts);
                 return;
               }
               seen = revised;
@@ -279,11 +282,14 @@ final class Sharing {
             }));
   }
 
-  private void lostRace() {
+  private void lostRace(boolean changesParts) {
     if (stage == Stage.LEAVING && !held.isEmpty() && racesAtLeaving < MOST_RACES_AT_LEAVING) {
       // Its process is about to end, and what it has not saved by then comes twice.
       racesAtLeaving++;
       begin();
+    } else if (stage == Stage.WORKING && !held.isEmpty() && changesParts) {
+      // A part's items wait meanwhile.
+      againAfter(0);
     } else {
       againAfter(random.nextLong(held.isEmpty() ? ROUND_NANOS : QUICK_ROUND_NANOS));
     }
@@ -291,7 +297,7 @@ final class Sharing {
 
   private boolean mayChangeHands(int i, Part part, Holder self) {
     return part.holder.equals(self)
-        ? !part.heir.equals(Holder.NOBODY)
+        ? !part.heir.equals(Holder.NOBODY) || links.get(i) == Link.UNKNOWN
         : part.heir.equals(self) || links.get(i) == Link.UNKNOWN;
   }
 

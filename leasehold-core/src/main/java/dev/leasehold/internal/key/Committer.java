@@ -187,7 +187,8 @@ public final class Committer {
     if (batch.isFull()) {
       agenda.wake(state);
     }
-    agenda.lookBy(state, batch.sentNanos + Tuning.SLOW_SERVER_NANOS);
+    agenda.lookBy(
+        state, batch.sentNanos + context.reach.patienceNanos(state.shard, batch.sentNanos));
     return claims ? write.claiming() : write;
   }
 
@@ -204,11 +205,13 @@ public final class Committer {
     if (context.isAbandoned()) {
       return;
     }
-    ownership.storePace.answered(batch.jobs.get(0).shard, batch.sentNanos);
     recorder.answered(commit, landed);
     if (landed) {
+      ownership.storePace.answered(batch.jobs.get(0).shard, batch.sentNanos);
       landed(batch, values, commit.writes());
     } else {
+      // It may have waited for another shard that is down, which says nothing of the pace.
+      context.reach.heard(batch.jobs.get(0).shard);
       ownership.abandon(batch);
     }
   }

@@ -165,8 +165,8 @@ public final class Ownership {
     long nowNanos = context.now();
     taking.acquiredNanos = nowNanos;
     taking.acquire = question;
-    agenda.lookBy(
-        state, nowNanos + (context.hearsCoordinator(nowNanos) ? Tuning.SLOW_SERVER_NANOS : 0));
+    long patienceNanos = context.reach.patienceNanos(state.shard, nowNanos);
+    agenda.lookBy(state, nowNanos + (context.hearsCoordinator(nowNanos) ? patienceNanos : 0));
   }
 
   void placed(KeyState state, Directory.Placement placement) {
@@ -201,7 +201,8 @@ public final class Ownership {
     taking.claim = context.store().claim(state.key, state.entry.epoch, row -> claimed(state, row));
     taking.claimBytes = bytes;
     budget.take(bytes);
-    agenda.lookBy(state, taking.claimedNanos + Tuning.SLOW_SERVER_NANOS);
+    agenda.lookBy(
+        state, taking.claimedNanos + context.reach.patienceNanos(state.shard, taking.claimedNanos));
   }
 
   private void claimed(KeyState state, Store.Claim claim) {
@@ -244,6 +245,10 @@ public final class Ownership {
     Taking taking = state.taking();
     if (taking == null || state.phase() == Phase.SERVING) {
       return;
+    }
+    if (taking.awaitsOnlyRow() && context.reach.isLost(state.shard, nowNanos)) {
+      // Only an owner can serve the write. The directory names one, or the next caller becomes it.
+      wantGrant(state);
     }
     boolean acquiring = state.phase() == Phase.ACQUIRING;
     boolean cutOff = !context.hearsCoordinator(nowNanos);

@@ -19,7 +19,7 @@ public final class StorePace {
     this.context = context;
   }
 
-  /** Hears the answer to a claim or a commit. */
+  /** Hears the answer to a claim, or to a commit that has landed. */
   void answered(int shard, long sentNanos) {
     context.reach.heard(shard);
     long nowNanos = context.now();

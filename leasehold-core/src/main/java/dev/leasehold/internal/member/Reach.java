@@ -68,6 +68,21 @@ public final class Reach {
     return silentNanos(shard, nowNanos) >= Tuning.SLOW_SERVER_NANOS;
   }
 
+  /**
+   * Returns after how long a request counts as late. Work that comes to a member whose shard is
+   * late already must not wait as long again, or its caller's time would run out.
+   */
+  public long patienceNanos(int shard, long nowNanos) {
+    return isLate(shard, nowNanos) ? Tuning.LATE_LOOK_NANOS : Tuning.SLOW_SERVER_NANOS;
+  }
+
+  /** Returns for how long a request has waited that no silence of its shard explains. */
+  public long passedOverNanos(int shard, long sentNanos, long nowNanos) {
+    return contact(shard).isAway(nowNanos)
+        ? 0
+        : nowNanos - Math.max(sentNanos, contact(shard).backNanos);
+  }
+
   public boolean isAnyLate(long nowNanos) {
     return contacts.stream().anyMatch(contact -> isLate(contact.shard, nowNanos));
   }
@@ -103,8 +118,16 @@ public final class Reach {
     long owedNanos = NEVER;
     @Nullable Call probe;
 
+    /** When it last answered after it had been away. */
+    long backNanos = Long.MIN_VALUE;
+
     Contact(int shard) {
       this.shard = shard;
+    }
+
+    /** Whether even a probe has been out for longer than a shard in health would leave it. */
+    boolean isAway(long nowNanos) {
+      return nowNanos - owedNanos > 2 * Tuning.SLOW_SERVER_NANOS;
     }
 
     void owes(long sentNanos) {
@@ -116,6 +139,7 @@ public final class Reach {
       if (owedNanos == NEVER || context.isAbandoned()) {
         return;
       }
+      backNanos = isAway(heardNanos) ? heardNanos : backNanos;
       owedNanos = NEVER;
       context.timers.cancel(this);
       if (probe != null) {

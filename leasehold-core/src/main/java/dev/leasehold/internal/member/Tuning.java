@@ -107,6 +107,9 @@ public final class Tuning {
   /** A directory or a store that takes this long is in trouble, and so is not counted on. */
   public static final long SLOW_SERVER_NANOS = 500 * MS;
 
+  /** How often a request is looked at again while it, or its shard, is that late. */
+  public static final long LATE_LOOK_NANOS = 125 * MS;
+
   /** A claim or commit this late, longer than an election, costs the key if another wants it. */
   public static final long STUCK_STORE_NANOS = 2000 * MS;
 

@@ -274,7 +274,8 @@ public final class Host implements Directory.Listener {
     }
     Member rescuer = entry == null ? ownership.rescuerOf(forward.key()) : null;
     if (rescuer != null) {
-      return new Result.Redirect(rescuer, false, false);
+      // It is confirmed, since the rescuer may have passed the key on, and then asks the directory.
+      return new Result.Redirect(rescuer, true, false);
     }
     // The directory may name this member for a grant whose reply was lost. Taking the key heals
     // that.

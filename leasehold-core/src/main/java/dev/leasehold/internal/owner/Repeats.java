@@ -4,11 +4,13 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.key.Batch;
 import dev.leasehold.internal.key.Committer;
 import dev.leasehold.internal.key.Draft;
+import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.Jobs;
 import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
@@ -203,7 +205,8 @@ final class Repeats {
       job.onAnswer = this::giveUp;
       // One that borrows all of its keys has none that could move.
       if (!job.borrowsAll()) {
-        context.timers.set(late, sentNanos + Tuning.SLOW_SERVER_NANOS);
+        int shard = context.shards.of(job.key());
+        context.timers.set(late, sentNanos + context.reach.patienceNanos(shard, sentNanos));
       }
     }
 
@@ -223,9 +226,16 @@ final class Repeats {
 
     private void areLate(long nowNanos) {
       mover.lookUpIsLate(job, owingShards.get(0), sentNanos, nowNanos);
-      // Copies of other jobs start look-ups of their own, but all wait behind this one.
-      if (job.looksUpInQueue && !job.isAnswered()) {
-        context.timers.set(late, nowNanos + Tuning.SLOW_SERVER_NANOS / 2);
+      if (job.isAnswered()) {
+        return;
+      }
+      Entry entry = job.entry();
+      if (entry != null && entry.loaded()) {
+        context.timers.set(late, TimerWheel.looselyAfter(nowNanos));
+      } else {
+        // Its key has left, and has turned away only the jobs in its queue.
+        cancel();
+        goOn();
       }
     }
 

@@ -391,14 +391,15 @@ public final class Mover {
         sent != null
             ? nowNanos - sent.sentNanos()
             : taking == null ? 0 : taking.claimAgeNanos(nowNanos);
-    if (ageNanos < Tuning.SLOW_SERVER_NANOS) {
-      if (sent != null) {
-        agenda.lookBy(state, sent.sentNanos() + Tuning.SLOW_SERVER_NANOS);
+    long patienceNanos = context.reach.patienceNanos(state.shard, nowNanos);
+    if (ageNanos < patienceNanos) {
+      if (sent != null || ageNanos > 0) {
+        agenda.lookBy(state, nowNanos - ageNanos + patienceNanos);
       }
       return;
     }
     long waitedNanos = Math.max(ageNanos, noteWait(state.shard, nowNanos - ageNanos, nowNanos));
-    agenda.lookAgainAfter(state, nowNanos + Tuning.SLOW_SERVER_NANOS / 4);
+    agenda.lookAgainAfter(state, nowNanos + Tuning.LATE_LOOK_NANOS);
     if (waitedNanos > Tuning.STUCK_STORE_NANOS) {
       context.troubles.storeIsLate(state.key, nowNanos - waitedNanos, nowNanos);
       Member heir = wanting(state, nowNanos);
@@ -420,9 +421,10 @@ public final class Mover {
       unhealthyUntilNanos = nowNanos + Tuning.UNHEALTHY_NANOS;
     }
     // A store may answer reads and finish nobody's writes. Keys would then only go round.
-    if (waitedNanos >= Tuning.RESEND_NANOS) {
+    long passedOverNanos = context.reach.passedOverNanos(shard, sentNanos, nowNanos);
+    if (passedOverNanos >= Tuning.RESEND_NANOS) {
       long forNanos =
-          waitedNanos > Tuning.STUCK_STORE_NANOS
+          passedOverNanos > Tuning.STUCK_STORE_NANOS
               ? Tuning.UNHEALTHY_NANOS
               : Tuning.SLOW_SERVER_NANOS;
       stuckUntilNanos.merge(shard, nowNanos + forNanos, Math::max);

@@ -4,13 +4,17 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.MovePolicy;
+import dev.leasehold.RequestId;
 import dev.leasehold.internal.lease.DirectoryMessages.Recall;
 import dev.leasehold.sim.game.Answer;
+import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Network;
 import dev.leasehold.sim.world.World;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,6 +62,30 @@ class KnownIssuesTest extends Stage {
 
       assertThat(answers).hasSize(3);
       expectedToFail("they take writes within a lease", answers.stream().allMatch(Answer::settled));
+    }
+  }
+
+  /** A call under an id of this age may be a retry, and so runs beside the engine. */
+  @Test
+  void aFunctionThatHasHungEightTimes() {
+    World own = new World(1, null);
+    try (Cluster fleet = new Cluster(own, Mix.plain(1, 30, MovePolicy.NEVER_MOVE, true))) {
+      Service member = fleet.services.get(0);
+      Instant issued = Instant.ofEpochMilli(Machine.START_MILLIS - 60_000);
+      // Every third key is in the same table.
+      int tables = 3;
+      member.slowSideThread(3600 * SECOND);
+      for (int i = 0; i < 8; i++) {
+        Request hanging = fleet.request(Kind.COMMAND, Temper.WILLING, i * tables);
+        assertThat(fleet.await(member, hanging, RequestId.of("r" + i, issued)).settled()).isFalse();
+      }
+      member.slowSideThread(0);
+      own.runFor(60 * SECOND);
+
+      Answer sound =
+          fleet.await(member, fleet.request(Kind.COMMAND, Temper.WILLING, 8 * tables), null);
+
+      expectedToFail("it runs again on another key", sound.settled());
     }
   }
 

@@ -5,13 +5,20 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.RefusedException;
+import dev.leasehold.Table;
+import dev.leasehold.internal.history.Settings;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.World;
+import dev.leasehold.store.HistorySetting;
+import dev.leasehold.store.Key;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -75,6 +82,23 @@ class SpreadingOutageTest {
     assertThat(succeeds(command(healthy.get(1)))).isTrue();
   }
 
+  /** The healthy shard gives a commit up after 2 s, which is no sign that it is slow. */
+  @Test
+  void aKeyThatIsLentToAStuckCommitComesBackThoughAnotherHasBeenGivenUp() {
+    Service borrower = cluster.services.get(1);
+    cluster.await(borrower, cluster.request(Kind.PREFER, Temper.WILLING, dead.get(1)), null);
+    killShard();
+    var givenUp = transfer(dead.get(0), healthy.get(0));
+    world.runFor(2200 * MILLISECOND);
+    caller = cluster.services.get(2);
+    var stuck = transfer(healthy.get(1), dead.get(1));
+    world.runFor(100 * MILLISECOND);
+    caller = owner;
+
+    assertThat(succeeds(command(healthy.get(1)))).isTrue();
+    assertThat(List.of(givenUp, stuck)).noneMatch(this::succeeds);
+  }
+
   @Test
   void aPlayerWhoseTransferSharedACommitWithTheDeadShards() {
     int bank = healthy.get(0);
@@ -120,6 +144,49 @@ class SpreadingOutageTest {
 
     assertThat(List.of(next, unfollowed)).allMatch(this::succeeds);
     expectedToFail("it succeeds though its thread has written again", succeeds(waiting));
+  }
+
+  @Test
+  void anErasureOnTheHealthyShardOnceHistoryHasBeenUsed() {
+    HistorySetting on = Settings.next(HistorySetting.none("other"), 3_600_000, 0);
+    owner.withStore(store -> store.setHistory(on, unused -> {}));
+    world.runFor(SECOND);
+    assertThat(succeeds(call(Kind.ERASE, healthy.get(0)))).isTrue();
+    killShard();
+
+    expectedToFail("it needs no other shard", succeeds(call(Kind.ERASE, healthy.get(0))));
+  }
+
+  record Hero(long gold) {}
+
+  @Test
+  void aNewMembersWritesToJsonTablesWhoseEntriesAreOnTheDeadShard() {
+    List<String> tables = IntStream.range(0, 8).mapToObj(i -> "heroes" + i).toList();
+    assertThat(tables).allMatch(table -> opensAndWrites(owner, table));
+    // It could still serve the entries from its heap.
+    owner.crash();
+    world.runFor(5 * SECOND);
+    killShard();
+
+    Service newcomer = cluster.services.get(1);
+    expectedToFail(
+        "it can write keys of the healthy shard",
+        tables.stream().allMatch(table -> opensAndWrites(newcomer, table)));
+  }
+
+  /** The world stands still while {@code table} waits for the entry, so that wait is kept short. */
+  private boolean opensAndWrites(Service member, String table) {
+    Leasehold hasty = member.leasehold().withTimeout(Duration.ofMillis(100));
+    Table<Hero> heroes = hasty.table(table, Codecs.json(Hero.class));
+    world.runFor(SECOND);
+    String name =
+        IntStream.range(0, KEYS)
+            .mapToObj(i -> "hero" + i)
+            .filter(each -> cluster.servers.layout.shardMap().groupOf(new Key(table, each)) == 1)
+            .findFirst()
+            .orElseThrow();
+    var put = heroes.withTimeout(Duration.ofSeconds(3)).async().put(name, new Hero(1));
+    return succeeds(put.handle((none, failure) -> failure == null));
   }
 
   @Test

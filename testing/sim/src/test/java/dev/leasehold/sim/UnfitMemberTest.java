@@ -5,12 +5,17 @@ import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.MovePolicy;
+import dev.leasehold.RequestId;
 import dev.leasehold.internal.feed.Recipient;
 import dev.leasehold.internal.feed.Worker;
 import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.shard.ShardMessages.Claimed;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Answer.Outcome;
+import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
 import dev.leasehold.sim.game.Shop;
@@ -18,6 +23,7 @@ import dev.leasehold.sim.game.TimerRules;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.World;
 import dev.leasehold.store.Feeds;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +39,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 class UnfitMemberTest {
   private static final List<String> NAMES = IntStream.range(0, 80).mapToObj(i -> "n" + i).toList();
   private static final long FAULT_NANOS = 40 * SECOND;
+
+  /** This key is on the shard of key 0. */
+  private static final int NEIGHBOUR = 2;
 
   /** How a link to the store fails. */
   enum Cut {
@@ -101,6 +110,97 @@ class UnfitMemberTest {
 
   @ParameterizedTest
   @EnumSource
+  void aMemberThatHasJustGotTheStoreBackTakesAKeyFromTheNextToLoseIt(Cut how) {
+    start(how, 2);
+    own(a, 0);
+    own(b, 1);
+    cutFromStore(List.of(b.machine()), 4 * SECOND);
+    call(b, Kind.PUT, 1);
+    assertThat(world.runUntil(() -> call(b, Kind.PUT, 1) == Outcome.APPLIED, 9 * SECOND)).isTrue();
+    cutFromStore(List.of(a.machine()), FAULT_NANOS);
+
+    assertThat(call(b, Kind.PUT, 0)).isEqualTo(Outcome.APPLIED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aMemberWithNoStoreTakesNoKeyByPreferringIt(Cut how) {
+    start(how, 2);
+    own(a, 0);
+    own(b, NEIGHBOUR);
+    cutFromStore(List.of(a.machine()), FAULT_NANOS);
+    call(a, Kind.PUT, 0);
+
+    assertThat(call(a, Kind.PREFER, NEIGHBOUR)).isEqualTo(Outcome.NOT_APPLIED);
+    assertThat(cluster.ownerOf(NEIGHBOUR)).isSameAs(b);
+  }
+
+  /** An id of some age makes the owner look for its receipt in the store before it commits. */
+  @ParameterizedTest
+  @EnumSource
+  void aWriteThatWaitsForItsReceiptFollowsItsKey(Cut how) {
+    start(how, 2);
+    own(a, 0, NEIGHBOUR);
+    RequestId id = RequestId.of("order", Instant.ofEpochMilli(Machine.START_MILLIS - 60_000));
+    cutFromStore(List.of(a.machine()), FAULT_NANOS);
+
+    for (int key : List.of(0, NEIGHBOUR)) {
+      long startNanos = world.now();
+      Request put = cluster.request(Kind.PUT, Temper.WILLING, key);
+      assertThat(cluster.await(b, put, id).outcome()).isEqualTo(Outcome.APPLIED);
+      assertThat(world.now() - startNanos).isLessThan((key == 0 ? 2500 : 500) * MILLISECOND);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void onlyTheFirstKeyWaitsUntilItsOwnerKnowsThatItHasNoStore(Cut how) {
+    start(how, 2);
+    own(a, 0, NEIGHBOUR);
+    cutFromStore(List.of(a.machine()), FAULT_NANOS);
+    assertThat(call(b, Kind.PUT, 0)).isEqualTo(Outcome.APPLIED);
+    long startNanos = world.now();
+
+    assertThat(call(b, Kind.PUT, NEIGHBOUR)).isEqualTo(Outcome.APPLIED);
+    assertThat(world.now() - startNanos).isLessThan(Tuning.SLOW_SERVER_NANOS);
+  }
+
+  /** A feed's worker depends on such writes to say that it has lost the store. */
+  @ParameterizedTest
+  @EnumSource
+  void aMemberWithNoStoreWritesThroughTheOwnerThatAVacantKeyGets(Cut how) {
+    start(how, 2);
+    own(a, 0, NEIGHBOUR);
+    // Until a table's values are known to be small, a write takes its key.
+    IntStream.range(0, 100).forEach(unused -> call(a, Kind.PUT, 0));
+    call(a, Kind.RELEASE, 0);
+    cutFromStore(List.of(a.machine()), FAULT_NANOS);
+    assertThat(call(b, Kind.PUT, NEIGHBOUR)).isEqualTo(Outcome.APPLIED);
+    List<Answer> answers = new ArrayList<>();
+    a.call(cluster.request(Kind.PUT, Temper.WILLING, 0), null, answers::add);
+    world.runFor(20 * MILLISECOND);
+    call(b, Kind.PREFER, 0);
+
+    world.runFor(SECOND);
+    assertThat(answers).singleElement().matches(Answer::settled);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aMemberWithNoStoreFindsAKeyThatItsHeirHasPassedOn(Cut how) {
+    start(how, 3);
+    own(a, 0);
+    cutFromStore(List.of(a.machine()), FAULT_NANOS);
+    assertThat(call(b, Kind.PUT, 0)).isEqualTo(Outcome.APPLIED);
+    call(b, Kind.RELEASE, 0);
+    long startNanos = world.now();
+
+    assertThat(call(a, Kind.PUT, 0)).isEqualTo(Outcome.APPLIED);
+    assertThat(world.now() - startNanos).isLessThan(Tuning.SLOW_SERVER_NANOS);
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void keysComeToRestAndAreReadWhileTheStoreIsDownForAll(Cut how) {
     start(how, 2);
     assertThat(movesInThirtySecondsOf(() -> cutFromStore(cluster.memberMachines(), FAULT_NANOS)))
@@ -151,6 +251,32 @@ class UnfitMemberTest {
     world.runFor(SECOND);
     assertThat(atA).isNotEmpty().doesNotContainAnyElementsOf(atB);
     assertThat(atA.size() + atB.size()).isEqualTo(NAMES.size());
+  }
+
+  /** The others save their cursors all the while, and each save voids the write of the one. */
+  @ParameterizedTest
+  @EnumSource
+  void aBusyFeedsPartsLeaveAMemberWithNoStoreThoughItIsTheSlowestToSave(Cut how) {
+    start(how, 4);
+    subscribe(a, 1);
+    List<Set<String>> others =
+        cluster.services.subList(1, 4).stream().map(member -> subscribe(member, 1)).toList();
+    every(
+        20 * MILLISECOND,
+        () -> {
+          String name = "busy" + world.random().nextInt(200);
+          var unused = Shop.open(b.leasehold()).async().apply(name, Shop.SELL, false);
+        });
+    cluster.network.delay(
+        p -> p.from().equals(a.machine()) && p.body() instanceof Forward,
+        40 * MILLISECOND,
+        FAULT_NANOS);
+    world.runFor(2 * SECOND);
+    cutFromStore(List.of(a.machine()), FAULT_NANOS);
+    sellAll();
+
+    world.runFor(4500 * MILLISECOND);
+    assertThat(others.stream().flatMap(Set::stream)).containsAll(NAMES);
   }
 
   @ParameterizedTest
