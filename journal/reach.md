@@ -58,5 +58,4 @@ That was not built. [A starved fleet](starved-fleet.md) lost 11 to 81 of 250 mem
 
 `KnownIssuesTest` shows both.
 
-**On PostgreSQL under load** the hand-over is not always in time. In a recorded run on a full machine, with 12 cuts of a member from the store, items came late after 6, one of them after the cut had healed. After 5, writes waited too long or timed out, and one key took none for 4.4 s.
-The cause has not been traced, and no program shows it yet. The one such cut of a run on the bundled store cost 2.1 s.
+Under load the hand-over was often late, for [seven reasons](bugs/late-hand-over-under-load.md).
