@@ -10,7 +10,7 @@
 |---|---|---|
 | A write that waited for a look-up of its receipt was in no queue. Its key left, and it waited on until it expired | A late look-up watches its key, and follows it | `aWriteThatWaitsForItsReceiptFollowsItsKey` |
 | Each new claim, commit or look-up got 0.5 s, though the shard was known to be lost | It gets 125 ms while the shard is late | `onlyTheFirstKeyWaitsUntilItsOwnerKnowsThatItHasNoStore` |
-| A member that had been cut off itself would rescue no key for 5 s after it was back. That rule is for a store which answers and finishes nothing | Only a wait that no silence explains counts | `aMemberThatHasJustGotTheStoreBackTakesAKeyFromTheNextToLoseIt` |
+| A member that had been cut off itself would rescue no key for 5 s after it was back. That rule is for a store which answers and finishes nothing | It ends once the shard is back and has finished a write quickly | `aMemberThatHasJustGotTheStoreBackTakesAKeyFromTheNextToLoseIt` |
 | The cut-off member's `prefer` followed the key, and took it back from its rescuer | `prefer` waits while its shard is late | `aMemberWithNoStoreTakesNoKeyByPreferringIt` |
 | Heirs saved their cursors in each quick round, and the holder's write that hands the parts over lost five races running | Plain saves are half a second apart. A holder that has lost such a race tries again at once, and looks often as soon as its link is in doubt | `aBusyFeedsPartsLeaveAMemberWithNoStoreThoughItIsTheSlowestToSave` |
 | For a second after a rescue the old owner sent its own calls to the rescuer as a mere hint. If the key had gone on, they went round, so its worker could not write | The rescuer is asked to find the key | `aMemberWithNoStoreFindsAKeyThatItsHeirHasPassedOn` |
@@ -27,5 +27,6 @@ Each test fails without the fixes, the one on races for one of its four kinds of
 In the last run a key took no write for 2.9 s at most, and a consumer's parts had passed on after 2.3 to 3.8 s.
 
 **Wrong guesses.** A simulation with random writes and a feed showed none of this in 64 seeds: it had no old ids, no `prefer` and no earlier cut, and its calls took a millisecond. `ALWAYS_MOVE` and a stuck compare-and-set had been suspected, and were not the cause.
+The third fix first ignored every wait that a silence explained, and then ended the rule at any quick write. Both moved keys in `SlowStoreTest`, whose store suddenly takes 2.5 s. The table's runs had the first of those forms.
 
 **Cost.** One look at the account of shards for each commit, claim, look-up and question to the directory. `prefer` moves no key while its shard has been silent for 0.5 s. The 2 s of silence leave a write one second of its default timeout, which a starved machine can still use up.

@@ -18,4 +18,10 @@ Four members made 500 calls a second on 400 keys, half of them transfers, and on
 
 **Test.** `SpreadingOutageTest.aKeyThatIsLentToAStuckCommitComesBackThoughAnotherHasBeenGivenUp`, which fails without the fix.
 
-**Cost.** None that is known.
+**A second cause** is the order of a thread's writes. An unsent transaction made way only for a write that came after its shard was known to be down, and only if it waited for that shard itself.
+Now it also does for those that were waiting by then, and while it waits behind another write. With one thread that leaves 7 of the 28. On 40 keys, 186 became 36: 6% of the first half second's calls, and 1% or less after it.
+`aTransferThatWasWaitingWhenItsShardWentDownMakesWayForItsThreadsNextWrite` fails without that.
+
+**Left open.** A transaction that has been sent may still run until its deadline. Its thread's next write on one of its keys must wait that long, and fails if it began just after it. `aWriteBehindItsThreadsTransferToAShardThatHasJustDied` shows it.
+
+**Cost.** More transactions fail after 2 s of silence that would have succeeded had the shard come back within their timeouts.

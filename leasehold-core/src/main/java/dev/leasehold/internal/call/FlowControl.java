@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FlowControl {
   private final class Shard {
-    final ShardOutage outage = new ShardOutage(context, router.order::reconsider);
+    final ShardOutage outage = new ShardOutage(context, router.order);
     final Lane reads = newLane();
     final Lane writes = newLane();
 

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +32,7 @@ final class ShardOutage {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Context context;
-  private final Consumer<WriteCall> release;
+  private final WriteOrder order;
   private final Set<WriteCall> waiting = new LinkedHashSet<>();
   private final List<WriteCall> trials = new ArrayList<>();
   private final LastQueue readQueue = new LastQueue();
@@ -48,10 +47,9 @@ final class ShardOutage {
   private @Nullable Probe probe;
   private volatile boolean isFull;
 
-  /** {@code release} has a write looked at again later in the turn. */
-  ShardOutage(Context context, Consumer<WriteCall> release) {
+  ShardOutage(Context context, WriteOrder order) {
     this.context = context;
-    this.release = release;
+    this.order = order;
   }
 
   /** Hears that a call needs the shard for this key. */
@@ -88,7 +86,7 @@ final class ShardOutage {
       probe = null;
       isFull = false;
       trials.clear();
-      waiting.forEach(release);
+      waiting.forEach(order::reconsider);
     }
   }
 
@@ -152,6 +150,7 @@ final class ShardOutage {
 
     private final Key key;
     private final long sentNanos;
+    private boolean wasOverdue;
 
     Probe(Key key, long nowNanos) {
       this.key = key;
@@ -180,6 +179,10 @@ final class ShardOutage {
       isLate = true;
       hasFailed |= overdue || lacksLeader(key);
       context.timers.set(this, TimerWheel.looselyAfter(nowNanos + Tuning.SLOW_SERVER_NANOS));
+      if (overdue && !wasOverdue) {
+        wasOverdue = true;
+        order.shardWentDown();
+      }
     }
   }
 }

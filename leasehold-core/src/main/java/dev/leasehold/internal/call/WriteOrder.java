@@ -121,6 +121,23 @@ final class WriteOrder implements Lines.Line {
     }
   }
 
+  /** Hears that a shard has gone down, and makes way for the writes that were waiting by then. */
+  void shardWentDown() {
+    List<WriteCall> behindOthers = new ArrayList<>();
+    for (Place last : lanes.values()) {
+      for (Place place = last; place.earlier != null; place = place.earlier) {
+        if (place.write != null) {
+          behindOthers.add(place.write);
+        }
+      }
+    }
+    for (WriteCall write : behindOthers) {
+      if (!write.hasEnded() && !needsShardThatIsDown(write)) {
+        makeWayFor(write);
+      }
+    }
+  }
+
   /**
    * Ends the unsent transactions just before a write that wait for a shard which it does not need.
    * They would pass that shard's outage on to every key that they share with later writes. An
@@ -129,7 +146,7 @@ final class WriteOrder implements Lines.Line {
   private static void makeWayFor(WriteCall write) {
     for (Place place : write.places) {
       while (place.earlier != null
-          && place.earlier.isAt(Step.HELD)
+          && (place.earlier.isAt(Step.HELD) || place.earlier.isAt(Step.BLOCKED))
           && needsShardThatIsDown(write(place.earlier))) {
         write.router.giveUp(
             write(place.earlier),

@@ -21,8 +21,8 @@ public final class StorePace {
 
   /** Hears the answer to a claim, or to a commit that has landed. */
   void answered(int shard, long sentNanos) {
-    context.reach.heard(shard);
     long nowNanos = context.now();
+    context.reach.wrote(shard, sentNanos, nowNanos);
     advance(nowNanos);
     // An answer that came too late for any caller is the end of an outage.
     if (nowNanos - sentNanos < context.settings.timeoutNanos()) {

@@ -37,6 +37,20 @@ public final class Reach {
     contact(shard).heard();
   }
 
+  /** Hears the answer to a claim, or to a commit that has landed. */
+  public void wrote(int shard, long sentNanos, long nowNanos) {
+    Contact contact = contact(shard);
+    if (nowNanos - sentNanos < Tuning.SLOW_SERVER_NANOS) {
+      contact.quickWriteNanos = Math.max(contact.quickWriteNanos, sentNanos);
+    }
+    contact.heard();
+  }
+
+  /** Whether a shard has come back from being lost since then, and has finished a write quickly. */
+  public boolean hasRecoveredSince(int shard, long nanos) {
+    return contact(shard).backNanos > nanos && contact(shard).quickWriteNanos > nanos;
+  }
+
   /** Hears that a request which was sent at that time has no answer yet. */
   public void awaits(int shard, long sentNanos) {
     Contact contact = contact(shard);
@@ -76,13 +90,6 @@ public final class Reach {
     return isLate(shard, nowNanos) ? Tuning.LATE_LOOK_NANOS : Tuning.SLOW_SERVER_NANOS;
   }
 
-  /** Returns for how long a request has waited that no silence of its shard explains. */
-  public long passedOverNanos(int shard, long sentNanos, long nowNanos) {
-    return contact(shard).isAway(nowNanos)
-        ? 0
-        : nowNanos - Math.max(sentNanos, contact(shard).backNanos);
-  }
-
   public boolean isAnyLate(long nowNanos) {
     return contacts.stream().anyMatch(contact -> isLate(contact.shard, nowNanos));
   }
@@ -118,16 +125,14 @@ public final class Reach {
     long owedNanos = NEVER;
     @Nullable Call probe;
 
-    /** When it last answered after it had been away. */
+    /** When it last answered after it had been lost. */
     long backNanos = Long.MIN_VALUE;
+
+    /** When the last write was sent that it finished as a shard in health does. */
+    long quickWriteNanos = Long.MIN_VALUE;
 
     Contact(int shard) {
       this.shard = shard;
-    }
-
-    /** Whether even a probe has been out for longer than a shard in health would leave it. */
-    boolean isAway(long nowNanos) {
-      return nowNanos - owedNanos > 2 * Tuning.SLOW_SERVER_NANOS;
     }
 
     void owes(long sentNanos) {
@@ -139,7 +144,7 @@ public final class Reach {
       if (owedNanos == NEVER || context.isAbandoned()) {
         return;
       }
-      backNanos = isAway(heardNanos) ? heardNanos : backNanos;
+      backNanos = isLost(shard, heardNanos) ? heardNanos : backNanos;
       owedNanos = NEVER;
       context.timers.cancel(this);
       if (probe != null) {

@@ -66,8 +66,16 @@ public final class Mover {
   /** The keys that leave in the next round, and for whom. */
   private final Map<Key, Member> earned = new LinkedHashMap<>();
 
-  /** Until when each shard counts as one at which this member's writes get stuck. */
-  private final Map<Integer, Long> stuckUntilNanos = new HashMap<>();
+  /** The shards at which this member's writes have got stuck. */
+  private final Map<Integer, Stuck> stuck = new HashMap<>();
+
+  /** When the last such request was sent, and until when that counts. */
+  private record Stuck(long sentNanos, long untilNanos) {
+    Stuck with(Stuck other) {
+      return new Stuck(
+          Math.max(sentNanos, other.sentNanos), Math.max(untilNanos, other.untilNanos));
+    }
+  }
 
   private long secondNanos;
 
@@ -157,8 +165,16 @@ public final class Mover {
   public boolean canRescue(Key key, long nowNanos) {
     int shard = context.shards.of(key);
     return isOpen(nowNanos)
-        && nowNanos >= stuckUntilNanos.getOrDefault(shard, 0L)
+        && !getsStuck(shard, nowNanos)
         && context.reach.confirms(shard, nowNanos);
+  }
+
+  /** Requests that only waited out a cut say nothing once it has healed. */
+  private boolean getsStuck(int shard, long nowNanos) {
+    Stuck last = stuck.get(shard);
+    return last != null
+        && nowNanos < last.untilNanos
+        && !context.reach.hasRecoveredSince(shard, last.sentNanos);
   }
 
   private boolean isOpen(long nowNanos) {
@@ -421,13 +437,12 @@ public final class Mover {
       unhealthyUntilNanos = nowNanos + Tuning.UNHEALTHY_NANOS;
     }
     // A store may answer reads and finish nobody's writes. Keys would then only go round.
-    long passedOverNanos = context.reach.passedOverNanos(shard, sentNanos, nowNanos);
-    if (passedOverNanos >= Tuning.RESEND_NANOS) {
+    if (waitedNanos >= Tuning.RESEND_NANOS) {
       long forNanos =
-          passedOverNanos > Tuning.STUCK_STORE_NANOS
+          waitedNanos > Tuning.STUCK_STORE_NANOS
               ? Tuning.UNHEALTHY_NANOS
               : Tuning.SLOW_SERVER_NANOS;
-      stuckUntilNanos.merge(shard, nowNanos + forNanos, Math::max);
+      stuck.merge(shard, new Stuck(sentNanos, nowNanos + forNanos), Stuck::with);
     }
     return silentNanos;
   }

@@ -100,6 +100,21 @@ class SpreadingOutageTest {
   }
 
   @Test
+  void aTransferThatWasWaitingWhenItsShardWentDownMakesWayForItsThreadsNextWrite() {
+    Service other = cluster.services.get(1);
+    cluster.await(other, cluster.request(Kind.PREFER, Temper.WILLING, dead.get(1)), null);
+    cluster.await(owner, cluster.request(Kind.RELEASE, Temper.WILLING, dead.get(0)), null);
+    killShard();
+    var sent = transfer(healthy.get(0), dead.get(0));
+    world.runFor(550 * MILLISECOND);
+    var unsent = transfer(healthy.get(0), dead.get(1));
+    world.runFor(10 * MILLISECOND);
+
+    assertThat(succeeds(command(healthy.get(0)))).isTrue();
+    assertThat(List.of(sent, unsent)).noneMatch(this::succeeds);
+  }
+
+  @Test
   void aPlayerWhoseTransferSharedACommitWithTheDeadShards() {
     int bank = healthy.get(0);
     int player = healthy.get(1);
