@@ -184,4 +184,4 @@ The same load, with one shard paused for 10 s, in three runs. The goal was that 
 
 A transaction that waited for the dead shard held up its thread's writes to its other key, and those held up more. It now ends as not applied once the store has been silent for 2 s and such a write comes.
 The cost is that it would have succeeded if the shard had come back within its timeout.
-The first seconds' failures probably come from transactions that were sent before the outage was known, and hold loans and places in their threads' order. They were not traced.
+The first seconds' failures probably come from transactions that were sent before the outage was known, and hold loans and places in their threads' order. They were [traced later](bugs/outage-passes-for-slow-store.md).

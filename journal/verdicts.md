@@ -22,9 +22,10 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J17 | Old coordinators serve through a rebuild | Open, with an argument: `UnseenServersTest` |
 | J18 | `put` stores what no build reads | Fixed for types: `PutLeavesKeyUnreadable` |
 | J24 | A member is out for 13 s after a full heap | Open, and not tried. `LostDialTest` covers the recovery. No test is expected to fail |
-| J25 | Hung calls stop a function until a restart | Open, and not tried. A JVM cannot end a hung thread; `isLive()` and `problems()` report it. No test is expected to fail |
+| J25 | Hung calls stop a function until a restart | Open: `KnownIssuesTest`. A JVM cannot end a hung thread, so any further try may cost one more for good; `isLive()` and `problems()` report it |
 | J27 | `trust-disk` refuses a second run | Fixed: `TrustDiskRefusesSecondRun` |
 | J29 | A first `send` fails beside a gateway of 0.8.0 | No bug, by reading only: it is the documented wait for every server to run 0.9.0 |
+| J33 | One shard's outage stops JSON tables at new members, `erase` and sends | Open for the first two: `SpreadingOutageTest`. A send is no bug: it is stored at its receiver's shard, in its sender's commit |
 | J38 | A stale swap succeeds | Fixed, but for [a narrow case](../docs/known-issues.md#with-no-program): `StaleSwapLosesItem` |
 | J39 | A returned field is dropped | Fixed, unless members of 0.10.0 or 0.9.1 take part: `ReturnedFieldIsDropped` |
 | J40 | An asynchronous replica vouches for the standby | No loss: `CascadedReplicaVouchesForStandby2`. The runbook is corrected |
