@@ -20,6 +20,13 @@ final class FieldEncodings {
 
   private FieldEncodings() {}
 
+  /** Returns those of a type whose name is stored, as in an {@code Any}. */
+  static Map<String, String> ofNamed(Descriptor root) {
+    Map<String, String> byPath = new HashMap<>();
+    of(root).forEach((path, word) -> byPath.put("<" + root.getFullName() + ">" + path, word));
+    return byPath;
+  }
+
   static Map<String, String> of(Descriptor root) {
     Map<String, String> byPath = new HashMap<>();
     Set<Descriptor> listed = new HashSet<>();
@@ -47,7 +54,7 @@ final class FieldEncodings {
   }
 
   /** Types share a word if Protocol Buffers lets a field change between them. */
-  private static String wordFor(FieldDescriptor field) {
+  static String wordFor(FieldDescriptor field) {
     return switch (field.getType()) {
       case INT32, INT64, UINT32, UINT64, BOOL, ENUM -> "varint";
       case SINT32, SINT64 -> "zigzag";

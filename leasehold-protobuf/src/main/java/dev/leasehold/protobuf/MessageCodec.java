@@ -82,7 +82,24 @@ final class MessageCodec<M extends Message> implements Schema<M>, NumberedFields
 
   @Override
   public Map<String, String> encodings() {
-    return FieldEncodings.of(prototype.getDescriptorForType());
+    Map<String, String> byPath = new HashMap<>(FieldEncodings.of(type()));
+    if (packed != null) {
+      packed.addEncodingsTo(byPath);
+    }
+    return byPath;
+  }
+
+  Descriptor type() {
+    return prototype.getDescriptorForType();
+  }
+
+  @Override
+  public byte[] withEncodings(byte[] bytes) {
+    try {
+      return EncodingMarks.addedTo(type(), bytes);
+    } catch (IOException e) {
+      throw unreadable(e);
+    }
   }
 
   @Override
@@ -208,7 +225,9 @@ final class MessageCodec<M extends Message> implements Schema<M>, NumberedFields
     if (checked) {
       return new Reading<>(known, null);
     }
-    boolean same = Arrays.equals(write(known), bytes);
+    byte[] again = write(known);
+    boolean same =
+        Arrays.equals(again, bytes) || Arrays.equals(withEncodings(again), withEncodings(bytes));
     Reading<M> reading = same ? new Reading<>(known, null) : withUnknown(bytes);
     // Equal bytes do not prove a constant known: this parser keeps the number of one that is not.
     UnknownFields constants =

@@ -27,6 +27,10 @@ final class PackedTypes {
     return type.getFullName().equals("google.protobuf.Any");
   }
 
+  void addEncodingsTo(Map<String, String> byPath) {
+    byName.values().forEach(codec -> byPath.putAll(FieldEncodings.ofNamed(codec.type())));
+  }
+
   /** Returns what is unknown in a message and in all that is packed in it, or null if nothing. */
   @Nullable UnknownFields unknownIn(Reading<? extends Message> reading) {
     List<UnknownFields> found = new ArrayList<>();

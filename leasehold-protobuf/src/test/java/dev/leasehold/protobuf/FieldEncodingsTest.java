@@ -1,5 +1,7 @@
 package dev.leasehold.protobuf;
 
+import com.google.protobuf.Any;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -78,6 +80,22 @@ class FieldEncodingsTest {
       var unused = cluster.member().table("player", playerWith(first));
       assertThat(cluster.member().table("player", playerWith(second)).get("ada")).isNull();
     }
+  }
+
+  @Test
+  void soIsATypeInsideAnAny() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start()) {
+      var unused = cluster.member().table("bag", anyOf(FieldDescriptorProto.Type.TYPE_INT32));
+      unused = cluster.member().table("bag", anyOf(FieldDescriptorProto.Type.TYPE_INT64));
+      Codec<Any> zigzag = anyOf(FieldDescriptorProto.Type.TYPE_SINT64);
+      assertThat(catchThrowable(() -> cluster.member().table("bag", zigzag)))
+          .hasMessageContaining("<Player>.2.1");
+    }
+  }
+
+  private static Codec<Any> anyOf(FieldDescriptorProto.Type gold) throws Exception {
+    return ProtobufCodec.of(
+        Any.getDefaultInstance(), List.of(playerWith(gold).decode(new byte[0])));
   }
 
   @Test

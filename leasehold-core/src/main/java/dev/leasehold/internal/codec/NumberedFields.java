@@ -5,6 +5,12 @@ public interface NumberedFields {
   /** Returns the same bytes for all encodings of one value. */
   byte[] canonical(byte[] bytes);
 
+  /**
+   * Returns the same value as a payload, whose bytes also say how its numbers are encoded. A build
+   * that would take them otherwise cannot decode it.
+   */
+  byte[] withEncodings(byte[] bytes);
+
   /** Whether two values differ in a field that both have set. Any other, one build may lack. */
   boolean contradict(byte[] one, byte[] other);
 }

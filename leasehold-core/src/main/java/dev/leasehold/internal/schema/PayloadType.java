@@ -1,5 +1,6 @@
 package dev.leasehold.internal.schema;
 
+import dev.leasehold.internal.codec.NumberedFields;
 import dev.leasehold.Codec;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.JsonCodec;
@@ -79,9 +80,12 @@ public final class PayloadType {
     return codec.described(PayloadType.class, PayloadType::new);
   }
 
-  /** Returns an encoded payload with its legend, if it is JSON. */
+  /** Returns an encoded payload with its legend if it is JSON, or with a message's encodings. */
   public static Value withLegend(Codec<?> codec, Value encoded) {
     byte[] json = encoded.bytes();
+    if (json != null && codec instanceof NumberedFields messages) {
+      return Value.restore(messages.withEncodings(json), encoded.shared(), encoded.traits());
+    }
     if (json == null || !(codec instanceof JsonCodec<?> own)) {
       return encoded;
     }

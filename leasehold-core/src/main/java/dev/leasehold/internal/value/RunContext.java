@@ -79,7 +79,7 @@ final class RunContext {
   <E> void emit(int cell, Topic<E> topic, E event) {
     Value encoded = ScratchCells.encodePayload(topic.codec(), event);
     Value sealed = seal(topic.codec(), event, encoded);
-    byte[] bytes = (sealed.size() > encoded.size() ? sealed : cells.shield(sealed)).bytes();
+    byte[] bytes = (topic.codec() instanceof JsonCodec ? sealed : cells.shield(sealed)).bytes();
     Objects.requireNonNull(bytes, "An event must not be null");
     add(new Intent.Emit(cell, topic.name(), bytes));
   }
