@@ -50,6 +50,11 @@ public record Legend(int type, List<Fact> facts) {
    */
   static final Fact NAMES_PACKINGS = new Fact(0, subjectOf("packings"), meaningOf("true"));
 
+  /** Returns the fact that the whole payload decodes to objects with some digest. */
+  static Fact ofState(long digest) {
+    return new Fact(0, subjectOf("state"), meaningOf(Long.toHexString(digest)));
+  }
+
   boolean saysNothing() {
     return facts.isEmpty() || facts.equals(List.of(NAMES_PACKINGS));
   }

@@ -1,6 +1,8 @@
 package dev.leasehold.internal.schema;
 
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.json.DecodedState;
+import dev.leasehold.internal.codec.json.Form;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.schema.Meanings.Meaning;
@@ -10,6 +12,7 @@ import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Holds one reader's {@link Meanings} of a payload to its writer's {@link Legend}. */
 final class LegendCheck {
@@ -22,10 +25,12 @@ final class LegendCheck {
 
   private final PayloadType type;
   private final byte[] json;
+  private final Legend legend;
   private final Meanings own;
   private final boolean isSameType;
   private final boolean namesPackings;
   private final Map<About, Set<Integer>> written = new HashMap<>();
+  private @Nullable Boolean decodesAlike;
 
   /**
    * Takes one payload.
@@ -36,6 +41,7 @@ final class LegendCheck {
   LegendCheck(PayloadType type, byte[] json, Legend legend, boolean isProcedures) {
     this.type = type;
     this.json = json;
+    this.legend = legend;
     own = new Meanings(type, json);
     isSameType = isProcedures || legend.type() == type.name;
     namesPackings = legend.facts().contains(Legend.NAMES_PACKINGS);
@@ -59,7 +65,8 @@ final class LegendCheck {
           && meant.stream().noneMatch(meaning::is)
           && !own.isMeantToChange(meaning)
           && !(meaning.isForm()
-              && meant.stream().anyMatch(other -> accepted.alike(meaning.text(), other)))) {
+              && meant.stream().anyMatch(other -> accepted.alike(meaning.text(), other)))
+          && !makesNoDifference(meaning)) {
         throw refusal(meaning);
       }
     }
@@ -105,6 +112,19 @@ final class LegendCheck {
 
   private static boolean hasAny(Set<String> names, Set<Integer> meant) {
     return names.stream().map(Meanings::plainName).map(Legend::meaningOf).anyMatch(meant::contains);
+  }
+
+  /** Whether another form gives the writer's objects. Those do not show a packing. */
+  private boolean makesNoDifference(Meaning meaning) {
+    if (!meaning.isForm() || meaning.subject().endsWith(Form.PACKING)) {
+      return false;
+    } else if (decodesAlike == null) {
+      decodesAlike =
+          DecodedState.of(type.codec, json).stream()
+              .mapToObj(Legend::ofState)
+              .anyMatch(legend.facts()::contains);
+    }
+    return decodesAlike;
   }
 
   private static CodecException refusal(Meaning meaning) {

@@ -3,6 +3,7 @@ package dev.leasehold.internal.schema;
 import dev.leasehold.internal.codec.NumberedFields;
 import dev.leasehold.Codec;
 import dev.leasehold.internal.codec.Setting;
+import dev.leasehold.internal.codec.json.DecodedState;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.KotlinClasses;
 import dev.leasehold.internal.codec.json.Outline;
@@ -41,6 +42,7 @@ public final class PayloadType {
   final SchemaEntry entry;
 
   final BuildFields build;
+  final JsonCodec<?> codec;
 
   /** The digest of its name. */
   final int name;
@@ -55,6 +57,7 @@ public final class PayloadType {
   private final byte[] emptyLegend;
 
   private PayloadType(JsonCodec<?> codec) {
+    this.codec = codec;
     build = new BuildFields(codec);
     List<List<Line>> lines = new ArrayList<>();
     for (List<Line> own : build.entry.places()) {
@@ -110,7 +113,10 @@ public final class PayloadType {
                         Legend.meaningOf(each.text())))
             .sorted(Comparator.comparingInt(Legend.Fact::offset))
             .toList();
-    return new Legend(name, Stream.concat(leastFacts.stream(), facts.stream()).toList()).toBytes();
+    List<Legend.Fact> all = new ArrayList<>(leastFacts);
+    DecodedState.toStore(codec, json).ifPresent(digest -> all.add(Legend.ofState(digest)));
+    all.addAll(facts);
+    return new Legend(name, all).toBytes();
   }
 
   private Line asAdded(int place, Line line) {

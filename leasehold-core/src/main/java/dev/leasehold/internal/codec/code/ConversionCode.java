@@ -305,6 +305,11 @@ public final class ConversionCode {
     return usesMapper;
   }
 
+  /** Whether it uses {@code javax.crypto}. */
+  public boolean encrypts() {
+    return encrypts;
+  }
+
   /** Whether it may go by the positions of an enum's constants. */
   public boolean usesPositions() {
     return usesPositions;

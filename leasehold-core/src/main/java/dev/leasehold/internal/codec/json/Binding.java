@@ -59,6 +59,12 @@ abstract class Binding {
   /** The fields that the code of another class may fill, and from what. */
   final Map<Field, FieldDefault.Filling> filledByHolders = new ConcurrentHashMap<>();
 
+  /** Whether a form has been found with a serializer or a deserializer of the application's. */
+  volatile boolean hasOwnHandlers;
+
+  /** Whether one has been found with code that uses a cipher. */
+  volatile boolean encrypts;
+
   /** Whether a class asks for some field to be left out. */
   volatile boolean omits;
 

@@ -283,6 +283,7 @@ final class FormSurvey {
             .map(handler -> ConversionCode.ofHandler(files, handler))
             .toList();
     for (Object handler : handlers.own()) {
+      binding.hasOwnHandlers = true;
       boolean writes = handlers.writing().contains(handler);
       ConversionCode code = ConversionCode.ofHandler(files, handler, writes ? reading : List.of());
       if (!writes) {
@@ -309,6 +310,7 @@ final class FormSurvey {
   }
 
   private void code(String role, ConversionCode code, At at) {
+    noteCipher(code);
     open(at.part).add(role + " " + code.digest());
     code.details()
         .forEach(
@@ -331,6 +333,12 @@ final class FormSurvey {
         At inside = at.hidden(" (class " + ++count + " of its " + role + ")");
         attempt(() -> type(binding.mapper.constructType(used), Site.NONE, inside));
       }
+    }
+  }
+
+  private void noteCipher(ConversionCode code) {
+    if (code.encrypts()) {
+      binding.encrypts = true;
     }
   }
 
@@ -417,6 +425,7 @@ final class FormSurvey {
       for (Executable creator : Handlers.preferredCreatorsOf(shapes(at), type, stored)) {
         if (creator instanceof Method || !unrun.flowOf(type.getRawClass(), creator).onlyAssigns()) {
           ConversionCode code = ConversionCode.of(unrun, type.getRawClass(), creator);
+          noteCipher(code);
           digests.add(code.digest());
           EnumFacts.ordinalsBehind(code, type, binding.mapper.getTypeFactory())
               .forEach((part, name) -> detail(at, "creator's" + part).add(name));
