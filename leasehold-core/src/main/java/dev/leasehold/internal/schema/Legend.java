@@ -45,10 +45,9 @@ public record Legend(int type, List<Fact> facts) {
   private static final List<String> COMMON = List.of("null", "0", "false", "true");
 
   /**
-   * Says that a field with no fact on its packing has none. Release 0.10.0 named no packings. Only
-   * a type that holds a Kotlin class spends bytes on this.
+   * Says that a part with no fact on its packing or its kind is plain. Release 0.10.0 named neither.
    */
-  static final Fact NAMES_PACKINGS = new Fact(0, subjectOf("packings"), meaningOf("true"));
+  static final Fact NAMES_KINDS = new Fact(0, subjectOf("kinds"), meaningOf("true"));
 
   /** Returns the fact that the whole payload decodes to objects with some digest. */
   static Fact ofState(long digest) {
@@ -56,7 +55,7 @@ public record Legend(int type, List<Fact> facts) {
   }
 
   boolean saysNothing() {
-    return facts.isEmpty() || facts.equals(List.of(NAMES_PACKINGS));
+    return facts.isEmpty() || facts.equals(List.of(NAMES_KINDS));
   }
 
   static int typeOf(String name) {

@@ -28,7 +28,7 @@ final class LegendCheck {
   private final Legend legend;
   private final Meanings own;
   private final boolean isSameType;
-  private final boolean namesPackings;
+  private final boolean namesKinds;
   private final Map<About, Set<Integer>> written = new HashMap<>();
   private @Nullable Boolean decodesAlike;
 
@@ -44,7 +44,7 @@ final class LegendCheck {
     this.legend = legend;
     own = new Meanings(type, json);
     isSameType = isProcedures || legend.type() == type.name;
-    namesPackings = legend.facts().contains(Legend.NAMES_PACKINGS);
+    namesKinds = legend.facts().contains(Legend.NAMES_KINDS);
     for (Legend.Fact fact : legend.facts()) {
       written
           .computeIfAbsent(new About(fact.offset(), fact.subject()), unused -> new HashSet<>())
@@ -139,7 +139,8 @@ final class LegendCheck {
 
   /** Another service's class may take as a plain text or number what the writer has converted. */
   private Set<Integer> meantBy(Meaning meaning) {
-    if (meaning.subject().equals(Meanings.UNSET) || (meaning.isPlainForm() && !isSameType)) {
+    if (meaning.subject().equals(Meanings.UNSET)
+        || ((meaning.isPlain() || meaning.isKind()) && !isSameType)) {
       return Set.of();
     }
     Set<Integer> meant = writtenAt(meaning.offset(), meaning.subject());
@@ -147,8 +148,10 @@ final class LegendCheck {
       return meant;
     } else if (meaning.isWholeForm()) {
       return Set.of(Legend.meaningOf(Forms.PLAIN));
+    } else if (namesKinds && meaning.isKind()) {
+      return Set.of(Legend.meaningOf(Meanings.TEXT));
     }
-    return namesPackings && meaning.isPacking() ? Set.of(Legend.meaningOf(Forms.UNPACKED)) : meant;
+    return namesKinds && meaning.isPacking() ? Set.of(Legend.meaningOf(Forms.UNPACKED)) : meant;
   }
 
   /** Returns the fields that this build lacks and that the writer had unset, for each outline. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one build takes the parts of one payload for that its JSON does not spell out: fields that
- * are left out, ordinals and codes, places of arrays, and forms. The writer's become its {@link
+ * are left out, ordinals and codes, places of arrays, kinds and forms. The writer's become its {@link
  * Legend}, to which each reader holds its own. All the texts here are part of that format.
  */
 final class Meanings {
@@ -28,6 +28,12 @@ final class Meanings {
   /** The subject that names the field in a place of an array. */
   static final String COLUMN = "field";
 
+  /** The kinds that read a text's, a list's or a map's JSON otherwise. A legend names only these. */
+  static final Set<String> TELLING_KINDS = Set.of("bytes", "set", "unordered-map");
+
+  static final String TEXT = "text";
+
+  private static final String KIND = "kind";
   private static final Pattern PUNCTUATION = Pattern.compile("\\p{Punct}");
   private static final String FORM = "form of ";
 
@@ -47,8 +53,15 @@ final class Meanings {
       return isForm() && Forms.partOf(text).isEmpty();
     }
 
-    boolean isPlainForm() {
-      return isForm() && (text.equals(Forms.PLAIN) || text.equals(Forms.UNPACKED));
+    boolean isKind() {
+      return subject.equals(KIND);
+    }
+
+    /** Whether a legend leaves it unsaid. */
+    boolean isPlain() {
+      return isKind()
+          ? text.equals(TEXT)
+          : isForm() && (text.equals(Forms.PLAIN) || text.equals(Forms.UNPACKED));
     }
 
     /** Whether it is the packing of a field that the payload is known to have. */
@@ -121,6 +134,7 @@ final class Meanings {
 
   private void see(Line line, String path, Span part) {
     addForms(line, path, part, "");
+    addKind(String.join("", line.kinds()), path, part);
     String inCode = type.nameInCode(line);
     if (inCode != null && seen.add(List.of(path, "name"))) {
       Meaning own =
@@ -140,6 +154,15 @@ final class Meanings {
             ? Stream.of(part.text())
             : part.parts().stream().map(Span::name);
     addConstants(line.holds(), texts, path, part, "");
+  }
+
+  /** An empty text is the same in any kind, and one element in any order. */
+  private void addKind(String kind, String path, Span part) {
+    boolean matters =
+        part.token() == JsonToken.VALUE_STRING ? !part.text().isEmpty() : part.parts().size() > 1;
+    if (matters && (kind.equals(TEXT) || TELLING_KINDS.contains(kind))) {
+      add(part, path, KIND, kind, Set.of());
+    }
   }
 
   /** Only a class could tell which of these lines the part has, so all of them count. */

@@ -53,7 +53,6 @@ public final class PayloadType {
   private final IdentityHashMap<Line, Integer> places = new IdentityHashMap<>();
   private final IdentityHashMap<Line, String> namesInCode = new IdentityHashMap<>();
   private final IdentityHashMap<Line, List<String>> forms = new IdentityHashMap<>();
-  private final List<Legend.Fact> leastFacts;
   private final byte[] emptyLegend;
 
   private PayloadType(JsonCodec<?> codec) {
@@ -70,12 +69,7 @@ public final class PayloadType {
     places.keySet().forEach(this::findNameInCode);
     spellsAllOut = places.keySet().stream().allMatch(this::needsNoFact);
     places.keySet().forEach(line -> forms.put(line, findForm(line)));
-    boolean hasKotlin =
-        build.outlines().stream()
-            .flatMap(each -> Stream.ofNullable(each.type()))
-            .anyMatch(KotlinClasses::isKotlin);
-    leastFacts = hasKotlin ? List.of(Legend.NAMES_PACKINGS) : List.of();
-    emptyLegend = new Legend(name, leastFacts).toBytes();
+    emptyLegend = new Legend(name, List.of(Legend.NAMES_KINDS)).toBytes();
   }
 
   /** Its first use may run the constructors of the codec's classes. */
@@ -104,7 +98,7 @@ public final class PayloadType {
         Stream.concat(
                 own.all.stream(),
                 own.namings.stream().filter(each -> !each.isAsStored()).map(Meanings.Naming::own))
-            .filter(each -> !each.isPlainForm())
+            .filter(each -> !each.isPlain())
             .map(
                 each ->
                     new Legend.Fact(
@@ -113,7 +107,7 @@ public final class PayloadType {
                         Legend.meaningOf(each.text())))
             .sorted(Comparator.comparingInt(Legend.Fact::offset))
             .toList();
-    List<Legend.Fact> all = new ArrayList<>(leastFacts);
+    List<Legend.Fact> all = new ArrayList<>(List.of(Legend.NAMES_KINDS));
     DecodedState.toStore(codec, json).ifPresent(digest -> all.add(Legend.ofState(digest)));
     all.addAll(facts);
     return new Legend(name, all).toBytes();
@@ -158,6 +152,8 @@ public final class PayloadType {
   private boolean needsNoFact(Line line) {
     String inCode = nameInCode(line);
     if (inCode != null && !inCode.equals(Meanings.plainName(line.name()))) {
+      return false;
+    } else if (line.isStored() && !Collections.disjoint(line.kinds(), Meanings.TELLING_KINDS)) {
       return false;
     }
     return switch (line.step()) {

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.schema;
 
+import java.util.HashSet;
 import static dev.leasehold.internal.schema.Builds.json;
 import static dev.leasehold.internal.schema.Builds.text;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -218,7 +219,11 @@ class LegendTest {
         written(
             new Sample(Kind.SHIELD, new Parcel(), date, new Price(1, 2), null, new GrownOrder()));
 
-    assertThat(text(sample.bytes())).isEqualTo(stored);
+    // Release 0.10.0 wrote that. The one fact that has been added is read first.
+    int mark = stored.length() - 40;
+    String added = "1100010001011000101101101".replace('0', ' ').replace('1', '\t');
+    assertThat(text(sample.bytes()))
+        .isEqualTo(stored.substring(0, mark) + added + stored.substring(mark));
     assertThat(
             schemas.read(Codecs.json(Sample.class), Value.of(json(stored)), Source.ONLY_COPY).date)
         .isEqualTo(date);
@@ -311,6 +316,39 @@ class LegendTest {
         .containsExactly(RenamedArm.BLADE);
     assertThat(readForProcedure(SplitArm.values(), SplitArm[].class)).isEqualTo(SplitArm.values());
     assertProcedureRefuses(new Brief(100, 0), Moved.class);
+  }
+
+  record Note(String text) {}
+
+  record Blob(byte[] text) {}
+
+  record Queued(List<List<Integer>> all) {}
+
+  record Hashed(List<HashSet<Integer>> all) {}
+
+  @Retired("all")
+  record MeantHashed(List<HashSet<Integer>> all) {}
+
+  @Test
+  void aKindThatReadsTheSameJsonOtherwiseIsRefused() {
+    assertProcedureRefuses(new Note("gold"), Blob.class);
+    assertProcedureRefuses(new Blob(new byte[] {1}), Note.class);
+    Queued queued = new Queued(List.of(List.of(), List.of(9, 3)));
+    assertProcedureRefuses(queued, Hashed.class);
+
+    Hashed hashed = new Hashed(List.of(new HashSet<>(), new HashSet<>(List.of(9, 3))));
+    assertThat(readForProcedure(hashed, Hashed.class)).isEqualTo(hashed);
+    assertThat(readForProcedure(hashed, Queued.class).all.get(1)).containsOnly(9, 3);
+    assertThat(readForProcedure(queued, MeantHashed.class).all).isEqualTo(hashed.all);
+    assertThat(readForProcedure(new Queued(List.of(List.of(9))), Hashed.class).all).hasSize(1);
+    assertThat(read(queued, Hashed.class)).as("a consumer's own class").isEqualTo(hashed);
+  }
+
+  @Test
+  void aLegendOfRelease010NamesNoKinds() {
+    Value stored = Value.of(json("{'text':'AQ=='}")).followedBy(new Legend(0, List.of()).toBytes());
+    assertThat(schemas.readForProcedure(Codecs.json(Blob.class), stored, Source.ONLY_COPY).text)
+        .containsExactly(1);
   }
 
   @JsonFormat(shape = Shape.ARRAY)

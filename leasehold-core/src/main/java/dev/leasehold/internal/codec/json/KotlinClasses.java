@@ -35,7 +35,7 @@ public final class KotlinClasses {
 
   private KotlinClasses() {}
 
-  public static boolean isKotlin(Class<?> type) {
+  static boolean isKotlin(Class<?> type) {
     return Arrays.stream(type.getDeclaredAnnotations())
         .anyMatch(annotation -> annotation.annotationType().getName().equals("kotlin.Metadata"));
   }
