@@ -1,10 +1,9 @@
 package dev.leasehold.protobuf;
 
-import com.google.protobuf.Any;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.protobuf.Any;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
@@ -18,6 +17,7 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.internal.schema.Forms;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.testkit.EmbeddedCluster;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -45,7 +45,8 @@ public record Legend(int type, List<Fact> facts) {
   private static final List<String> COMMON = List.of("null", "0", "false", "true");
 
   /**
-   * Says that a part with no fact on its packing or its kind is plain. Release 0.10.0 named neither.
+   * Says that a part with no fact on its packing or its kind is plain. Release 0.10.0 named
+   * neither.
    */
   static final Fact NAMES_KINDS = new Fact(0, subjectOf("kinds"), meaningOf("true"));
 

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one build takes the parts of one payload for that its JSON does not spell out: fields that
- * are left out, ordinals and codes, places of arrays, kinds and forms. The writer's become its {@link
- * Legend}, to which each reader holds its own. All the texts here are part of that format.
+ * are left out, ordinals and codes, places of arrays, kinds and forms. The writer's become its
+ * {@link Legend}, to which each reader holds its own. All the texts here are part of that format.
  */
 final class Meanings {
   /** The subject that says whether a stored field is unset, unless its being null or 0 does. */
@@ -28,7 +28,9 @@ final class Meanings {
   /** The subject that names the field in a place of an array. */
   static final String COLUMN = "field";
 
-  /** The kinds that read a text's, a list's or a map's JSON otherwise. A legend names only these. */
+  /**
+   * The kinds that read a text's, a list's or a map's JSON otherwise. A legend names only these.
+   */
   static final Set<String> TELLING_KINDS = Set.of("bytes", "set", "unordered-map");
 
   static final String TEXT = "text";

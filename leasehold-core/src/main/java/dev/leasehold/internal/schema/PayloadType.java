@@ -1,11 +1,10 @@
 package dev.leasehold.internal.schema;
 
-import dev.leasehold.internal.codec.NumberedFields;
 import dev.leasehold.Codec;
+import dev.leasehold.internal.codec.NumberedFields;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.DecodedState;
 import dev.leasehold.internal.codec.json.JsonCodec;
-import dev.leasehold.internal.codec.json.KotlinClasses;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.codec.json.Takes;
 import dev.leasehold.internal.schema.Line.Note;

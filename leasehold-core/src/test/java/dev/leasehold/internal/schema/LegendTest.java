@@ -1,6 +1,5 @@
 package dev.leasehold.internal.schema;
 
-import java.util.HashSet;
 import static dev.leasehold.internal.schema.Builds.json;
 import static dev.leasehold.internal.schema.Builds.text;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +25,7 @@ import dev.leasehold.internal.value.Value;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
