@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Builds Kotlin's classes through their primary constructors, with no library of Kotlin's. The
  * compiler declares that constructor's properties as the class's first fields, in order.
  */
-public final class KotlinClasses {
+final class KotlinClasses {
   private static final String MARKER = "kotlin.jvm.internal.DefaultConstructorMarker";
 
   private static final PerClass<Optional<Constructor<?>>> PRIMARY =
