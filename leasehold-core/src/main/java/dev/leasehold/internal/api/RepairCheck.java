@@ -11,6 +11,7 @@ import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.schema.ValueCheck;
 import dev.leasehold.internal.value.Value;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +41,7 @@ public final class RepairCheck {
   private final TableCalls<?> calls;
   private final TableCalls<byte[]> entries;
   private final String table;
+  private final RunningBuilds builds;
   private @Nullable Known known;
 
   RepairCheck(Gate gate, TableCalls<?> calls) {
@@ -47,6 +49,7 @@ public final class RepairCheck {
     this.calls = calls;
     entries = OpenTables.entries(gate, gate.entrance.keys());
     table = calls.table.name;
+    builds = new RunningBuilds(gate, table);
   }
 
   /** Takes a member's table. */
@@ -63,6 +66,26 @@ public final class RepairCheck {
    *     lacks the field
    */
   public void require(Value value, Value present, boolean isTrial) {
+    requireByEntry(value, present, isTrial);
+    for (String problem : problemsInMembers(Stream.ofNullable(value.bare().bytes()).toList())) {
+      if (!problem.isEmpty()) {
+        throw new CodecException(problem, null);
+      }
+    }
+  }
+
+  /**
+   * Says for each value why no member that runs can decode it, or "". Only a table of bytes may be
+   * a tool's view of one that has classes.
+   */
+  public List<String> problemsInMembers(List<byte[]> values) {
+    return values.isEmpty() || !calls.codec.equals(entries.codec) || table.equals(SchemaEntry.TABLE)
+        ? Collections.nCopies(values.size(), "")
+        : builds.problemsOf(values);
+  }
+
+  /** The part of {@link #require} that needs no member's classes. */
+  public void requireByEntry(Value value, Value present, boolean isTrial) {
     byte[] bytes = value.bare().bytes();
     if (bytes == null) {
       return;
@@ -85,7 +108,7 @@ public final class RepairCheck {
     }
     for (String path : isTrial ? List.<String>of() : paths) {
       if (!endHold(path, now.entry)) {
-        require(value, present, false);
+        requireByEntry(value, present, false);
         return;
       }
     }

@@ -39,7 +39,7 @@ abstract class Inquiry<T> extends PendingCall {
   }
 
   @Override
-  final void ended() {
+  void ended() {
     if (asked != null) {
       asked.cancel();
     }

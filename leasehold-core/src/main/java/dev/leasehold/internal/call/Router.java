@@ -56,6 +56,7 @@ public final class Router {
   public final Isolation isolation;
   public final HandOver handOver;
   public final Censuses censuses;
+  public final Trials trials;
   public final FeedPages feedPages;
   public final Context context;
   final Hints hints;
@@ -84,6 +85,7 @@ public final class Router {
     isolation = new Isolation(context, peers, fleet);
     handOver = new HandOver(this);
     censuses = new Censuses(this);
+    trials = new Trials(this);
     feedPages = new FeedPages(context);
     schemaChecks = new SchemaChecks(this);
     host =

@@ -23,6 +23,7 @@ import dev.leasehold.internal.peer.CensusMessage;
 import dev.leasehold.internal.peer.HandOverMessages;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.peer.TrialMessage;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.rpc.AddressBook;
@@ -56,6 +57,7 @@ public final class Engine implements Actor {
           .or(AlarmMessages.READER)
           .or(HandOverMessages.READER)
           .or(CensusMessage.READER)
+          .or(TrialMessage.READER)
           .or(DelegateMessage.READER)
           .or(
               Envelopes.reader(
@@ -129,6 +131,8 @@ public final class Engine implements Actor {
       router.handOver.receive(from, answer);
     } else if (message instanceof CensusMessage census) {
       router.censuses.receive(from, census);
+    } else if (message instanceof TrialMessage trial) {
+      router.trials.receive(from, trial);
     } else if (message instanceof DelegateMessage delegated) {
       timers.receive(from, delegated);
     } else if (message instanceof Request request) {

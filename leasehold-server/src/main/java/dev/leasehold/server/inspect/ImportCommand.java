@@ -291,43 +291,36 @@ public final class ImportCommand extends MemberCommand {
     long good = 0;
     long bad = 0;
     long fed = 0;
-    for (byte[] text = lines.next(); text != null; text = lines.next()) {
-      if (isBlank(text)) {
-        continue;
-      }
-      JsonLines.Line read;
-      try {
-        read = JsonLines.read(text);
-      } catch (IllegalArgumentException e) {
+    ImportLines items = new ImportLines(lines, fields);
+    for (ImportLines.Item item = items.next(); item != null; item = items.next()) {
+      JsonLines.Line read = item.read();
+      if (read == null) {
         if (good + bad == 0
-            && new String(text, StandardCharsets.UTF_8).matches("(?s)\ufeff?\\s*\\[.*")) {
+            && new String(item.text(), StandardCharsets.UTF_8).matches("(?s)\ufeff?\\s*\\[.*")) {
           throw new IOException(
               file
-                  + " starts as a JSON array. Give each object a line of its own, with a tool that rounds no large number, as jq may. Nothing was imported",
-              e);
+                  + " starts as a JSON array. Give each object a line of its own, with a tool that rounds no large number, as jq may. Nothing was imported");
         }
-        say("Line " + lines.number() + " is left out: " + e.getMessage());
+        say("Line " + item.number() + " is left out: " + item.problem());
         if (++bad >= MOST_BAD_BEFORE_A_GOOD_ONE && good == 0) {
           throw new IOException(
               file
-                  + " is not JSON Lines in UTF-8, of the form that export writes. Nothing was imported",
-              e);
+                  + " is not JSON Lines in UTF-8, of the form that export writes. Nothing was imported");
         }
         continue;
       }
-      try {
-        requireFit(Value.of(read.value()));
-      } catch (CodecException e) {
-        say("Line " + lines.number() + " is left out: " + e.getMessage());
+      String problem = problemOf(Value.of(read.value()), item.problem());
+      if (!problem.isEmpty()) {
+        say("Line " + item.number() + " is left out: " + problem);
         bad++;
         continue;
       }
       boolean isDue =
-          !hasEnded && lines.number() > lanes.get(ImportLane.of(read.key())).mark().line();
+          !hasEnded && item.number() > lanes.get(ImportLane.of(read.key())).mark().line();
       if (isDue && isRivalEntry(read)) {
         say(
             "Line %s is left out: the table '%s' has another entry here, which stays. Before you copy its values, start the build that wrote them in this cluster, which checks that it fits"
-                .formatted(lines.number(), read.key()));
+                .formatted(item.number(), read.key()));
         bad++;
         continue;
       }
@@ -336,20 +329,24 @@ public final class ImportCommand extends MemberCommand {
       }
       if (isDue) {
         fed++;
-        pump.add(new Line(lines.number(), read.key(), read.value(), read.expires()));
+        pump.add(new Line(item.number(), read.key(), read.value(), read.expires()));
       }
     }
     pump.finish();
     return new Counts(good, bad, fed, lines.number());
   }
 
-  private void requireFit(Value value) {
-    var unused =
-        patiently(
-            () -> {
-              fields.require(value, Value.ABSENT, dryRun);
-              return value;
-            });
+  /** The entry's reason comes first, since it names each field at fault. */
+  private String problemOf(Value value, String inMembers) {
+    try {
+      return patiently(
+          () -> {
+            fields.requireByEntry(value, Value.ABSENT, dryRun);
+            return inMembers;
+          });
+    } catch (CodecException e) {
+      return String.valueOf(e.getMessage());
+    }
   }
 
   private static long done(List<ImportLane> lanes) {
@@ -358,14 +355,5 @@ public final class ImportCommand extends MemberCommand {
 
   private static long sum(List<ImportLane> lanes, ToLongFunction<Mark> count) {
     return lanes.stream().map(ImportLane::mark).mapToLong(count).sum();
-  }
-
-  private static boolean isBlank(byte[] line) {
-    for (byte next : line) {
-      if (!Character.isWhitespace(next)) {
-        return false;
-      }
-    }
-    return true;
   }
 }

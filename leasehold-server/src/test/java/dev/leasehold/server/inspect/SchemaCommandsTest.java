@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
@@ -21,6 +22,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Date;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -123,6 +126,44 @@ class SchemaCommandsTest {
     assertThat(cluster.run("put", "wrapped/bo", report.at("/value/text").asText()).status())
         .isZero();
     assertThat(texts.get("ada")).isEqualTo(texts.get("bo")).isEqualTo("{\"gold\":1}");
+  }
+
+  record Solvent(@JsonProperty(required = true) long gold, Date since) {
+    Solvent {
+      if (gold < 0) {
+        throw new IllegalArgumentException("no debts");
+      }
+    }
+  }
+
+  record Indebted(long gold, Date since) {}
+
+  @Test
+  void putAndImportWriteNothingThatNoRunningBuildReads() throws IOException {
+    Table<Solvent> players = game.table("solvent", Codecs.json(Solvent.class));
+    players.put("ada", new Solvent(5, null));
+    for (String value : List.of("{\"gold\":-1}", "{}", "{\"gold\":1,\"since\":\"May\"}")) {
+      Outcome put = cluster.run("put", "solvent/ada", value);
+      assertThat(put.status()).as(value).isOne();
+      assertThat(put.err()).contains("Nothing was changed", "no running build");
+    }
+    List<String> lines = new ArrayList<>();
+    for (int i = 0; i < 2500; i++) {
+      lines.add("{\"key\":\"p%d\",\"value\":{\"gold\":%1$d}}".formatted(i));
+    }
+    lines.add(1500, "{\"key\":\"ada\",\"value\":{\"gold\":-1}}");
+    Path file = Files.write(folder.resolve("debts.jsonl"), lines);
+    assertThat(cluster.run("import", "solvent", file.toString()).err())
+        .containsOnlyOnce("is left out")
+        .contains("Line 1501 is left out", "no debts");
+    assertThat(players.get("ada").gold).isEqualTo(5);
+    assertThat(players.get("p2499").gold).isEqualTo(2499);
+
+    try (Leasehold next = member()) {
+      Table<Indebted> newer = next.table("solvent", Codecs.json(Indebted.class));
+      assertThat(cluster.run("put", "solvent/ada", "{\"gold\":-1}").status()).isZero();
+      assertThat(newer.get("ada").gold).isEqualTo(-1);
+    }
   }
 
   record Album(Set<Item> items) {}
