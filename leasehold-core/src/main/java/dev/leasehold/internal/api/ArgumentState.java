@@ -80,7 +80,9 @@ final class ArgumentState {
 
   private boolean hidesField(Object part) {
     Structure structure = Structure.of(part.getClass());
-    if (structure.kind != Structure.Kind.OBJECT
+    if (structure.addsFieldsToCollection) {
+      return true; // Its digest has only its elements.
+    } else if (structure.kind != Structure.Kind.OBJECT
         || (codec instanceof JsonCodec<?> json
             && JsonArgumentForms.isWrittenByFields(json, part.getClass()))) {
       return false;

@@ -393,7 +393,10 @@ public final class Comparison {
       return " reads back unable to find its own elements. Their hashCode or order must not rest on"
           + " a field that is set later, such as a reference back to their holder";
     }
-    return difference != null || structure.compared.length == 0 || structure.ownClass == null
+    boolean hasFields =
+        (structure.compared.length > 0 && structure.ownClass != null)
+            || (structure.addsFieldsToCollection && structure == other);
+    return difference != null || !hasFields
         ? difference
         : fields(kept.apply(written.getClass()), written, read, depth);
   }

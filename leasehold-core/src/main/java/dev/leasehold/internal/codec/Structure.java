@@ -93,6 +93,12 @@ public final class Structure {
    */
   final @Nullable Class<?> ownClass;
 
+  /**
+   * Whether it declares fields beside the elements that a collection of the JDK keeps for it. In
+   * any other collection, a transient field may be where those are.
+   */
+  public final boolean addsFieldsToCollection;
+
   final int shallowBytes;
 
   private Structure(Class<?> type) {
@@ -148,6 +154,8 @@ public final class Structure {
             || (isConstant(type, allFinal)
                 && !descendsFrom(type, "com.fasterxml.jackson.databind.node.ContainerNode"));
     ownClass = kind == Kind.HOLDER ? holderOf(type) : kind == Kind.OBJECT ? type : ownClass(type);
+    addsFieldsToCollection =
+        kind != Kind.OBJECT && !declared().isEmpty() && extendsWholeCollection(type);
     shallowBytes = (int) HeapSize.aligned(bytes);
   }
 
@@ -284,6 +292,15 @@ public final class Structure {
             && Arrays.stream(type.getDeclaredMethods()).noneMatch(Structure::isBehaviour)
             && Arrays.stream(compared).noneMatch(field -> field.getDeclaringClass() == type);
     return addsNothing ? ownClass(type.getSuperclass()) : type;
+  }
+
+  private static boolean extendsWholeCollection(Class<?> type) {
+    Class<?> parent = type.getSuperclass();
+    return parent != null
+        && (isOfJdk(parent)
+            ? (Collection.class.isAssignableFrom(parent) || Map.class.isAssignableFrom(parent))
+                && !Modifier.isAbstract(parent.getModifiers())
+            : extendsWholeCollection(parent));
   }
 
   private static boolean descendsFrom(@Nullable Class<?> type, String prefix) {

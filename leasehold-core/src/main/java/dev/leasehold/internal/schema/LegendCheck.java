@@ -63,6 +63,7 @@ final class LegendCheck {
       Set<Integer> meant = meantBy(meaning);
       if (!meant.isEmpty()
           && meant.stream().noneMatch(meaning::is)
+          && !(wasFormerly(meaning) && meant.stream().noneMatch(type::hasName))
           && !own.isMeantToChange(meaning)
           && !(meaning.isForm()
               && meant.stream().anyMatch(other -> accepted.alike(meaning.text(), other)))
@@ -86,6 +87,12 @@ final class LegendCheck {
     }
   }
 
+  /** Whether the writer has declared this build's name for a part to be its former one. */
+  private boolean wasFormerly(Meaning meaning) {
+    return writtenAt(meaning.offset(), Meanings.formerly(meaning.subject())).stream()
+        .anyMatch(meaning::is);
+  }
+
   /** Returns the writer's name in the code for a field or a subtype. */
   private Set<Integer> nameAt(int offset, String subject, String stored) {
     Set<Integer> said = writtenAt(offset, subject);
@@ -107,7 +114,8 @@ final class LegendCheck {
     return isSameType
         && !naming.isAsStored()
         && !hasAny(Set.of(naming.stored()), meant)
-        && !hasAny(naming.line().aliases(), meant);
+        && !hasAny(naming.line().aliases(), meant)
+        && !wasFormerly(naming.own());
   }
 
   private static boolean hasAny(Set<String> names, Set<Integer> meant) {

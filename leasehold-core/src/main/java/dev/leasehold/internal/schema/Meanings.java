@@ -72,6 +72,10 @@ final class Meanings {
           || subject.equals(FORM + Step.COLUMN + Form.PACKING);
     }
 
+    private Meaning formerly(String name) {
+      return new Meaning(offset, path, Meanings.formerly(subject), name, Set.of());
+    }
+
     boolean is(int meaning) {
       return Legend.meaningOf(text) == meaning
           || formerTexts.stream().anyMatch(former -> Legend.meaningOf(former) == meaning);
@@ -232,6 +236,29 @@ final class Meanings {
 
   static String plainName(String name) {
     return PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the subject under which a legend has the writer's former names for a part. */
+  static String formerly(String subject) {
+    return "former " + subject;
+  }
+
+  /**
+   * Returns the names that this build has declared its constants, places and subtypes to have had.
+   */
+  Stream<Meaning> formerNames() {
+    Stream<Meaning> ofSubtypes =
+        namings.stream()
+            .filter(each -> !each.line.isField() && !each.isAsStored())
+            .flatMap(
+                each ->
+                    each.line.aliases().stream()
+                        .map(Meanings::plainName)
+                        .sorted()
+                        .map(each.own::formerly));
+    return Stream.concat(
+        all.stream().flatMap(each -> each.formerTexts.stream().sorted().map(each::formerly)),
+        ofSubtypes);
   }
 
   static String defaultOf(String field) {

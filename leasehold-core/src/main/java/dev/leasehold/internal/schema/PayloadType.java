@@ -94,9 +94,11 @@ public final class PayloadType {
     }
     Meanings own = new Meanings(this, json);
     List<Legend.Fact> facts =
-        Stream.concat(
+        Stream.of(
                 own.all.stream(),
-                own.namings.stream().filter(each -> !each.isAsStored()).map(Meanings.Naming::own))
+                own.namings.stream().filter(each -> !each.isAsStored()).map(Meanings.Naming::own),
+                own.formerNames())
+            .flatMap(some -> some)
             .filter(each -> !each.isPlain())
             .map(
                 each ->
@@ -137,6 +139,19 @@ public final class PayloadType {
         .flatMap(other -> Stream.ofNullable(nameInCode(other)))
         .filter(other -> !other.equals(nameInCode(line)))
         .collect(Collectors.toSet());
+  }
+
+  /** Whether any constant or any place of an array has a name in the code with some digest. */
+  boolean hasName(int meaning) {
+    return places.keySet().stream()
+        .flatMap(
+            line ->
+                switch (line.step()) {
+                  case CONSTANT -> line.kinds().stream();
+                  case COLUMN -> line.aliases().stream();
+                  default -> Stream.<String>empty();
+                })
+        .anyMatch(each -> Legend.meaningOf(each) == meaning);
   }
 
   /** Whether one of a place's constants has some text as its name in the code. */

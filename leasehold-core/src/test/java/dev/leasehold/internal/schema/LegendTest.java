@@ -318,6 +318,31 @@ class LegendTest {
     assertProcedureRefuses(new Brief(100, 0), Moved.class);
   }
 
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  @JsonSubTypes(@JsonSubTypes.Type(value = Gold.class, name = "1"))
+  interface FormerMoney {}
+
+  record Gold(int count) implements FormerMoney {}
+
+  @JsonFormat(shape = Shape.ARRAY)
+  record RenamedPrice(@JsonAlias("gold") int ducats, int gems) {}
+
+  @JsonFormat(shape = Shape.NUMBER)
+  enum Merged {
+    @JsonAlias("SWORD")
+    SHIELD
+  }
+
+  @Test
+  void theBuildBeforeADeclaredRenameReadsWhatTheNextWrote() {
+    assertThat(readForProcedure(new Money[] {new Ducats(1)}, FormerMoney[].class))
+        .containsExactly(new Gold(1));
+    assertThat(readForProcedure(new Inserted[] {Inserted.BLADE}, Kind[].class))
+        .containsExactly(Kind.SWORD);
+    assertThat(readForProcedure(new RenamedPrice(1, 2), Price.class)).isEqualTo(new Price(1, 2));
+    assertProcedureRefuses(Merged.values(), Kind[].class);
+  }
+
   record Note(String text) {}
 
   record Blob(byte[] text) {}

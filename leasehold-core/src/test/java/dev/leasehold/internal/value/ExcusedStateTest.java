@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.Codec;
@@ -88,6 +90,29 @@ class ExcusedStateTest {
     assertMatches(CHEST, json(EMPTY.replace("[]", "['sword']")), json(EMPTY), false);
     assertMatches(CHEST, json(EMPTY.replace("}", ",'sword':1}")), json(EMPTY), false);
     assertMatches(CHEST, json(EMPTY.replace("5", "6")), json(EMPTY), false);
+  }
+
+  @JsonFormat(shape = JsonFormat.Shape.OBJECT)
+  @JsonIgnoreProperties({"empty", "first", "last"})
+  static final class Sack extends ArrayList<String> {
+    private static final long serialVersionUID = 1;
+    private transient long gold;
+    final transient UUID loadedAs = UUID.randomUUID();
+
+    public long getGold() {
+      return gold;
+    }
+
+    public void setGold(long gold) {
+      this.gold = gold;
+    }
+  }
+
+  @Test
+  void soItDoesInASubclassOfAList() {
+    Codec<Sack> codec = Codecs.json(Sack.class);
+    assertMatches(codec, json("{'gold':500}"), json("{'gold':100}"), false);
+    assertMatches(codec, json("{'gold': 100}"), json("{'gold':100}"), true);
   }
 
   @Test

@@ -25,6 +25,8 @@ class ValueClassesTest {
 
       @JvmInline value class Gold(val amount: Long)
       class Game { @JvmInline value class Level(val number: UByte) }
+      class Old { @JvmInline value class Rank(private val number: UByte) }
+      class New { @JvmInline value class Rank(private val number: Int) }
       typealias Ban = Duration
       data class Player(val name: String, val part: %s)
       fun sample() = Player("ada", %s)
@@ -43,7 +45,8 @@ class ValueClassesTest {
     "UByte,200u,Int,200",
     "UShort,40000u,UInt,40000u",
     "Long,3600000,Duration,1.hours",
-    "Game.Level,Game.Level(200u),Byte,100"
+    "Game.Level,Game.Level(200u),Byte,100",
+    "Old.Rank,Old.Rank(200u),New.Rank,New.Rank(200)"
   })
   void otherBitsAreRefused(String type, String value, String nextType, String nextValue)
       throws Exception {
@@ -65,10 +68,14 @@ class ValueClassesTest {
     try (URLClassLoader java =
         Models.compile(
             folder, Map.of("Player", "public record Player(String name, long part) {}"))) {
-      byte[] entry = ReleasedCodec.of(OWN, null, java.loadClass("Player")).open(null);
+      Class<?> player = java.loadClass("Player");
+      Build first = new Build(OWN, player.getConstructors()[0].newInstance("ada", 3_600_000L));
+      byte[] entry = first.codec.open(null);
+      byte[] event = first.codec.seal(first.sample);
       Build next = new Build(OWN, sample("Duration", "1.hours"));
       assertThatThrownBy(() -> next.codec.open(entry))
           .hasMessageContainingAll("$.part", "Duration");
+      assertThatThrownBy(() -> next.codec.unseal(event)).hasMessageContaining("another sense");
     }
   }
 

@@ -24,8 +24,8 @@ final class Packing {
   }
 
   /**
-   * Returns the simple name of a field's value class, or {@link Form#PLAIN}. A class that shows
-   * what it wraps as a public property counts as that property.
+   * Returns the simple name of a field's value class and of those inside it, or {@link Form#PLAIN}.
+   * A class that shows what it wraps as a public property counts as that property.
    */
   private static String of(Field field) {
     Field wrapped = wrappedBy(field);
@@ -33,9 +33,12 @@ final class Packing {
       return Form.PLAIN;
     }
     Declaration inner = KotlinMetadata.of(wrapped);
-    return inner != null && inner.isPublic()
-        ? of(wrapped)
-        : wrapped.getDeclaringClass().getSimpleName();
+    String inside = of(wrapped);
+    if (inner != null && inner.isPublic()) {
+      return inside;
+    }
+    String name = wrapped.getDeclaringClass().getSimpleName();
+    return inside.equals(Form.PLAIN) ? name : name + " of " + inside;
   }
 
   /** Returns the one field of the value class that the compiler has replaced with its content. */
