@@ -8,4 +8,4 @@
 
 **Test.** `FieldEncodingsTest`.
 
-**Cost.** Opening such a table reads one key, and waits for the member's timeout while that key's shard is down. It then opens unchecked, as it does on a thread that must not wait. Arguments, events and the contents of an `Any` are not covered.
+**Cost.** Opening such a table reads one key, and waits for the member's timeout while that key's shard is down. It then opens unchecked, as it does on a thread that must not wait. [Payloads and an `Any`](zigzag-in-payload.md) came later.
