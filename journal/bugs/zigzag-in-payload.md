@@ -4,7 +4,7 @@
 
 **Cause.** A message that is an argument, a result or an event had neither an entry nor a legend. A table's entry also stopped at an `Any`.
 
-**Fix.** The first number at each path of a payload has a tag with one or two spare bytes, which say how it is encoded. A reader with another encoding refuses it. The entry has the types that are listed for an `Any`, by their stored names.
+**Fix.** The first field at each path of a payload has a tag with one to three spare bytes, which say how it is encoded. A reader with another encoding refuses it. The entry has the types that are listed for an `Any`, by their stored names.
 
 | Option | Verdict |
 |---|---|
@@ -13,9 +13,9 @@
 | Bits in the ignored end of a tag of ten bytes | Only some parsers take more than five |
 | **Padding within five bytes** | Chosen. The codecs of 0.9.1 and 0.10.0 read four sample messages as equal ones |
 
-**Left.** What an `Any` holds in a payload. Padding there would make it another `Any` for a reader on an earlier release. Nor are groups, field numbers from 262,144 or packed lists of 2 MiB marked.
+**Left.** What an `Any` holds in a payload. Padding there would make it another `Any` for a reader on an earlier release. Nor are groups, fields whose numbers leave no room (from 2,048 for a text) or packed lists of 2 MiB marked.
 
 **Tests.** `EncodingMarksTest`, `FieldEncodingsTest.soIsATypeInsideAnAny`, and the program, which failed before.
 
-**Cost.** One to four bytes for each numeric field, and one pass over the bytes for the writer and two for a reader. A reader on an earlier release takes its slower check.
+**Cost.** One to four bytes for each field, and one pass over the bytes for the writer and two for a reader. A reader on an earlier release takes its slower check.
 `bytes()` and `argument()` keep the padding, since only the message's type could remove it.

@@ -8,17 +8,19 @@ import com.google.protobuf.WireFormat;
 import dev.leasehold.CodecException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Says in a payload's own bytes how its writer encoded each number, since no entry does. The mark
- * is padding in a varint, so every parser reads the same message. This is a stored format.
+ * Says in a payload's own bytes how its writer encoded each field, since no entry does. The mark is
+ * padding in a varint, so every parser reads the same message. This is a stored format.
  *
- * <p>The first number at each path has one spare byte in its tag, or two if it is zigzag or a
- * fraction. A packed list also has one in its length for elements of 32 bits, and two for 64.
+ * <p>The first field at each path has spare bytes in its tag: three for a text, bytes or a message,
+ * two for a zigzag number or a fraction, and one for any other number. A packed list also has one
+ * in its length for elements of 32 bits, and two for 64.
  */
 final class EncodingMarks {
   private static final int LONGEST_VARINT = 5;
@@ -41,42 +43,41 @@ final class EncodingMarks {
     ByteArrayOutputStream out = new ByteArrayOutputStream(bytes.length);
     CodedInputStream in = CodedInputStream.newInstance(bytes);
     while (!in.isAtEnd()) {
-      int start = in.getTotalBytesRead();
+      int beforeTag = in.getTotalBytesRead();
       int tag = in.readTag();
       int afterTag = in.getTotalBytesRead();
       FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
       boolean hasLength = WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED;
-      int tagPadding = afterTag - start - sizeOf(tag);
-      if (field != null && hasLength && field.getType() == FieldDescriptor.Type.MESSAGE) {
-        requireMark(field, tagPadding, 0);
-        byte[] inner =
-            below
-                .computeIfAbsent(tag, unused -> new EncodingMarks())
-                .copy(field.getMessageType(), in.readByteArray());
-        put(out, tag, 0);
-        put(out, inner.length, 0);
-        out.writeBytes(inner);
-        continue;
-      }
+      int tagPadding = afterTag - beforeTag - sizeOf(tag);
       int length = hasLength ? in.readRawVarint32() : 0;
-      int content = in.getTotalBytesRead();
+      int start = in.getTotalBytesRead();
       if (hasLength) {
         in.skipRawBytes(length);
       } else {
         in.skipField(tag);
       }
+      byte[] content = Arrays.copyOfRange(bytes, start, in.getTotalBytesRead());
       if (field != null) {
-        requireMark(field, tagPadding, hasLength ? content - afterTag - sizeOf(length) : -1);
+        requireMark(field, tagPadding, hasLength ? start - afterTag - sizeOf(length) : -1);
       }
-      boolean hasRoom = Math.max(sizeOf(tag), sizeOf(length)) + 2 <= LONGEST_VARINT;
-      FieldDescriptor first = hasRoom && marked.add(tag) ? field : null;
+      if (field != null && hasLength && field.getType() == FieldDescriptor.Type.MESSAGE) {
+        EncodingMarks inner = below.computeIfAbsent(tag, unused -> new EncodingMarks());
+        content = inner.copy(field.getMessageType(), content);
+      }
+      FieldDescriptor first =
+          field != null && hasRoom(field, tag, content.length) && marked.add(tag) ? field : null;
       put(out, tag, first == null ? 0 : tagPaddingOf(first));
       if (hasLength) {
-        put(out, length, first == null ? 0 : lengthPaddingOf(first));
+        put(out, content.length, first == null ? 0 : lengthPaddingOf(first));
       }
-      out.write(bytes, content, in.getTotalBytesRead() - content);
+      out.writeBytes(content);
     }
     return out.toByteArray();
+  }
+
+  private static boolean hasRoom(FieldDescriptor field, int tag, int length) {
+    return sizeOf(tag) + tagPaddingOf(field) <= LONGEST_VARINT
+        && sizeOf(length) + lengthPaddingOf(field) <= LONGEST_VARINT;
   }
 
   /** Takes -1 for the padding of a field that has no length. */
@@ -95,6 +96,7 @@ final class EncodingMarks {
     return switch (FieldEncodings.wordFor(field)) {
       case "varint", "fixed32", "fixed64" -> 1;
       case "zigzag", "float", "double" -> 2;
+      case "bytes" -> 3;
       default -> 0;
     };
   }

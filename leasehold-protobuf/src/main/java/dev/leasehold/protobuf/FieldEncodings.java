@@ -43,6 +43,7 @@ final class FieldEncodings {
               path + " (wire type " + field.getLiteType().getWireType() + ")", wordFor(field));
           if (field.isPackable()) {
             byPath.put(path + "[]", wordFor(field));
+            byPath.put(path + " (wire type 2)", "packed list");
           }
           if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
             places.add(new Place(field.getMessageType(), path, above));

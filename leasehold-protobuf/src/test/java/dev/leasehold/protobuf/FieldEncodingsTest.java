@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.protobuf.Any;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.DescriptorProtos.SourceCodeInfo;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
@@ -80,6 +81,13 @@ class FieldEncodingsTest {
       var unused = cluster.member().table("player", playerWith(first));
       assertThat(cluster.member().table("player", playerWith(second)).get("ada")).isNull();
     }
+  }
+
+  @Test
+  void aPackedListHasTheWireTypeOfAText() {
+    assertThat(FieldEncodings.of(SourceCodeInfo.Location.getDescriptor()))
+        .containsEntry(".1 (wire type 2)", "packed list")
+        .containsEntry(".3 (wire type 2)", "bytes");
   }
 
   @Test

@@ -50,6 +50,9 @@ public record Legend(int type, List<Fact> facts) {
    */
   static final Fact NAMES_KINDS = new Fact(0, subjectOf("kinds"), meaningOf("true"));
 
+  /** Stands in a shortened legend for the facts that some null, 0 or false is set. */
+  static final Fact HAS_SET_ZEROS = new Fact(0, subjectOf("set zeros"), meaningOf("true"));
+
   /** Returns the fact that the whole payload decodes to objects with some digest. */
   static Fact ofState(long digest) {
     return new Fact(0, subjectOf("state"), meaningOf(Long.toHexString(digest)));
@@ -92,8 +95,8 @@ public record Legend(int type, List<Fact> facts) {
   }
 
   /**
-   * Returns a payload without the facts that a field is unset, of which each object may have some.
-   * A build that lacks such a field then takes it for set, and so loses nothing.
+   * Returns a payload without the facts on whether a field is unset, of which each object may have
+   * some. A build that lacks such a field then takes it for set, and so loses nothing.
    */
   public static Value shorten(Value payload) {
     byte[] bytes = payload.bytes();
@@ -103,10 +106,11 @@ public record Legend(int type, List<Fact> facts) {
       return payload;
     }
     int unset = subjectOf(Meanings.UNSET);
-    List<Fact> needed =
-        legend.facts.stream()
-            .filter(fact -> fact.subject != unset || fact.meaning != meaningOf("true"))
-            .toList();
+    List<Fact> needed = new ArrayList<>(legend.facts);
+    if (needed.removeIf(fact -> fact.subject == unset && fact.meaning == meaningOf("false"))) {
+      needed.add(0, HAS_SET_ZEROS);
+    }
+    needed.removeIf(fact -> fact.subject == unset && fact.meaning == meaningOf("true"));
     return Value.of(split.json).followedBy(new Legend(legend.type, needed).toBytes());
   }
 

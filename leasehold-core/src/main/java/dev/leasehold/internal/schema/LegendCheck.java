@@ -29,6 +29,7 @@ final class LegendCheck {
   private final Meanings own;
   private final boolean isSameType;
   private final boolean namesKinds;
+  private final boolean hasSetZeros;
   private final Map<About, Set<Integer>> written = new HashMap<>();
   private @Nullable Boolean decodesAlike;
 
@@ -45,6 +46,7 @@ final class LegendCheck {
     own = new Meanings(type, json);
     isSameType = isProcedures || legend.type() == type.name;
     namesKinds = legend.facts().contains(Legend.NAMES_KINDS);
+    hasSetZeros = legend.facts().contains(Legend.HAS_SET_ZEROS);
     for (Legend.Fact fact : legend.facts()) {
       written
           .computeIfAbsent(new About(fact.offset(), fact.subject()), unused -> new HashSet<>())
@@ -104,11 +106,14 @@ final class LegendCheck {
     if (hasAny(type.namesBeside(naming.line()), meant)) {
       return true;
     } else if (naming.line().isField()) {
-      return own.stored.fields.stream()
-          .filter(field -> field.span().start() == naming.own().offset())
-          .flatMap(field -> field.holder().parts().stream())
-          .flatMap(other -> nameAt(other.start(), naming.own().subject(), other.name()).stream())
-          .anyMatch(naming.own()::is);
+      // A consumer's own class may call a field as the writer calls another.
+      return isSameType
+          && own.stored.fields.stream()
+              .filter(field -> field.span().start() == naming.own().offset())
+              .flatMap(field -> field.holder().parts().stream())
+              .flatMap(
+                  other -> nameAt(other.start(), naming.own().subject(), other.name()).stream())
+              .anyMatch(naming.own()::is);
     }
     // As in a table, the id must spell one of the two names, or have the former as an alias.
     return isSameType
@@ -192,6 +197,8 @@ final class LegendCheck {
 
   private boolean isUnset(Span field) {
     Set<Integer> said = writtenAt(field.start(), Meanings.UNSET);
-    return said.isEmpty() ? Meanings.isZero(field) : said.equals(Set.of(Legend.meaningOf("true")));
+    return said.isEmpty()
+        ? Meanings.isZero(field) && !hasSetZeros
+        : said.equals(Set.of(Legend.meaningOf("true")));
   }
 }

@@ -52,6 +52,11 @@ public final class OpenSchemas implements Payloads {
     return Legend.shield(event);
   }
 
+  @Override
+  public Value shorten(Value sealed) {
+    return Legend.shorten(sealed);
+  }
+
   private void requireNoHeldField(Codec<?> codec, Value payload, ScratchCells cells) {
     byte[] bytes = payload.bytes();
     if (bytes != null && codec instanceof JsonCodec<?> json) {

@@ -33,6 +33,11 @@ public interface Payloads {
     return event;
   }
 
+  /** Returns a sealed payload without the facts of its legend that grow with its size. */
+  default Value shorten(Value sealed) {
+    return sealed;
+  }
+
   /**
    * Decodes an argument.
    *

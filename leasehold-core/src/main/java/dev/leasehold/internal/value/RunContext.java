@@ -113,12 +113,15 @@ final class RunContext {
         payload != null && codec instanceof JsonCodec<T> json && !json.writesPayloadsAlike()
             ? json.write(payload).length
             : encoded.size();
-    int legend = sealed.size() - Math.min(own, encoded.size());
-    if (legendBytes + legend > MOST_COMMIT_BYTES) {
+    addLegends(sealed.size() - Math.min(own, encoded.size()));
+    return sealed;
+  }
+
+  void addLegends(long more) {
+    if (legendBytes + more > MOST_COMMIT_BYTES) {
       throw new IllegalStateException(LEGENDS_TOO_LARGE);
     }
-    legendBytes += legend;
-    return sealed;
+    legendBytes += more;
   }
 
   void add(Intent intent) {

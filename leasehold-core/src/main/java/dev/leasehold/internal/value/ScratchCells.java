@@ -5,6 +5,7 @@ import dev.leasehold.Cells;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Command;
+import dev.leasehold.Limits;
 import dev.leasehold.Procedure;
 import dev.leasehold.Topic;
 import dev.leasehold.internal.actor.Clock;
@@ -201,7 +202,17 @@ public final class ScratchCells implements Cells {
             && cells[keeper].codec instanceof JsonCodec
             && procedure.result() instanceof JsonCodec
         ? KeptResults.marked(encoded, keeper)
-        : seal(procedure.result(), encoded);
+        : sealResult(procedure.result(), encoded);
+  }
+
+  /** Each key keeps the result, and its legend counts against none of the limits. */
+  private Value sealResult(Codec<?> codec, Value encoded) {
+    Value sealed = seal(codec, encoded);
+    if ((long) (sealed.size() - encoded.size()) * cells.length > Limits.MAX_VALUE_BYTES) {
+      sealed = payloads.shorten(sealed);
+    }
+    run.addLegends((long) (sealed.size() - encoded.size()) * cells.length);
+    return sealed;
   }
 
   /** Code that catches a cell's refusal must not go on to an outcome, which would be final. */

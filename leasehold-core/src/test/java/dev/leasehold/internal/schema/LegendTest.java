@@ -24,6 +24,7 @@ import dev.leasehold.internal.value.KeptResults;
 import dev.leasehold.internal.value.Value;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -341,6 +342,26 @@ class LegendTest {
         .containsExactly(Kind.SWORD);
     assertThat(readForProcedure(new RenamedPrice(1, 2), Price.class)).isEqualTo(new Price(1, 2));
     assertProcedureRefuses(Merged.values(), Kind[].class);
+  }
+
+  record Sale(String id, String seller) {}
+
+  @Retired("id")
+  record Payee(@JsonProperty("seller") String id) {}
+
+  @Test
+  void aConsumerMayCallAFieldAsTheWriterCallsAnother() {
+    assertThat(read(new Sale("1", "ada"), Payee.class)).isEqualTo(new Payee("ada"));
+  }
+
+  @Test
+  void aShortenedLegendHasNoFactForEachZeroAndStillKeepsIt() {
+    Wand[] wands = new Wand[1000];
+    Arrays.fill(wands, new Wand("a", 0, null));
+    Value lean = Legend.shorten(written(wands));
+    assertThat(lean.size() - Legend.strip(lean).size()).isLessThan(100);
+    assertThatThrownBy(() -> schemas.read(Codecs.json(Order[].class), lean, Source.ONLY_COPY))
+        .hasMessageContaining("uses");
   }
 
   record Note(String text) {}
