@@ -9,4 +9,5 @@ For a second after it has taken a turn, the keeper now looks every 5 ms, and all
 | Weighed, not built | Why not |
 |---|---|
 | Run that function aside from then on | Other functions may block on the same lock. Its sound calls would queue behind the blocked ones, half a second for each |
+| Count blocks of under 100 ms together, for `BriefBlocksAddUp` | By arithmetic only: 100 commands of 80 ms would still hold the engine for about 1.8 s. On a starved machine sound functions look the same, and would each cost a thread |
 | Always look often | A thousand idle members would wake 200,000 times a second |

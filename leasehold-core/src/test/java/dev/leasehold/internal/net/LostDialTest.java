@@ -8,11 +8,24 @@ import dev.leasehold.internal.socket.Poller;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import org.junit.jupiter.api.Test;
 
 class LostDialTest {
   @Test
   void aDialThatNeverReportsIsMadeAgain() throws Exception {
+    assertThat(dialsAgainAfter(LinkTable.DIAL_SWEEPS + 1, 20_000)).isTrue();
+  }
+
+  /** An open bug, which is expected to fail. A sweep takes a second. */
+  @Test
+  void aDialThatNeverReportsKeepsItsMemberOutForLongerThanALease() throws Exception {
+    assertThat(dialsAgainAfter(4, 500))
+        .as("This now holds, so take it off the known issues: it is made again within a lease")
+        .isFalse();
+  }
+
+  private static boolean dialsAgainAfter(int sweeps, int patienceMillis) throws Exception {
     NodeSettings settings = Station.client();
     ActorLoop loop = new ActorLoop(settings);
     Poller poller = loop.poller;
@@ -23,16 +36,20 @@ class LostDialTest {
       server.setSoTimeout(20_000);
       table.send(new Address(host.getHostAddress(), server.getLocalPort()), new Note(1));
       // Nobody serves the poller meanwhile, so the first dial has no outcome.
-      for (int sweep = 0; sweep <= LinkTable.DIAL_SWEEPS + 1; sweep++) {
+      for (int sweep = 0; sweep <= sweeps; sweep++) {
         table.flush(sweep * settings.sweepNanos);
       }
       // The first round finds the host, and the second connects.
       poller.handle(Clock.SYSTEM.nanos());
       poller.handle(Clock.SYSTEM.nanos());
 
-      try (Socket first = server.accept();
-          Socket second = server.accept()) {
-        assertThat(second.getPort()).isNotEqualTo(first.getPort());
+      try (Socket first = server.accept()) {
+        server.setSoTimeout(patienceMillis);
+        try (Socket second = server.accept()) {
+          return second.getPort() != first.getPort();
+        } catch (SocketTimeoutException none) {
+          return false;
+        }
       }
     } finally {
       poller.close();
