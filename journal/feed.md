@@ -58,7 +58,7 @@ Up to 0.10.0 it kept its parts. One that hangs and one that is loading a warehou
 0.11.0 takes the first option after all, since a repeat is within the promise, and items that age out behind a hung handler are lost. Two of its three faults have answers:
 
 - A worker waits 30 s, or four times its longest batch that was handled. So if every handler is slow, each learns that from its first batch, and cursors move.
-- A part that leaves in the middle of a batch is marked as suspect until it has caught up. Its pages go to the handler alone, and a second handler that hangs on it keeps it. So one item stops two subscriptions and one part. With only two subscriptions that is the whole feed, where it was half.
+- A part that leaves in the middle of a batch is marked as suspect until it has caught up. Its pages go to the handler alone, and a second handler that hangs on it keeps it. So one item stops two subscriptions and one part. With only two subscriptions that was the whole feed, so the first [is now interrupted](bugs/hanging-item-stopped-feed.md).
 
 The third remains: a first batch of over 30 s is handled twice at once.
 

@@ -74,7 +74,8 @@ public interface Feed<T> {
      * after a pause of up to 10 s, perhaps in other batches, and a sixteenth of the keys waits.
      *
      * <p>If it takes over 30 s, and four times as long as it ever has, it is taken to hang. Another
-     * subscription then gets these items and later ones, while this call may still be running.
+     * subscription then gets these items and later ones, while this call may still be running. This
+     * call is interrupted if other parts come to wait for a subscription meanwhile.
      */
     void handle(List<T> items) throws Exception;
 

@@ -49,6 +49,12 @@ final class FeedSubscription implements Feed.Subscription {
     }
     off = worker.isOff();
     failing = worker.isFailing();
+    if (worker.hangs() && !hangs) {
+      Logs.of(Feed.class)
+          .warn(
+              "{} seems to hang. Other subscriptions may repeat its items and go on, so what it still does may follow newer items of their keys",
+              handler);
+    }
     hangs = worker.hangs();
     lagMillis = worker.lagMillis();
     if (worker.racesAtLeaving() != races) {

@@ -10,6 +10,7 @@ import dev.leasehold.internal.member.Counters.Counter;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -70,6 +71,12 @@ final class HandlerThread<T> implements Recipient {
   /** Interrupts the handler, and never calls it again. */
   void stop() {
     executor.shutdownNow();
+  }
+
+  @Override
+  public void interrupt() {
+    LOG.warn("{} is interrupted, since others have its items, and further parts wait", this);
+    Objects.requireNonNull(thread).interrupt();
   }
 
   @Override

@@ -44,6 +44,7 @@ final class Delivery {
   private long member;
 
   private boolean busy;
+  private boolean interrupted;
   private long busySinceNanos;
   private long patienceNanos = HUNG_NANOS;
   private boolean off;
@@ -76,6 +77,14 @@ final class Delivery {
 
   boolean hangs() {
     return busy && calls.clock().nanos() - busySinceNanos > patienceNanos;
+  }
+
+  /** Interrupts, once, a call that hangs and whose parts have all gone to others. */
+  void interruptIfVoid() {
+    if (hangs() && !interrupted && readers.stream().noneMatch(reader -> reader.taken > 0)) {
+      interrupted = true;
+      recipient.interrupt();
+    }
   }
 
   boolean isBusy() {
@@ -244,6 +253,7 @@ final class Delivery {
     }
     if (!from.isEmpty()) {
       busy = true;
+      interrupted = false;
       busySinceNanos = nowNanos;
       readers.removeAll(from);
       readers.addAll(from);

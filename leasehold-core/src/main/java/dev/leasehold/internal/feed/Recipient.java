@@ -14,6 +14,9 @@ public interface Recipient {
    */
   void take(OptionalLong missedSinceMillis, List<Portion> batch, Progress progress);
 
+  /** Asks the code to give its batch up, which other workers have by now. */
+  default void interrupt() {}
+
   /** An entry, but for its first {@code finished} items, which may be more than it has. */
   record Portion(FeedQuery.Entry entry, int finished) {}
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>One that has lost the store offers its parts, and goes on holding them until a worker that
  * reaches the store asks. So nothing moves while a shard is down for all. One whose handler hangs
  * does the same, but keeps a part on which another has hung before, or one item could stop them
- * all.
+ * all. The one that hung first is then interrupted, so that it can take the other parts.
  */
 final class Sharing {
   /** A crash repeats the work of about this long. */
@@ -197,6 +197,9 @@ final class Sharing {
       } else {
         giveWay(state, i, part);
       }
+    }
+    if (state.parts.stream().anyMatch(part -> part.isOffered() && !part.holder.equals(self))) {
+      delivery.interruptIfVoid();
     }
   }
 

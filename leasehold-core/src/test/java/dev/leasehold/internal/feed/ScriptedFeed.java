@@ -34,6 +34,7 @@ final class ScriptedFeed implements Clock {
   /** What handlers have finished, with repeats. An entry stands for each of its items. */
   final List<FeedQuery.Entry> handled = new ArrayList<>();
 
+  final Set<FeedQuery.Entry> erased = new HashSet<>();
   final Set<Long> living = new HashSet<>();
   HistorySetting setting = Feeds.firstSetting(FEED);
   String clusterId = "first";
@@ -89,7 +90,7 @@ final class ScriptedFeed implements Clock {
     int next = Math.max(after, dropped);
     for (; next < entries.size() && page.size() < query.limit(); next++) {
       long position = entries.get(next).key().position();
-      if (position >= query.from() && position < to) {
+      if (position >= query.from() && position < to && !erased.contains(entries.get(next))) {
         page.add(entries.get(next));
       }
     }
@@ -106,6 +107,9 @@ final class ScriptedFeed implements Clock {
     boolean runs = true;
     boolean leased = true;
     boolean hangs;
+    boolean heedsInterrupts;
+    int interrupts;
+    private Progress running;
     Link link = Link.ANSWERING;
     Predicate<FeedQuery.Entry> isPoison = entry -> false;
     Predicate<FeedQuery.Entry> hangsOn = entry -> false;
@@ -131,6 +135,7 @@ final class ScriptedFeed implements Clock {
     public void take(OptionalLong missed, List<Portion> batch, Progress progress) {
       gaps += missed.isPresent() ? 1 : 0;
       handledAtGap = missed.isPresent() ? handled.size() : handledAtGap;
+      running = progress;
       call(batch, 0, 0, progress);
     }
 
@@ -164,6 +169,15 @@ final class ScriptedFeed implements Clock {
           };
       if (!hangs && batch.stream().noneMatch(hangsOn)) {
         replies.add(finish);
+      }
+    }
+
+    @Override
+    public void interrupt() {
+      interrupts++;
+      if (heedsInterrupts) {
+        Progress interrupted = running;
+        replies.add(() -> interrupted.ended(Ending.FAILED));
       }
     }
 

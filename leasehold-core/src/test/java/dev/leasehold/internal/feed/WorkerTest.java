@@ -92,6 +92,7 @@ class WorkerTest {
     assertThat(second.count).isZero();
     feed.runSeconds(4);
     assertThat(first.worker.hangs()).isTrue();
+    assertThat(first.interrupts).isZero();
     assertEachCameOnceAndInOrder();
 
     first.hangs = false;
@@ -116,6 +117,46 @@ class WorkerTest {
     assertThat(feed.handled)
         .containsExactlyInAnyOrderElementsOf(
             feed.entries.stream().filter(entry -> entry.key().slot(Feeds.PARTS) != part).toList());
+  }
+
+  /** Runs two workers that both hang on one item, and returns the other parts' entries. */
+  private List<FeedQuery.Entry> hangTwoOnOneItem(boolean heedInterrupts) {
+    for (Member member : List.of(first, feed.start(2))) {
+      member.hangsOn = entry -> entry.version() == 7;
+      member.heedsInterrupts = heedInterrupts;
+    }
+    feed.runSeconds(5);
+    feed.publish(1000);
+    feed.runSeconds(120);
+    feed.publish(1000);
+    feed.runSeconds(600);
+    int part = feed.entries.get(7).key().slot(Feeds.PARTS);
+    return feed.entries.stream().filter(entry -> entry.key().slot(Feeds.PARTS) != part).toList();
+  }
+
+  @Test
+  void ofOnlyTwoTheFirstIsInterruptedAndHandlesAllOtherParts() {
+    List<FeedQuery.Entry> others = hangTwoOnOneItem(true);
+    assertThat(feed.handled).containsExactlyInAnyOrderElementsOf(others);
+  }
+
+  /** An open bug of the known issues. It says what should hold, and is expected to fail. */
+  @Test
+  void twoHandlersThatIgnoreInterrupts() {
+    List<FeedQuery.Entry> others = hangTwoOnOneItem(false);
+    assertThat(feed.handled)
+        .as("This now holds, so take it off the known issues: the other parts go on")
+        .hasSizeLessThan(others.size());
+  }
+
+  @Test
+  void handlersThatAreAllSlowAreNotInterrupted() {
+    List<Member> both = List.of(first, feed.start(2));
+    feed.runSeconds(5);
+    both.forEach(member -> member.hangs = true);
+    feed.publish(1000);
+    feed.runSeconds(600);
+    assertThat(both).allMatch(member -> member.worker.hangs() && member.interrupts == 0);
   }
 
   @Test
@@ -196,6 +237,47 @@ class WorkerTest {
     assertThat(ConsumerState.of(feed.stored).parts)
         .flatMap(part -> part.cursors)
         .allMatch(cursor -> cursor.finished().isEmpty());
+  }
+
+  /** Stores a cursor that has finished some entries of a page, and a part of the next. */
+  private void leaveWithinAPage() {
+    feed.itemsPerEntry = 1234;
+    first.hangs = true;
+    feed.publish(200);
+    feed.runSeconds(1);
+    for (int call = 0; call < 5; call++) {
+      first.finish.run();
+    }
+    first.worker.leave(false);
+    first.finish.run();
+    feed.runSeconds(1);
+    assertThat(ConsumerState.of(feed.stored).parts)
+        .flatMap(part -> part.cursors)
+        .anyMatch(cursor -> !cursor.finished().isEmpty());
+  }
+
+  @Test
+  void finishedItemsThatAreErasedHideNoOthers() {
+    leaveWithinAPage();
+    feed.erased.addAll(feed.handled);
+    feed.start(2);
+    feed.runSeconds(3);
+
+    feed.entries.removeAll(feed.erased);
+    feed.handled.removeAll(feed.erased);
+    assertEachItemCameOnce();
+  }
+
+  @Test
+  void norDoThoseWhoseVersionsARestoreHasGivenOutAgain() {
+    leaveWithinAPage();
+    feed.entries.clear();
+    feed.handled.clear();
+    feed.clusterId = "restored";
+    feed.publish(200);
+    feed.start(2);
+    feed.runSeconds(3);
+    assertEachItemCameOnce();
   }
 
   @Test
