@@ -15,13 +15,13 @@ and the arguments themselves up to 1 KiB. An owner answers from a receipt only i
 | The two calls | The later one is |
 |---|---|
 | Differ in name or keys | Reused |
-| Have equal bytes, or equal objects with nothing left out | A retry. If the time to live differs, unverified |
+| Have equal bytes in the same sense, or equal objects with nothing left out | A retry. If the time to live differs, unverified |
 | Differ in a field that both builds have and that only the caller decides | Reused |
 | Differ only in a field that one build lacks, that has another default or constructor, that its class fills by a setting, or that is `transient` and yet stored | Unverified |
 | Have codecs of different formats, or an own codec whose code has changed | Unverified |
 | Are over 1 KiB and differ | Reused if the form is the same, or has only gained a few fields. Otherwise unverified |
 
-`AdjustedFields` comes from [the patch that 0.9.1 took out](two-sided-proof.patch). Its guesses then ended in a false success, and now end in "unverified". A factory's own constant, such as `ZERO`, no longer counts as a setting.
+`AdjustedFields` comes from [the patch that 0.9.1 took out](two-sided-proof.patch). Its guesses then ended in a false success, and now end in "unverified". Its rule on static factories [is gone](bugs/factory-hid-reused-id.md).
 
 ## Options
 
@@ -33,7 +33,7 @@ and the arguments themselves up to 1 KiB. An owner answers from a receipt only i
 | A subclass of `RequestIdReusedException` | Programs would go on telling a true retry that it is a bug |
 | Give the result if the shared fields are equal | A retry that gains `shop = "web"` and an order that gains `extra = 50` are the same event |
 | Call another time to live reused | A deploy may change a view's, or give it one |
-| Compare an `update`'s time to live | Built first. Two tests retry an `update` through another view. Its function cannot be compared, so nothing of it is |
+| Compare nothing of an `update`, since its function cannot be | Chosen at first, and [undone](bugs/updates-life-not-compared.md) for the time to live |
 | Decode the first bytes with a changed own codec | It may skip an added field, or read rubbish, and say nothing |
 | Delete the digests of forms | Members of 0.9 and 0.10 read them in new receipts, and would say "already applied" to every reuse. Their receipts have nothing else. They are now one class, `ArgumentSums` |
 
@@ -50,6 +50,6 @@ and the arguments themselves up to 1 KiB. An owner answers from a receipt only i
 
 - A receipt that 0.10.0 or earlier had a hand in has only its sums. Until it expires, another time to live, a key with the same `hashCode` or an ignored field beside a cipher can pass for a retry. So can any of these at an owner of those releases.
 - A receipt of 0.8.0 or earlier does not say in which form it was made, so it can prove a retry, but no reuse of an argument that is not plain.
-- Equal bytes are a retry, even if a deploy has given them another meaning.
-- Code outside the argument's class counts as the caller's.
+- Equal bytes of Protocol Buffers are a retry, even if a deploy has given them another meaning.
+- Code outside the argument's constructors and setters counts as the caller's.
 - The maps inside an `Any` are not sorted if an own codec wraps that of Protocol Buffers.
