@@ -21,7 +21,7 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J16 | A retired coordinator's partition begins a move | Fixed. Shown only in a unit test |
 | J17 | Old coordinators serve through a rebuild | Open, with an argument: `UnseenServersTest` |
 | J18 | `put` stores what no build reads | Fixed for types: `PutLeavesKeyUnreadable` |
-| J24 | A member is out for 13 s after a full heap | Open, and not tried. `LostDialTest` covers the recovery. No test is expected to fail |
+| J24 | A member is out for 13 s after a full heap | Open: `LostDialTest`. No fix was tried; the step that loses the dial is not known |
 | J25 | Hung calls stop a function until a restart | Open: `KnownIssuesTest`. A JVM cannot end a hung thread, so any further try may cost one more for good; `isLive()` and `problems()` report it |
 | J27 | `trust-disk` refuses a second run | Fixed: `TrustDiskRefusesSecondRun` |
 | J29 | A first `send` fails beside a gateway of 0.8.0 | No bug, by reading only: it is the documented wait for every server to run 0.9.0 |

@@ -23,10 +23,12 @@ Each test fails without the fixes, the one on races for one of its four kinds of
 | Before | 12 | 5 | 6 |
 | With the first five fixes | 12 | 0 | 2 |
 | With all | 15 | 0 | 0 |
+| In their final form | 12 | 0 | 0 |
 
-In the last run a key took no write for 2.9 s at most, and a consumer's parts had passed on after 2.3 to 3.8 s.
+In the last run a key took no write for 3.1 s at most, and a consumer's parts had passed on after 2.3 to 3.2 s. On the bundled store, with another seed, it was 3.3 s and 2.3 to 3.5 s, with no violation in 12 cuts.
+An earlier run on that store shared its cores with eight simulations and a build. Items were late after 5 of its 12 cuts, and after 2 writes failed. The two writes that were looked at had been refused as overload. The one late item that was traced came after its cut had healed, while parts went back and each save took up to 0.6 s.
 
 **Wrong guesses.** A simulation with random writes and a feed showed none of this in 64 seeds: it had no old ids, no `prefer` and no earlier cut, and its calls took a millisecond. `ALWAYS_MOVE` and a stuck compare-and-set had been suspected, and were not the cause.
-The third fix first ignored every wait that a silence explained, and then ended the rule at any quick write. Both moved keys in `SlowStoreTest`, whose store suddenly takes 2.5 s. The table's runs had the first of those forms.
+The third fix first ignored every wait that a silence explained, and then ended the rule at any quick write. Both moved keys in `SlowStoreTest`, whose store suddenly takes 2.5 s. The table's second and third runs had the first of those forms.
 
 **Cost.** One look at the account of shards for each commit, claim, look-up and question to the directory. `prefer` moves no key while its shard has been silent for 0.5 s. The 2 s of silence leave a write one second of its default timeout, which a starved machine can still use up.
