@@ -492,9 +492,14 @@ public final class ReplicaGroup {
 
   private void leaveAnyReplica(WaitingCall failed) {
     if (anyReplica.equals(failed.sentTo)) {
-      List<Address> all = replicas.all();
-      anyReplica = all.get((all.indexOf(anyReplica) + 1) % all.size());
+      turnToNextReplica();
     }
+  }
+
+  /** Has the next {@link #callAny} go to another replica. */
+  void turnToNextReplica() {
+    List<Address> all = replicas.all();
+    anyReplica = all.get((all.indexOf(anyReplica) + 1) % all.size());
   }
 
   void alsoTry(List<Address> addresses) {

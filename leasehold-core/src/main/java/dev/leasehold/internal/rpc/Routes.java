@@ -158,10 +158,13 @@ public final class Routes {
     if (asking != null) {
       asking.cancel();
     }
-    // A follower's map may lag, and there may be no leader.
+    // Any one replica's map may lag for as long as it is cut off, and there may be no leader.
+    coordinator.turnToNextReplica();
     asking = coordinator.callAny(new AskMap(tier), this::answered);
     if (!askingLeader) {
       askingLeader = true;
+      // A follower answers this question too, and so would pass for the leader for good.
+      coordinator.findLeader();
       coordinator.call(
           new AskMap(tier),
           answer -> {
