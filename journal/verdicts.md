@@ -25,7 +25,9 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J25 | Hung calls stop a function until a restart | Open: `KnownIssuesTest`. A JVM cannot end a hung thread, so any further try may cost one more for good; `isLive()` and `problems()` report it |
 | J27 | `trust-disk` refuses a second run | Fixed: `TrustDiskRefusesSecondRun` |
 | J29 | A first `send` fails beside a gateway of 0.8.0 | No bug, by reading only: it is the documented wait for every server to run 0.9.0 |
+| J30, J32, J34, J2 | Rights for each certificate; the anchor's price; a test that failed by chance; bugs of earlier releases | No bug to fix: a feature, an accepted cost, fixed before, and already released |
 | J33 | One shard's outage stops JSON tables at new members, `erase` and sends | Open for the first two: `SpreadingOutageTest`. A send is no bug: it is stored at its receiver's shard, in its sender's commit |
+| J35, J84 | Scenarios pass by their seeds | One hid a bug, which is fixed: `StaleFollowerTest`. [The others](scenario-seeds.md) miss their set-up, or fail for speed only |
 | J38 | A stale swap succeeds | Fixed, but for [a narrow case](../docs/known-issues.md#with-no-program): `StaleSwapLosesItem` |
 | J39 | A returned field is dropped | Fixed, unless members of 0.10.0 or 0.9.1 take part: `ReturnedFieldIsDropped` |
 | J40 | An asynchronous replica vouches for the standby | No loss: `CascadedReplicaVouchesForStandby2`. The runbook is corrected |
@@ -47,8 +49,10 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J62 | Expired keys outgrow the sweeper | Open: `ExpiredKeysOutgrowSweeper` |
 | J73 | Erased data stays, or reaches a handler | Open, with an argument: `ErasureAndReadAheadTest`. Logs, backups and other keys' events have no test |
 | J74 | `erase` misses arguments, and samples in `pg_stats` | Open: `ErasureAfterLossTest`, `ReportsTest`. No fix was attempted, and one may exist |
+| J75 | The promises gained an assumption on operators | It stands while J3, J5, J17 and J47 are open. P1 and P2 now name it |
 | J76 | The assumption on ids was weakened | Both exceptions have left the promises |
 | J77, J82 | No reads while the store is down after the coordinator's absence; early failures beside a silent shard | Open. `SpreadingOutageTest` expects both to fail |
+| J78 | P8 has exceptions under the known limits | They stand while group 6's bugs are open, each with its program |
 | J79 | 0.9.0 refuses a build after a rollback of the library | Not run. The refusal is in the released 0.9.0, which no change reaches |
 | J80 | Two more false gaps in a feed | Fixed: `ShardFeedTest` |
 | J81 | Writes stall for over a lease across a cut link | Open: `KnownIssuesTest`. The 40 dead owners were not tried |
