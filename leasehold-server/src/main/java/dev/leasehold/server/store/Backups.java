@@ -90,7 +90,10 @@ public final class Backups {
       long rows = 0;
       for (int shard : cut.map().owners()) {
         floors.versionFloor = Math.max(floors.versionFloor, cut.summary(shard).versionFloor);
-        floors.horizonMillis = Math.max(floors.horizonMillis, cut.summary(shard).horizonMillis);
+        floors.horizonMillis =
+            Math.max(floors.horizonMillis, cut.summary(shard).wholeHorizonMillis());
+        floors.purgedRequestMillis =
+            Math.max(floors.purgedRequestMillis, cut.summary(shard).purgedRequestMillis);
         floors.history.merge(cut.summary(shard).history);
         floors.hasTimers |= cut.summary(shard).hasTimers;
         rows += copy(cut, shard, Records.KEYS, file);

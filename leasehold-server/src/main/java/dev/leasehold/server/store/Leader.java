@@ -139,7 +139,7 @@ final class Leader implements Leadership {
     this.historyUpkeep = new HistoryUpkeep(state, proposals, env, () -> leading);
     this.feeds = new FeedRequests(state, historyUpkeep, lockWaits, env);
     this.timers = new TimerRequests(state, lockWaits, env);
-    this.time = new ShardTime(state, log, proposals, env, retention);
+    this.time = new ShardTime(state, log, proposals, env, retention, () -> leading);
     this.upkeep = new Upkeep(state, proposals, env, () -> leading);
     this.backups = new BackupSource(state, proposals, attempts, env);
     long now = env.clock().nanos();

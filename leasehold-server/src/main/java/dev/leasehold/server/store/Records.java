@@ -167,6 +167,13 @@ final class Records {
     return recordKey[0] == KEYS[0] && recordKey[recordKey.length - 1] == kind;
   }
 
+  /** Returns the latest date of a request that wrote a row or a patch, or else 0. */
+  static long requestMillisOf(Storage.Entry record) {
+    return isRow(record.key()) || isPatch(record.key())
+        ? RowRecord.of(record.value()).row().newestRequestMillis()
+        : 0;
+  }
+
   /** Returns the key that a record moves with. */
   static Key keyOf(byte[] recordKey) {
     if (isHistory(recordKey)) {

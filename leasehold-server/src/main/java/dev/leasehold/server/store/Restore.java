@@ -47,9 +47,16 @@ final class Restore {
     }
     // The whole file is checked before any shard is touched.
     LongAccumulator highest = new LongAccumulator(Math::max, 0);
+    LongAccumulator newest = new LongAccumulator(Math::max, 0);
     Contents checked =
         BackupFile.read(
-            source, page -> page.forEach(entry -> highest.accumulate(versionOf(entry))));
+            source,
+            page ->
+                page.forEach(
+                    entry -> {
+                      highest.accumulate(versionOf(entry));
+                      newest.accumulate(Records.requestMillisOf(entry));
+                    }));
     Origin origin = checked.origin();
     if (origin.clusterId().equals(clusterId)) {
       throw new IllegalArgumentException(
@@ -88,12 +95,19 @@ final class Restore {
                       new Load(
                           origin.id(), parts.getOrDefault(s, List.of()), Load.Stage.ADD, 0, 0));
             });
-    Summary floors = contents.floors();
-
+    long horizonMillis = horizonOf(contents.floors(), newest.get());
     load(
         unfinished,
-        shard -> new Load(origin.id(), List.of(), Load.Stage.LAST, version, floors.horizonMillis));
+        shard -> new Load(origin.id(), List.of(), Load.Stage.LAST, version, horizonMillis));
     return contents.rows();
+  }
+
+  /** A horizon that a wrong clock has put in the future need only cover the requests that ran. */
+  private long horizonOf(Summary floors, long newestRowMillis) {
+    long newestMillis = Math.max(newestRowMillis, floors.purgedRequestMillis);
+    return floors.horizonMillis < clock.wallMillis()
+        ? floors.horizonMillis
+        : Math.min(floors.horizonMillis, newestMillis);
   }
 
   private void loadHistory(List<Integer> which, LoadHistory request) throws IOException {

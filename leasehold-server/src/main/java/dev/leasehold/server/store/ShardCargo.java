@@ -43,6 +43,7 @@ final class ShardCargo implements Cargo {
       storage.put(item.key(), item.value());
       state.names.adopt(new Entry(item.key(), item.value()));
     }
+    state.summary.watchedRequestMillis = Long.MAX_VALUE;
     state.rows.replaced(item.key());
     state.timers.replaced(item.key());
   }
@@ -53,7 +54,7 @@ final class ShardCargo implements Cargo {
     raise(floors, state.summary);
     floors.history.setArrivals(state.summary.history.arrivals());
     floors.timeMillis = state.summary.timeMillis;
-    floors.horizonMillis = state.summary.horizonMillis;
+    floors.horizonMillis = state.summary.wholeHorizonMillis();
     floors.fence.adopt(state.summary.fence);
     return floors.toBytes();
   }
@@ -77,6 +78,7 @@ final class ShardCargo implements Cargo {
       state.summary.fence.adopt(source.fence);
     }
     state.summary.use = Summary.Use.WRITTEN;
+    state.summary.watchedRequestMillis = Long.MAX_VALUE;
     state.advance(source.timeMillis, source.horizonMillis);
     state.rows.adopted();
     state.history.adopted();
@@ -86,6 +88,7 @@ final class ShardCargo implements Cargo {
     summary.epochFloor = Math.max(summary.epochFloor, other.epochFloor);
     summary.versionFloor = Math.max(summary.versionFloor, other.versionFloor);
     summary.leastVersions = summary.leastVersions.with(other.leastVersions);
+    summary.purgedRequestMillis = Math.max(summary.purgedRequestMillis, other.purgedRequestMillis);
     summary.hasErased |= other.hasErased;
     summary.history.merge(other.history);
   }

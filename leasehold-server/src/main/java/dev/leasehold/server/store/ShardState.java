@@ -26,10 +26,12 @@ import dev.leasehold.server.store.SpanMessages.Poll;
 import dev.leasehold.server.store.SpanMessages.Prepare;
 import dev.leasehold.server.store.Steps.Decide;
 import dev.leasehold.server.store.Steps.Forget;
+import dev.leasehold.server.store.Steps.LowerHorizon;
 import dev.leasehold.server.store.Steps.Purge;
 import dev.leasehold.server.store.Steps.SetBack;
 import dev.leasehold.server.store.Steps.Stage;
 import dev.leasehold.server.store.Steps.Tick;
+import dev.leasehold.server.store.Steps.WatchDates;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import java.util.HashMap;
@@ -150,6 +152,10 @@ final class ShardState {
       advance(tick.timeMillis(), tick.horizonMillis());
     } else if (step instanceof SetBack back) {
       summary.timeMillis = Math.min(summary.timeMillis, back.timeMillis());
+    } else if (step instanceof WatchDates) {
+      summary.watchedRequestMillis = 0;
+    } else if (step instanceof LowerHorizon lower) {
+      lowerHorizon(Math.max(lower.horizonMillis(), summary.watchedRequestMillis));
     } else if (step instanceof Purge purge) {
       if (lockOn(purge.key()) == null && !summary.loading && holdings.serves(purge.key())) {
         rows.purge(purge.key(), purge.version());
@@ -345,6 +351,7 @@ final class ShardState {
     if (empty && !tick.equals(Tick.BARRIER) && tick.timeMillis() <= summary.horizonMillis) {
       summary.timeMillis = 0;
       summary.horizonMillis = 0;
+      summary.purgedRequestMillis = 0;
     }
   }
 
@@ -354,6 +361,16 @@ final class ShardState {
       summary.horizonMillis = horizonMillis;
       storage.expire(Records.RECEIPTS, Records.receiptsFrom(horizonMillis + 1));
       names.expire();
+    }
+  }
+
+  private void lowerHorizon(long horizonMillis) {
+    summary.watchedRequestMillis = Long.MAX_VALUE;
+    if (horizonMillis < summary.horizonMillis) {
+      // The ranges that have expired would otherwise take new records with them.
+      storage.deleteRange(Records.RECEIPTS, Records.receiptsFrom(summary.horizonMillis + 1));
+      storage.deleteRange(Records.NAMES, Records.namesFrom(summary.horizonMillis + 1));
+      summary.horizonMillis = horizonMillis;
     }
   }
 
@@ -388,6 +405,8 @@ final class ShardState {
     summary.loading = !last;
     summary.versionFloor = Math.max(summary.versionFloor, load.versionFloor());
     advance(0, load.horizonMillis());
+    summary.purgedRequestMillis = Math.max(summary.purgedRequestMillis, load.horizonMillis());
+    summary.watchedRequestMillis = Long.MAX_VALUE;
     load.entries().forEach(entry -> storage.put(entry.key(), entry.value()));
     load.entries().forEach(names::adopt);
     load.entries().forEach(entry -> timers.replaced(entry.key()));

@@ -12,6 +12,7 @@ import dev.leasehold.server.store.Steps.SetBack;
 import dev.leasehold.server.store.Steps.Tick;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class ShardTime {
   private final Proposals proposals;
   private final Env env;
   private final GroupClock clock;
+  private final HorizonRepair repair;
   private final long retentionMillis;
 
   /** How far the group's earliest time is ahead of the monotonic clock. Every read needs that. */
@@ -37,12 +39,18 @@ final class ShardTime {
   private boolean settingBack;
 
   ShardTime(
-      ShardState state, ReplicatedLog<?> log, Proposals proposals, Env env, Duration retention) {
+      ShardState state,
+      ReplicatedLog<?> log,
+      Proposals proposals,
+      Env env,
+      Duration retention,
+      BooleanSupplier leading) {
     this.state = state;
     this.log = log;
     this.proposals = proposals;
     this.env = env;
     this.clock = new GroupClock(env.clock());
+    this.repair = new HorizonRepair(state, proposals, env, leading);
     this.retentionMillis = retention.toMillis();
     this.tickedNanos = env.clock().nanos();
     this.askNanos = tickedNanos;
@@ -63,6 +71,10 @@ final class ShardTime {
     if (!ticked || millisSinceTick(now) >= Math.min(retentionMillis / 10, LONGEST_TICK_MILLIS)) {
       ticked = true;
       proposals.propose(tick(time.earliestMillis(), now));
+    }
+    if (state.summary.horizonMillis > time.latestMillis() + LONGEST_TICK_MILLIS
+        && log.level().has(Level.V0_11)) {
+      repair.lowerTowards(time.latestMillis() - retentionMillis);
     }
     // The horizon has not followed a time that is ahead in this way, so nothing rests on it.
     long soundMillis = Math.max(time.latestMillis(), state.summary.horizonMillis + retentionMillis);

@@ -138,6 +138,17 @@ final class Steps {
   @Tag(219)
   record SetBack(long timeMillis, long horizonMillis) implements Message {}
 
+  /** Begins to note the dates of the requests that land. It waits for level 0.11. */
+  @Tag(225)
+  record WatchDates() implements Message {}
+
+  /**
+   * Lowers the horizon to this, or to the latest date that has been noted since {@link WatchDates}.
+   * No row had a later one at that step.
+   */
+  @Tag(226)
+  record LowerHorizon(long horizonMillis) implements Message {}
+
   /** Removes a key, if it is still idle and at this version. */
   record Purge(Key key, long version) implements Message {
     @Override

@@ -20,10 +20,10 @@ import java.util.function.Function;
 final class Summary {
   /**
    * The version of all of a shard's {@link Records}. 1 has no patches, 2 no erasures, 3 no history,
-   * feeds or timers, and 4 nothing that follows a trust-disk. A shard writes the lowest that will
-   * do, from 2.
+   * feeds or timers, 4 nothing that follows a trust-disk, and 5 no purged request past the horizon.
+   * A shard writes the lowest that will do, from 2.
    */
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   /** Whether a key has been erased. Until then the records are of version 2. */
   boolean hasErased;
@@ -32,6 +32,15 @@ final class Summary {
   long timeMillis;
 
   long horizonMillis;
+
+  /**
+   * No request to a purged key is dated after this. Replicas may have different bounds, so no step
+   * depends on it.
+   */
+  long purgedRequestMillis;
+
+  /** The latest date of a request that has come here since the last {@link Steps.WatchDates}. */
+  long watchedRequestMillis = Long.MAX_VALUE;
 
   /** The highest epoch of any purged key. A claim of a key with no record must exceed it. */
   long epochFloor;
@@ -113,7 +122,15 @@ final class Summary {
     return !leastVersions.isEmpty() || history.hasLosses();
   }
 
+  /** Returns the horizon that holds for every key, purged or not. */
+  long wholeHorizonMillis() {
+    return Math.max(horizonMillis, purgedRequestMillis);
+  }
+
   private int version() {
+    if (purgedRequestMillis > horizonMillis) {
+      return 6;
+    }
     if (hasLosses() || resumedHistory != 0) {
       return 5;
     }
@@ -152,14 +169,27 @@ final class Summary {
                 Wire.putNumber(out, home);
                 Wire.putNumber(out, reign);
               });
-          boolean more = !erasedTimers.keys().isEmpty();
+          boolean dates = purgedRequestMillis != assumedPurgedMillis() || isWatching();
+          boolean more = dates || !erasedTimers.keys().isEmpty();
           if (fence.isSet() || more) {
             fence.write(out);
           }
           if (more) {
             erasedTimers.write(out.writeLong(0));
           }
+          if (dates) {
+            out.writeLong(purgedRequestMillis).writeLong(watchedRequestMillis);
+          }
         });
+  }
+
+  private boolean isWatching() {
+    return watchedRequestMillis != Long.MAX_VALUE;
+  }
+
+  /** Releases before 0.11.0 kept no such date. A key that was never written has version 0. */
+  private long assumedPurgedMillis() {
+    return versionFloor == 0 ? 0 : horizonMillis;
   }
 
   static Summary of(byte[] bytes) {
@@ -210,6 +240,11 @@ final class Summary {
     if (in.isReadable()) {
       in.readLong(); // Every release writes 0.
       summary.erasedTimers.read(in);
+    }
+    summary.purgedRequestMillis = summary.assumedPurgedMillis();
+    if (in.isReadable()) {
+      summary.purgedRequestMillis = in.readLong();
+      summary.watchedRequestMillis = in.readLong();
     }
     return summary;
   }

@@ -1,0 +1,95 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.server.store.Steps.LowerHorizon;
+import dev.leasehold.server.store.Steps.WatchDates;
+import dev.leasehold.server.store.Storage.Entry;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings back a horizon that is ahead of the clocks, and so refuses every request. It goes no
+ * further back than the latest request in any row, since that one's receipt may be gone. So no
+ * request can run twice, even if it is the clocks that are wrong now.
+ */
+final class HorizonRepair {
+  private static final Logger LOG = LoggerFactory.getLogger(HorizonRepair.class);
+  private static final long GAP_NANOS = 10 * Timing.SECOND_NANOS;
+
+  private final ShardState state;
+  private final Proposals proposals;
+  private final Env env;
+  private final BooleanSupplier leading;
+  private long nextNanos = Long.MIN_VALUE;
+
+  /** What the last search has found. Another would find no less. */
+  private long foundMillis;
+
+  HorizonRepair(ShardState state, Proposals proposals, Env env, BooleanSupplier leading) {
+    this.state = state;
+    this.proposals = proposals;
+    this.env = env;
+    this.leading = leading;
+  }
+
+  void lowerTowards(long wantedMillis) {
+    if (env.clock().nanos() >= nextNanos
+        && state.summary.horizonMillis > foundMillis
+        && !state.summary.loading) {
+      nextNanos = Long.MAX_VALUE;
+      proposals.propose(new WatchDates(), outcome -> search(Records.KEYS, wantedMillis));
+    }
+  }
+
+  private void search(byte[] from, long soFarMillis) {
+    Tasks.then(
+        state.storage.read(cursor -> rowsFrom(cursor, from)),
+        env,
+        page -> {
+          if (!leading.getAsBoolean()) {
+            return;
+          }
+          if (page.isEmpty()) {
+            lowerTo(soFarMillis);
+          } else {
+            search(
+                page.get(page.size() - 1).nextKey(),
+                page.stream().mapToLong(Records::requestMillisOf).reduce(soFarMillis, Math::max));
+          }
+        });
+  }
+
+  private static List<Entry> rowsFrom(Storage.Cursor cursor, byte[] from) {
+    cursor.seek(from);
+    return Entry.page(
+        () -> {
+          byte[] key = cursor.key();
+          if (key == null || Arrays.compareUnsigned(key, Records.RECEIPTS) >= 0) {
+            return null;
+          }
+          Entry entry = new Entry(key, cursor.value());
+          cursor.next();
+          return entry;
+        });
+  }
+
+  private void lowerTo(long millis) {
+    foundMillis = millis;
+    long beforeMillis = state.summary.horizonMillis;
+    proposals.propose(
+        new LowerHorizon(millis),
+        outcome -> {
+          nextNanos = env.clock().nanos() + GAP_NANOS;
+          LOG.warn(
+              "This shard's horizon, {}, was ahead of the clocks. It takes requests that are dated after {}, and for new keys after {}",
+              Instant.ofEpochMilli(beforeMillis),
+              Instant.ofEpochMilli(state.summary.horizonMillis),
+              Instant.ofEpochMilli(state.summary.wholeHorizonMillis()));
+        });
+  }
+}

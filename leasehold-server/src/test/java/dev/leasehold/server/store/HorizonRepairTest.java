@@ -1,0 +1,221 @@
+package dev.leasehold.server.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.protocol.IssueTimes;
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Margins;
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Row;
+import dev.leasehold.store.Store;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A shard whose clocks have put its horizon a year ahead, and are then corrected. */
+class HorizonRepairTest {
+  private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
+  private static final long RETENTION_MILLIS = TestShards.RETENTION.toMillis();
+  private static final Key ADA = new Key("table", "ada");
+  private static final Key DELETED = new Key("table", "deleted");
+  private static final Key NEW = new Key("table", "new");
+
+  @TempDir Path folder;
+  private TestShards cluster = new TestShards(1, YEAR_MILLIS);
+  private int requests;
+  private RequestId first;
+
+  @BeforeEach
+  void stopTheShard() {
+    first = run(ADA, idIn(0), new byte[1]);
+    cluster.pass(2 * RETENTION_MILLIS);
+  }
+
+  private long trueMillis() {
+    return TestShards.START_MILLIS + cluster.env().clock().nanos() / 1_000_000;
+  }
+
+  private RequestId idIn(long millis) {
+    return RequestId.of(++requests, Instant.ofEpochMilli(trueMillis() + millis));
+  }
+
+  private Commit commitOf(Key key, RequestId id, byte[] value, Margins margins) {
+    long epoch = ++requests;
+    Row before = cluster.claim(key, epoch).join().row();
+    long newestMillis = Math.max(before.newestRequestMillis(), id.issuedAtMillis());
+    Row row = new Row(before.version() + 1, newestMillis, new byte[0], value);
+    List<Receipt> receipts = List.of(new Receipt(id, 0, Receipt.Outcome.APPLIED, null));
+    return new Commit(8, epoch, 0, List.of(new Commit.Write(key, epoch, row, receipts, margins)));
+  }
+
+  private RequestId run(Key key, RequestId id, byte[] value) {
+    assertThat(cluster.commit(commitOf(key, id, value, Margins.NONE)).join()).isTrue();
+    return id;
+  }
+
+  private RequestId runOnAKeyThatIsPurged(long aheadMillis) {
+    RequestId id = run(DELETED, idIn(aheadMillis), null);
+    cluster.pass(2 * RETENTION_MILLIS);
+    assertThat(cluster.read(DELETED).join().row().newestRequestMillis()).isZero();
+    return id;
+  }
+
+  private boolean wouldRun(Key key, RequestId id) {
+    Store.Lookup lookup = cluster.findReceipt(key, id).join();
+    assertThat(cluster.read(key).join().horizonMillis()).isEqualTo(lookup.horizonMillis());
+    return lookup.receipt() == null && IssueTimes.earliest(id) > lookup.horizonMillis();
+  }
+
+  private void correctTheClocks() {
+    cluster.wallSkewMillis = 0;
+    cluster.pass(4000);
+  }
+
+  private void assertTakesANewRequestOnce(Key key) {
+    RequestId id = idIn(0);
+    assertThat(wouldRun(key, id)).isTrue();
+    run(key, id, new byte[1]);
+    cluster.pass(RETENTION_MILLIS / 2);
+    assertThat(cluster.findReceipt(key, id).join().receipt()).isNotNull();
+  }
+
+  /** Restarts the replicas on a snapshot whose summary ends where an earlier release's does. */
+  private void upgrade() throws IOException {
+    TestShards.Shard shard = cluster.shards.get(0);
+    Summary old = shard.summary();
+    old.purgedRequestMillis = old.versionFloor == 0 ? 0 : old.horizonMillis;
+    assertThat(old.toBytes().length).isLessThan(shard.summary().toBytes().length);
+    Storage storage = shard.storages.get(1);
+    storage.put(Records.SUMMARY, old.toBytes());
+    storage.snapshot().writeTo(folder);
+    shard.roles.get(1).restore(folder);
+    shard.changeLeader(false);
+  }
+
+  private void restoreABackup() throws IOException {
+    cluster.backups("old").write(folder.resolve("backup"));
+    long passedMillis = trueMillis() - TestShards.START_MILLIS;
+    cluster = new TestShards(1);
+    cluster.pass(passedMillis);
+    cluster.backups("new").restore(folder.resolve("backup"));
+    cluster.pass(4000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itServesAgainAndLetsNoRetryRun(boolean restored) throws IOException {
+    RequestId purged = runOnAKeyThatIsPurged(0);
+    if (restored) {
+      restoreABackup();
+    } else {
+      correctTheClocks();
+    }
+
+    assertThat(wouldRun(ADA, first)).isFalse();
+    assertThat(wouldRun(DELETED, purged)).isFalse();
+    assertTakesANewRequestOnce(ADA);
+    assertTakesANewRequestOnce(NEW);
+    cluster.pass(3 * RETENTION_MILLIS);
+    assertThat(cluster.shards.get(0).count(Records.RECEIPTS, Records.END)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"whole", "patched", "purged", "restored"})
+  void itPassesNoRequestThatWasDatedAhead(String row) throws IOException {
+    long aheadMillis = 4 * RETENTION_MILLIS;
+    boolean purged = row.equals("purged") || row.equals("restored");
+    RequestId ahead = purged ? runOnAKeyThatIsPurged(aheadMillis) : idIn(aheadMillis);
+    if (!purged) {
+      run(DELETED, idIn(0), new byte[4]);
+      Margins margins = row.equals("patched") ? new Margins(1, 1) : Margins.NONE;
+      assertThat(cluster.commit(commitOf(DELETED, ahead, new byte[1], margins)).join()).isTrue();
+    }
+    if (row.equals("restored")) {
+      restoreABackup();
+    } else {
+      correctTheClocks();
+      cluster.shards.get(0).changeLeaderBySnapshot(folder);
+    }
+
+    while (trueMillis() < ahead.issuedAtMillis() + 2000) {
+      assertThat(wouldRun(DELETED, ahead)).isFalse();
+      cluster.pass(1000);
+    }
+    assertTakesANewRequestOnce(DELETED);
+  }
+
+  @Test
+  void norOneThatLandsDuringTheSearch() {
+    RequestId ahead = idIn(RETENTION_MILLIS);
+    Commit commit = commitOf(ADA, ahead, new byte[1], Margins.NONE);
+    TestShards.Shard shard = cluster.shards.get(0);
+    shard.level = Level.V0_10;
+    correctTheClocks();
+    shard.pause();
+    shard.level = Level.CURRENT;
+    cluster.pass(400);
+    var landed = cluster.commit(commit);
+    shard.resume();
+
+    assertThat(landed.join()).isTrue();
+    assertThat(shard.summary().horizonMillis).isEqualTo(ahead.issuedAtMillis());
+  }
+
+  @Test
+  void theRangeThatHadExpiredTakesNoNewReceipt() throws IOException {
+    try (Storage storage = new RocksStorage(folder)) {
+      ShardState state = new ShardState(storage, cluster.env(), Audit.NONE, 4096);
+      RequestId id = idIn(1000);
+      state.advance(0, trueMillis() + YEAR_MILLIS);
+      state.apply(1, new Steps.WatchDates());
+      state.apply(2, new Steps.LowerHorizon(trueMillis()));
+      state.rows.archive.write(commitOf(NEW, id, new byte[1], Margins.NONE).writes().get(0));
+
+      byte[] stored = Records.receiptKey(NEW, id);
+      try (Storage.View view = storage.view()) {
+        assertThat(view.get(List.of(stored)).join()).hasSize(1);
+      }
+    }
+  }
+
+  @Test
+  void itWaitsForTheLastReplicasUpgrade() {
+    cluster.shards.get(0).level = Level.V0_10;
+
+    correctTheClocks();
+
+    assertThat(wouldRun(ADA, idIn(0))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterAnEarlierReleasesPurgesItServesTheKeysThatItHas(boolean restored) throws IOException {
+    RequestId purged = runOnAKeyThatIsPurged(10 * RETENTION_MILLIS);
+    upgrade();
+    correctTheClocks();
+    if (restored) {
+      restoreABackup();
+    }
+    cluster.shards.get(0).changeLeaderBySnapshot(Files.createDirectory(folder.resolve("later")));
+
+    assertTakesANewRequestOnce(ADA);
+    assertThat(wouldRun(DELETED, purged)).isFalse();
+    run(DELETED, idIn(2 * YEAR_MILLIS), new byte[1]);
+    assertThat(wouldRun(DELETED, purged)).isFalse();
+
+    assertThat(wouldRun(NEW, idIn(0)))
+        .as("This now holds, so take it off the known issues: new keys can be written too")
+        .isFalse();
+  }
+}
