@@ -54,8 +54,11 @@ final class Retention {
 
   void shortenTo(Duration time) {
     long keepMillis = Settings.keepMillis(time);
-    if (setting().keepMillis() > keepMillis) {
+    HistorySetting found = setting();
+    if (found.keepMillis() > keepMillis) {
       keep(present -> Math.min(keepMillis, present.keepMillis()));
+    } else {
+      confirm(found);
     }
   }
 
@@ -102,15 +105,27 @@ final class Retention {
   /** Sets the time that is wanted in place of the present setting, and returns it. */
   private long change(ToLongFunction<HistorySetting> keepMillis) {
     HistorySetting present = setting();
+    boolean isOwn = false;
     while (true) {
       HistorySetting next =
           Settings.next(present, keepMillis.applyAsLong(present), gate.clock.historyMillis());
       if (next.equals(present)) {
+        if (!isOwn) {
+          confirm(present);
+        }
         return present.keepMillis();
       }
       HistorySetting newest = set(next);
       // Another caller's setting may have reached only a part of the store.
-      present = newest.equals(next) ? next : setting();
+      isOwn = newest.equals(next);
+      present = isOwn ? next : setting();
+    }
+  }
+
+  /** A read can show another caller's setting before it is as safe as an acknowledged one. */
+  private void confirm(HistorySetting found) {
+    if (found.revision() > 0) {
+      set(found);
     }
   }
 
