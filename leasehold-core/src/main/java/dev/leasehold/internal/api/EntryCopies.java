@@ -49,12 +49,30 @@ public final class EntryCopies {
         .orElseThrow();
   }
 
+  /** Puts a later copy, if there is one, back over an entry that has come from an old disk. */
+  CompletableFuture<Boolean> mend(byte[] entry) {
+    return find().thenCompose(copy -> putBack(copy.bytes(), entry));
+  }
+
+  /** Gives whether the copy is later. If the entry has changed meanwhile, this changes nothing. */
+  private CompletableFuture<Boolean> putBack(byte @Nullable [] copy, byte[] entry) {
+    return copy != null && !Arrays.equals(copy, entry) && isLater(copy, entry)
+        ? gate.start(entries.compareAndSet(table, entry, copy, null))
+            .future
+            .thenApply(unused -> true)
+        : CompletableFuture.completedFuture(false);
+  }
+
+  boolean areKept() {
+    return gate.entrance.router().context.shards.areBundled();
+  }
+
   /**
    * Brings them up to date, on the engine's thread. One shard needs them too, since an idle member
    * does not hear that another is added. Any other store loses all or nothing.
    */
   void keep(byte[] entry) {
-    if (gate.entrance.router().context.shards.areBundled()) {
+    if (areKept()) {
       copies.forEach(copy -> copy.keep(entry));
     }
   }
@@ -103,17 +121,14 @@ public final class EntryCopies {
     }
 
     private CompletableFuture<Boolean> replace(byte @Nullable [] found, byte[] entry) {
-      if (found != null && !Arrays.equals(found, entry) && isLater(found, entry)) {
-        // Either the entry's shard has gone back to an older disk, or this changes nothing.
-        return gate.start(entries.compareAndSet(table, entry, found, null))
-            .future
-            .thenApply(unused -> true);
-      }
-      return Arrays.equals(found, entry)
-          ? CompletableFuture.completedFuture(true)
-          : gate.start(entries.compareAndSet(name, found, entry, null))
-              .future
-              .thenApply(Puts::wasSet);
+      return putBack(found, entry)
+          .thenCompose(
+              isLater ->
+                  isLater || Arrays.equals(found, entry)
+                      ? CompletableFuture.completedFuture(true)
+                      : gate.start(entries.compareAndSet(name, found, entry, null))
+                          .future
+                          .thenApply(Puts::wasSet));
     }
 
     private void ended(byte[] entry, @Nullable Boolean done, long startNanos) {

@@ -36,6 +36,9 @@ final class EntryWatch implements Watcher {
   /** Whether the entry was missing at the last read, and its copies have been asked for. */
   private boolean seeking;
 
+  /** Whether the copies have been asked for a later entry, and have not given one. */
+  private volatile boolean knowsNoLater;
+
   EntryWatch(Gate gate, TableCalls<byte[]> entries, TableSchema schema) {
     this.gate = gate;
     this.entries = entries;
@@ -128,10 +131,29 @@ final class EntryWatch implements Watcher {
       return;
     }
     writing = true;
+    if (stored != null && !knowsNoLater && copies.areKept()) {
+      seekLater(stored);
+      return;
+    }
     var unused =
         gate.start(entries.compareAndSet(schema.key.name(), stored, grown.toBytes(), null))
             .future
             .whenComplete((result, failure) -> written(failure == null && Puts.wasSet(result)));
+  }
+
+  /**
+   * An entry from an old disk would admit what the later one refuses, and once it had lines of its
+   * own nothing could tell which is later. Copies that are out of reach do not stop a deploy.
+   */
+  private void seekLater(byte[] stored) {
+    var unused =
+        copies
+            .mend(stored)
+            .whenComplete(
+                (wasLater, failure) -> {
+                  knowsNoLater = failure != null || !wasLater;
+                  written(false);
+                });
   }
 
   private void written(boolean applied) {

@@ -1,6 +1,7 @@
 package dev.leasehold.server.inspect;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
@@ -48,6 +49,27 @@ class EntryCopiesTest {
       member(cluster).table("players", Codecs.json(Player.class));
       TestCluster.until(() -> hasFame(after, "players"));
       assertThat(COPIES).allMatch(copy -> hasFame(after, copy));
+    }
+  }
+
+  record Ranked(long gold, long rank) {}
+
+  @Test
+  void aFirstBuildThatAddsLinesIsJudgedByTheLaterEntry(@TempDir Path root) throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 1, file -> file)) {
+      member(cluster).table("players", Codecs.json(Player.class));
+      Table<String> before = entries(cluster);
+      String older = before.get("players");
+      member(cluster).table("players", Codecs.json(Canary.class));
+      TestCluster.until(() -> COPIES.stream().allMatch(copy -> hasFame(before, copy)));
+      cluster.closeMembers();
+      Table<String> after = entries(cluster);
+      after.put("players", older);
+
+      assertThatThrownBy(() -> member(cluster).table("players", Codecs.json(Ranked.class)))
+          .hasMessageContaining("adds $.rank and lacks $.fame");
+
+      assertThat(after.get("players")).contains("fame").doesNotContain("rank");
     }
   }
 
