@@ -9,6 +9,7 @@ import dev.leasehold.Security;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.rpc.Probe;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -158,7 +159,12 @@ class TlsTrustTest {
         List.of(
             new Pair(resuming(pem(root.pem(), brief)), files),
             new Pair(resuming(pem(root.pem(), signedBy(middle), middle)), files),
-            new Pair(resuming(pem(root.pem(), brief)), ownContext));
+            new Pair(resuming(pem(root.pem(), brief)), ownContext),
+            new Pair(resuming(pem(root.pem(), signedBy(middle), middle)), ownContext));
+    Security sound = resuming(pem(root.pem(), signedBy(root)));
+    assertThat(call(sound, ownContext)).isEqualTo("delivered");
+    Security visitor = resuming(pem(root.pem(), signedBy(middle), middle));
+    fetchTicket(visitor, ownContext);
     assertThat(pairs).map(pair -> call(pair.caller, pair.listener)).containsOnly("delivered");
 
     while (!Instant.now().isAfter(end.plusMillis(1))) {
@@ -167,6 +173,33 @@ class TlsTrustTest {
     assertThat(pairs)
         .map(pair -> call(pair.caller, pair.listener))
         .allMatch(outcome -> outcome.startsWith("failed"));
+    assertThat(call(visitor, ownContext)).startsWith("failed");
+    assertThat(call(sound, ownContext)).isEqualTo("delivered");
+  }
+
+  /** Shakes hands with another server of the application, which has the same context. */
+  private static void fetchTicket(Security caller, Security listener) throws IOException {
+    SSLEngine client = caller.sslContext().orElseThrow().createSSLEngine();
+    SSLEngine server = listener.sslContext().orElseThrow().createSSLEngine();
+    client.setUseClientMode(true);
+    server.setUseClientMode(false);
+    server.setNeedClientAuth(true);
+    ByteBuffer up = ByteBuffer.allocate(1 << 16);
+    ByteBuffer down = ByteBuffer.allocate(1 << 16);
+    for (int round = 0; round < 20; round++) {
+      step(client, down, up);
+      step(server, up, down);
+    }
+    assertThat(server.getSession().getPeerCertificates()).isNotEmpty();
+  }
+
+  private static void step(SSLEngine engine, ByteBuffer in, ByteBuffer out) throws IOException {
+    engine.wrap(ByteBuffer.allocate(0), out);
+    engine.unwrap(in.flip(), ByteBuffer.allocate(1 << 16));
+    in.compact();
+    for (Runnable task; (task = engine.getDelegatedTask()) != null; ) {
+      task.run();
+    }
   }
 
   /** An engine resumes a session only if it is told its peer's name. */

@@ -14,6 +14,7 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -29,6 +30,10 @@ final class Tls {
   /** Far more than a handshake needs, so that a stranger cannot fill the heap during one. */
   private static final int MOST_HANDSHAKE_BYTES = 256 << 10;
 
+  /** Some providers date a session in whole seconds. */
+  private static final long DATE_SLACK_MILLIS = 2000;
+
+  private final long beganMillis = Clock.SYSTEM.wallMillis();
   private final SSLEngine engine;
   private final Connection connection;
   private final Poller poller;
@@ -144,11 +149,23 @@ final class Tls {
         if (established) {
           return unwrap();
         }
+        refuseIfResumed();
         established = true;
         listener.opened();
       }
     }
     return true;
+  }
+
+  /**
+   * No certificate is checked in a resumed handshake. This end gives out no tickets, but the
+   * application may use the same context for a server that does.
+   */
+  private void refuseIfResumed() throws SSLException {
+    if (!engine.getUseClientMode()
+        && engine.getSession().getCreationTime() < beganMillis - DATE_SLACK_MILLIS) {
+      throw new SSLException("the other end has resumed an earlier TLS session");
+    }
   }
 
   private void compute(Step step) {
@@ -173,6 +190,11 @@ final class Tls {
         task != null;
         task = engine.getDelegatedTask()) {
       task.run();
+    }
+    SSLSession session = engine.getHandshakeSession();
+    if (session != null && !engine.getUseClientMode()) {
+      // The other end then gets no ticket with which to resume it.
+      session.invalidate();
     }
   }
 
