@@ -99,7 +99,7 @@ public final class TimerRunner extends Timer {
   private void foundTimers() {
     hasFoundTimers = true;
     if (!commands.isEmpty()) {
-      permit.wantTimers();
+      permit.foundTimers();
     } else {
       reconsider();
     }

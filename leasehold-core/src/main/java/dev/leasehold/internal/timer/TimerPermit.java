@@ -35,6 +35,7 @@ public final class TimerPermit {
   private Stage stage = Stage.UNASKED;
   private Call asked = () -> {};
   private boolean wantsTimers;
+  private boolean storeHasTimers;
   private long nextWarningNanos;
 
   TimerPermit(Context context) {
@@ -52,6 +53,7 @@ public final class TimerPermit {
     context.timers.cancel(askAgain);
     context.timers.cancel(tellAgain);
     stage = Stage.UNASKED;
+    storeHasTimers = false;
   }
 
   /** Returns why a write may not commit these now, if so, and begins to get what is missing. */
@@ -70,8 +72,17 @@ public final class TimerPermit {
     return isLogged() || (!setsTimer && stage == Stage.READY) ? null : Result.Plain.AWAITS_UPGRADE;
   }
 
-  /** Hears that this member is about to set a timer, or has found one in the store. */
-  public void wantTimers() {
+  /**
+   * Hears that the store has timers. The coordinator is then told without a permit, since an older
+   * member that it has admitted meanwhile must make way for them.
+   */
+  public void foundTimers() {
+    storeHasTimers = true;
+    wantTimers();
+    onChange.run();
+  }
+
+  private void wantTimers() {
     prepare();
     if (!wantsTimers) {
       wantsTimers = true;
@@ -81,7 +92,7 @@ public final class TimerPermit {
 
   /** Whether this member has a timer of its own to tell the coordinator of, and may. */
   public boolean hasTimersToOffer() {
-    return wantsTimers && (stage == Stage.READY || isLogged());
+    return wantsTimers && (stage == Stage.READY || isLogged() || storeHasTimers);
   }
 
   /** Whether the coordinator has logged that there are timers. */

@@ -87,9 +87,12 @@ final class FactsCopy implements LeasePart {
     more.forEach(each -> into.merge(each.table(), each, HistorySetting::newer));
   }
 
-  /** At the leader, whether a shard has said that history, a feed or a timer has been used. */
+  /**
+   * At the leader, whether a shard has said that history, a feed or a timer has been used, or a
+   * member that there are timers.
+   */
   boolean storeHasAttachments() {
-    return heard.hasAttachments;
+    return heard.hasAttachments || timersInUse.isSet();
   }
 
   /**
