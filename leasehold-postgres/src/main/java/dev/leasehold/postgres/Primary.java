@@ -80,6 +80,9 @@ final class Primary implements Database.Connector {
     /** Dials that earlier searches did not wait for. A host is not dialled again beside one. */
     private final List<Dial> abandoned = new ArrayList<>();
 
+    /** Primaries that have lost a race, and have not had their turn since. */
+    private final Set<Integer> outrun = new HashSet<>();
+
     private int host = -1;
     private boolean wasDropped;
     private boolean waitsForEachHost;
@@ -100,7 +103,8 @@ final class Primary implements Database.Connector {
       List<Dial> late = abandoned.stream().filter(Dial::hasEnded).toList();
       abandoned.removeAll(late);
       // The true primary may be slower than a deposed one, and must not lose to it every time.
-      boolean inTurn = waitsForEachHost || late.stream().anyMatch(Dial::foundPrimary);
+      late.stream().filter(Dial::foundPrimary).forEach(dial -> outrun.add(dial.host));
+      boolean inTurn = waitsForEachHost || !outrun.isEmpty();
       wasDropped = false;
       waitsForEachHost = false;
       List<Integer> order =
@@ -132,6 +136,7 @@ final class Primary implements Database.Connector {
       while (!unheard.isEmpty()) {
         if (!due.isEmpty()) {
           Dial next = new Dial(due.remove(), Primary.this::openIfPrimary, ended);
+          outrun.remove(next.host);
           dialler.execute(next);
           pending.add(next);
         }

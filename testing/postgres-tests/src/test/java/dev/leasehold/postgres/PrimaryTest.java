@@ -96,6 +96,24 @@ class PrimaryTest {
   }
 
   @Test
+  void aSlowPrimaryIsFoundBesideTwoQuickDeposedOnes() throws Exception {
+    Database.Connector search =
+        new Primary(List.of(frozen("a"), host("b"), host("c")), false).forSession();
+    search.connect().close();
+    thawed.complete(null);
+    while (late.isEmpty() || !late.get(0).isClosed()) {
+      Thread.sleep(10);
+    }
+
+    for (int searches = 0; searches < 2 && search.host() != 0; searches++) {
+      thawed = new CompletableFuture<Void>().completeOnTimeout(null, 1, TimeUnit.SECONDS);
+      search.connect().close();
+    }
+
+    assertThat(search.host()).isZero();
+  }
+
+  @Test
   void aSlowPrimaryIsFoundBesideAQuickDeposedOne() throws Exception {
     Database.Connector search = new Primary(List.of(host("a"), frozen("b")), false).forSession();
     search.connect().close();
