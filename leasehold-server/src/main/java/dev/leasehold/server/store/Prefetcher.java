@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -20,14 +19,17 @@ final class Prefetcher implements AutoCloseable {
   /** A batch ends here. Copying a large value costs the role's thread as much as reading it. */
   private static final int MOST_BYTES = 1 << 20;
 
-  private final ExecutorService readers =
-      Executors.newFixedThreadPool(THREADS, task -> new Thread(task, "leasehold-rows"));
+  private final ExecutorService readers;
 
   /** Keeps the database open under a reader. */
   private final ReadWriteLock inUse = new ReentrantReadWriteLock();
 
   private volatile long generation;
   private Map<ByteBuffer, byte[]> ready = Map.of();
+
+  Prefetcher(DiskThreads threads) {
+    readers = threads.newPool(THREADS, "leasehold-rows");
+  }
 
   /** Hears that the database is about to change, so that what is being read may be out of date. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the role's thread writes it.

@@ -19,7 +19,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -47,12 +46,10 @@ public final class RocksStorage implements Storage {
   private final SlowDeleter deleter;
   private final Backlog backlog;
   private final CompletableFuture<?> failure = new CompletableFuture<>();
-  private final Prefetcher prefetcher = new Prefetcher();
-  private final ExecutorService worker =
-      Executors.newSingleThreadExecutor(task -> new Thread(task, "leasehold-store-writer"));
-
-  private final ExecutorService searcher =
-      Executors.newSingleThreadExecutor(task -> new Thread(task, "leasehold-store-search"));
+  private final DiskThreads threads = new DiskThreads();
+  private final Prefetcher prefetcher = new Prefetcher(threads);
+  private final ExecutorService worker = threads.newPool(1, "leasehold-store-writer");
+  private final ExecutorService searcher = threads.newPool(1, "leasehold-store-search");
 
   /** Completes when the searcher no longer uses the database. */
   private CompletableFuture<?> lastSearch = CompletableFuture.completedFuture(null);
@@ -68,7 +65,7 @@ public final class RocksStorage implements Storage {
 
   private RecordTable buffer = new RecordTable(ThreadLocalRandom.current().nextLong(), 0);
   private final List<SortedReads> indexes =
-      Stream.of(Index.values()).map(index -> new SortedReads(index, buffer)).toList();
+      Stream.of(Index.values()).map(index -> new SortedReads(index, buffer, threads)).toList();
   private final List<Database.Range> expired = new ArrayList<>();
   private Database database;
   private long checkpoints;
@@ -196,7 +193,7 @@ public final class RocksStorage implements Storage {
 
   @Override
   public boolean isStalled() {
-    return backlog.isStalled();
+    return backlog.isStalled() || threads.isAnyHung();
   }
 
   @Override

@@ -9,7 +9,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -35,9 +34,9 @@ final class SortedReads {
   private CompletableFuture<?> lastRead = lastSorting;
   private int unsorted;
 
-  SortedReads(Storage.Index index, RecordTable first) {
+  SortedReads(Storage.Index index, RecordTable first, DiskThreads threads) {
     String name = "leasehold-store-" + index.name().toLowerCase(Locale.ROOT);
-    thread = Executors.newSingleThreadExecutor(task -> new Thread(task, name));
+    thread = threads.newPool(1, name);
     buffers.add(new SortedBuffer(first));
   }
 
