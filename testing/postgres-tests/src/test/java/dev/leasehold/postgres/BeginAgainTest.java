@@ -2,6 +2,8 @@ package dev.leasehold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.processes.Ports;
 import dev.leasehold.server.Main;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,7 +30,7 @@ class BeginAgainTest {
   @TempDir Path folder;
   private final Address coordinator = new Address("127.0.0.1", Ports.reserve());
   private final Address gateway = new Address("127.0.0.1", Ports.reserve());
-  private final ClusterFile cluster =
+  private ClusterFile cluster =
       ClusterFile.create(List.of(coordinator), 1, List.of()).withGateways(List.of(gateway));
 
   @Test
@@ -45,6 +48,32 @@ class BeginAgainTest {
       assertThat(begin()).contains(gateway + " knows that this cluster has begun");
       assertThat(server.ready()).isNotDone();
       assertThat(restarted.failure()).isNotDone();
+    }
+  }
+
+  /** An open bug of the known issues, which is expected to show. */
+  @Test
+  void withOnlyDirectMembersNobodyStopsIt() throws IOException {
+    cluster = cluster.withGateways(List.of());
+    cluster.write(folder.resolve("cluster"));
+    try (Server server = emptyCoordinator("first")) {
+      assertThat(begin()).contains("Done");
+      server.ready().join();
+      try (Leasehold member =
+          Leasehold.builder()
+              .coordinators(coordinator.toString())
+              .timeout(Duration.ofSeconds(30))
+              .store(PostgresStore.at(SERVER.postgres.url()))
+              .start()) {
+        member.table("gold", Codecs.int64()).put("ada", 1L);
+      }
+    }
+
+    try (Server server = emptyCoordinator("second")) {
+      assertThat(begin())
+          .as("This now holds, so take it off the known issues: begin refuses")
+          .contains("Done");
+      server.ready().join();
     }
   }
 
