@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,16 +38,22 @@ final class HorizonRepair {
     this.leading = leading;
   }
 
-  void lowerTowards(long wantedMillis) {
+  /**
+   * Lowers the horizon as far as it may, but not below the first time.
+   *
+   * @param mostMillis the present, with some slack. If a row is dated later, lowering would help
+   *     nobody yet, and it is probably the clocks that are behind.
+   */
+  void begin(long leastMillis, LongSupplier mostMillis) {
     if (env.clock().nanos() >= nextNanos
-        && state.summary.horizonMillis > foundMillis
+        && foundMillis <= mostMillis.getAsLong()
         && !state.summary.loading) {
       nextNanos = Long.MAX_VALUE;
-      proposals.propose(new WatchDates(), outcome -> search(Records.KEYS, wantedMillis));
+      proposals.propose(new WatchDates(), outcome -> search(Records.KEYS, leastMillis, mostMillis));
     }
   }
 
-  private void search(byte[] from, long soFarMillis) {
+  private void search(byte[] from, long soFarMillis, LongSupplier mostMillis) {
     Tasks.then(
         state.storage.read(cursor -> rowsFrom(cursor, from)),
         env,
@@ -55,11 +62,16 @@ final class HorizonRepair {
             return;
           }
           if (page.isEmpty()) {
-            lowerTo(soFarMillis);
+            foundMillis = soFarMillis;
+            nextNanos = env.clock().nanos() + GAP_NANOS;
+            if (foundMillis <= mostMillis.getAsLong()) {
+              lowerTo(foundMillis);
+            }
           } else {
             search(
                 page.get(page.size() - 1).nextKey(),
-                page.stream().mapToLong(Records::requestMillisOf).reduce(soFarMillis, Math::max));
+                page.stream().mapToLong(Records::requestMillisOf).reduce(soFarMillis, Math::max),
+                mostMillis);
           }
         });
   }
@@ -79,7 +91,7 @@ final class HorizonRepair {
   }
 
   private void lowerTo(long millis) {
-    foundMillis = millis;
+    nextNanos = Long.MAX_VALUE;
     long beforeMillis = state.summary.horizonMillis;
     proposals.propose(
         new LowerHorizon(millis),

@@ -1,8 +1,10 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
+import dev.leasehold.internal.protocol.IssueTimes;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.replication.GroupClock;
@@ -72,14 +74,28 @@ final class ShardTime {
       ticked = true;
       proposals.propose(tick(time.earliestMillis(), now));
     }
-    if (state.summary.horizonMillis > time.latestMillis() + LONGEST_TICK_MILLIS
-        && log.level().has(Level.V0_11)) {
-      repair.lowerTowards(time.latestMillis() - retentionMillis);
-    }
     // The horizon has not followed a time that is ahead in this way, so nothing rests on it.
     long soundMillis = Math.max(time.latestMillis(), state.summary.horizonMillis + retentionMillis);
     if (!isYoung() && state.summary.timeMillis > soundMillis + LONGEST_TICK_MILLIS) {
       setBack(new SetBack(soundMillis, Long.MAX_VALUE));
+    }
+  }
+
+  /**
+   * Hears of a look-up. A horizon in the future looks like clocks that are behind, so it is left
+   * alone until it refuses a caller whose clock agrees with them.
+   */
+  void asked(RequestId id) {
+    long horizonMillis = state.summary.horizonMillis;
+    Reading time = id.issuedAtMillis() > horizonMillis ? null : time();
+    if (time != null
+        && horizonMillis > time.latestMillis() + LONGEST_TICK_MILLIS
+        && Math.abs(id.issuedAtMillis() - time.latestMillis()) <= IssueTimes.FRESH_MILLIS
+        && log.level().has(Level.V0_11)) {
+      long aheadMillis = time.latestMillis() - monotonicMillis();
+      repair.begin(
+          time.latestMillis() - retentionMillis,
+          () -> monotonicMillis() + aheadMillis + LONGEST_TICK_MILLIS);
     }
   }
 

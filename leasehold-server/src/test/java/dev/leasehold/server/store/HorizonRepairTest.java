@@ -72,14 +72,17 @@ class HorizonRepairTest {
   }
 
   private boolean wouldRun(Key key, RequestId id) {
+    long readMillis = cluster.read(key).join().horizonMillis();
     Store.Lookup lookup = cluster.findReceipt(key, id).join();
-    assertThat(cluster.read(key).join().horizonMillis()).isEqualTo(lookup.horizonMillis());
+    assertThat(lookup.horizonMillis()).isEqualTo(readMillis);
     return lookup.receipt() == null && IssueTimes.earliest(id) > lookup.horizonMillis();
   }
 
   private void correctTheClocks() {
     cluster.wallSkewMillis = 0;
-    cluster.pass(4000);
+    cluster.pass(2000);
+    cluster.findReceipt(ADA, idIn(0)).join();
+    cluster.pass(2000);
   }
 
   private void assertTakesANewRequestOnce(Key key) {
@@ -94,6 +97,7 @@ class HorizonRepairTest {
   private void upgrade() throws IOException {
     TestShards.Shard shard = cluster.shards.get(0);
     Summary old = shard.summary();
+    old.isCompared = false;
     old.purgedRequestMillis = old.versionFloor == 0 ? 0 : old.horizonMillis;
     assertThat(old.toBytes().length).isLessThan(shard.summary().toBytes().length);
     Storage storage = shard.storages.get(1);
@@ -109,7 +113,7 @@ class HorizonRepairTest {
     cluster = new TestShards(1);
     cluster.pass(passedMillis);
     cluster.backups("new").restore(folder.resolve("backup"));
-    cluster.pass(4000);
+    correctTheClocks();
   }
 
   @ParameterizedTest
@@ -164,10 +168,11 @@ class HorizonRepairTest {
     correctTheClocks();
     shard.pause();
     shard.level = Level.CURRENT;
-    cluster.pass(400);
+    var refused = cluster.findReceipt(ADA, idIn(0));
     var landed = cluster.commit(commit);
     shard.resume();
 
+    assertThat(refused.join().receipt()).isNull();
     assertThat(landed.join()).isTrue();
     assertThat(shard.summary().horizonMillis).isEqualTo(ahead.issuedAtMillis());
   }
@@ -187,6 +192,21 @@ class HorizonRepairTest {
         assertThat(view.get(List.of(stored)).join()).hasSize(1);
       }
     }
+  }
+
+  @Test
+  void clocksThatAreBehindTheRowsMoveNothing() {
+    cluster = new TestShards(1);
+    run(ADA, idIn(0), new byte[1]);
+    cluster.pass(5 * RETENTION_MILLIS);
+    long horizonMillis = cluster.shards.get(0).summary().horizonMillis;
+    cluster.wallSkewMillis = -YEAR_MILLIS;
+    cluster.pass(2000);
+
+    assertThat(wouldRun(ADA, idIn(-YEAR_MILLIS))).isFalse();
+    cluster.pass(2000);
+
+    assertThat(cluster.shards.get(0).summary().horizonMillis).isGreaterThanOrEqualTo(horizonMillis);
   }
 
   @Test
