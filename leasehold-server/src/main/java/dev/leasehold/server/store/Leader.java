@@ -66,6 +66,7 @@ final class Leader implements Leadership {
   final Rpc rpc;
   final Handovers handovers;
   final ShardTime time;
+  final ReplicaComparison comparison;
   private final Env env;
   private final ShardState state;
   private final ReplicatedLog<?> log;
@@ -140,6 +141,7 @@ final class Leader implements Leadership {
     this.feeds = new FeedRequests(state, historyUpkeep, lockWaits, env);
     this.timers = new TimerRequests(state, lockWaits, env);
     this.time = new ShardTime(state, log, proposals, env, retention, () -> leading);
+    this.comparison = new ReplicaComparison(state.summary, log, proposals);
     this.upkeep = new Upkeep(state, proposals, env, () -> leading);
     this.backups = new BackupSource(state, proposals, attempts, env);
     long now = env.clock().nanos();
@@ -189,6 +191,7 @@ final class Leader implements Leadership {
     } else if (request instanceof FindReceipt find && mayMissNamesake(find)) {
       caller.busy();
     } else if (request instanceof FindReceipt find) {
+      time.asked(find.id());
       query(
           caller,
           find.key(),
@@ -497,6 +500,7 @@ final class Leader implements Leadership {
       lockWaits.resolveOverdue(now);
       backups.closeIdleView(now);
       time.run(now);
+      comparison.run(now);
       // No key of a young shard has been idle for long enough.
       if (!time.isYoung()) {
         upkeep.run();

@@ -27,6 +27,7 @@ import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.reshape.MapMemory;
 import dev.leasehold.server.reshape.MoveMessages;
 import dev.leasehold.server.reshape.PlanMessages;
+import dev.leasehold.server.store.ReplicaComparison.DigestIs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,6 +50,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
           .or(FenceMessages.READER)
           .or(MoveMessages.READER)
           .or(PlanMessages.READER)
+          .or(ReplicaComparison.READER)
           .or(GroupClock.READER);
 
   /** The memory for one write buffer, and for one generation of heads. At most five are in use. */
@@ -112,12 +114,23 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   private ShardState takeUpStorage() {
     ShardState stored = new ShardState(storage, founding, env, audit, TABLE_BYTES);
     stored.timers.mayHide = () -> log.level().has(Level.V0_10);
+    stored.digest.onFound = this::report;
     return stored;
+  }
+
+  private void report(DigestIs digest) {
+    Address other = log.leader();
+    if (leader != null) {
+      leader.comparison.heard(env.self(), digest);
+    } else if (other != null) {
+      env.send(other, digest);
+    }
   }
 
   private void leaveStorage() {
     state.heads.stopWarming();
     state.names.stopBuilding();
+    state.digest.stop();
     state.timers.sweep.stop();
   }
 
@@ -160,6 +173,8 @@ public final class ShardRole implements Role<ShardRole.Batch> {
       } else if (from.equals(log.leader())) {
         GroupClock.showOwnTime(env, List.of(from));
       }
+    } else if (leader != null && message instanceof DigestIs digest) {
+      leader.comparison.heard(from, digest);
     } else if (leader != null && message instanceof MapIs heard) {
       leader.handovers.heard(from, heard);
     } else if (leader != null) {

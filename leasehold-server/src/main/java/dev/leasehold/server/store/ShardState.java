@@ -21,6 +21,9 @@ import dev.leasehold.server.store.BackupMessages.Loaded;
 import dev.leasehold.server.store.HistorySteps.Age;
 import dev.leasehold.server.store.HistorySteps.Blank;
 import dev.leasehold.server.store.HistorySteps.Scrub;
+import dev.leasehold.server.store.ReplicaComparison.Compare;
+import dev.leasehold.server.store.ReplicaComparison.Compared;
+import dev.leasehold.server.store.ReplicaComparison.DigestIs;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.SpanMessages.Poll;
 import dev.leasehold.server.store.SpanMessages.Prepare;
@@ -54,6 +57,7 @@ final class ShardState {
   final ShardTimers timers;
   final Audit audit;
   final ShardCargo cargo;
+  final OwnDigest digest;
   final Lookahead lookahead = new Lookahead(this);
   private final Map<Key, Attempt> locks = new HashMap<>();
 
@@ -81,6 +85,7 @@ final class ShardState {
     this.timers = new ShardTimers(storage, summary);
     this.rows = new Rows(storage, summary, heads, names, history, env.clock(), audit);
     this.cargo = new ShardCargo(this, storage, env);
+    this.digest = new OwnDigest(this, env);
     summary.prepared.forEach(this::lock);
   }
 
@@ -156,6 +161,11 @@ final class ShardState {
       summary.watchedRequestMillis = 0;
     } else if (step instanceof LowerHorizon lower) {
       lowerHorizon(Math.max(lower.horizonMillis(), summary.watchedRequestMillis));
+    } else if (step instanceof Compare) {
+      digest.begin(index);
+    } else if (step instanceof Compared compared) {
+      digest.mostHave(new DigestIs(compared.index(), compared.digest()));
+      summary.isCompared |= compared.byAll();
     } else if (step instanceof Purge purge) {
       if (lockOn(purge.key()) == null && !summary.loading && holdings.serves(purge.key())) {
         rows.purge(purge.key(), purge.version());

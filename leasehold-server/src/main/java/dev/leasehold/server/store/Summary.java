@@ -42,6 +42,9 @@ final class Summary {
   /** The latest date of a request that has come here since the last {@link Steps.WatchDates}. */
   long watchedRequestMillis = Long.MAX_VALUE;
 
+  /** Whether it needs no {@link ReplicaComparison}. One that an earlier release stored does. */
+  boolean isCompared = true;
+
   /** The highest epoch of any purged key. A claim of a key with no record must exceed it. */
   long epochFloor;
 
@@ -169,7 +172,8 @@ final class Summary {
                 Wire.putNumber(out, home);
                 Wire.putNumber(out, reign);
               });
-          boolean dates = purgedRequestMillis != assumedPurgedMillis() || isWatching();
+          boolean dates =
+              isCompared || purgedRequestMillis != assumedPurgedMillis() || isWatching();
           boolean more = dates || !erasedTimers.keys().isEmpty();
           if (fence.isSet() || more) {
             fence.write(out);
@@ -178,7 +182,9 @@ final class Summary {
             erasedTimers.write(out.writeLong(0));
           }
           if (dates) {
-            out.writeLong(purgedRequestMillis).writeLong(watchedRequestMillis);
+            out.writeLong(purgedRequestMillis)
+                .writeLong(watchedRequestMillis)
+                .writeBoolean(isCompared);
           }
         });
   }
@@ -246,6 +252,7 @@ final class Summary {
       summary.purgedRequestMillis = in.readLong();
       summary.watchedRequestMillis = in.readLong();
     }
+    summary.isCompared = in.isReadable() && in.readBoolean();
     return summary;
   }
 

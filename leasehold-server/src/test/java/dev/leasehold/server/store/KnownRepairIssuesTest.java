@@ -2,11 +2,14 @@ package dev.leasehold.server.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.server.fence.FenceMessages.Resume;
 import dev.leasehold.server.store.SpanMessages.Finish;
+import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,22 +49,24 @@ class KnownRepairIssuesTest {
   }
 
   @Test
-  void aFollowerThatAnEarlierReleaseDamaged() {
-    try (TestShards shards = new TestShards(1)) {
-      Key key = shards.claimed(0, "key");
-      TestShards.Shard shard = shards.shards.get(0);
-      shard.pause();
-      var write = shards.commit(1, key);
-      shard.commitOneAtLeaderOnly();
-      shard.resume();
-      assertThat(write.join()).isTrue();
-      shards.pass(10_000);
-      assertThat(shards.versions(key)).containsExactly(1L);
-      shard.changeLeader(false);
+  void aLossThatWasDatedAhead() {
+    assertThat(historyReachesThePresentAfterALoss(0)).isTrue();
 
-      assertThat(shards.versions(key))
-          .as(NOW_HOLDS + "a replica that differs does not serve")
-          .containsExactly(0L);
+    assertThat(historyReachesThePresentAfterALoss(Duration.ofDays(30).toMillis()))
+        .as(NOW_HOLDS + "later history can be read")
+        .isFalse();
+  }
+
+  private static boolean historyReachesThePresentAfterALoss(long aheadMillis) {
+    try (TestShards shards = new TestShards(1)) {
+      var kept = new HistorySetting("table", 2, 1, 3_600_000, TestShards.START_MILLIS);
+      shards.shards.get(0).trustDisk(7);
+      shards
+          .call(0, new Resume(7, 1000, TestShards.START_MILLIS + aheadMillis, List.of(kept)))
+          .join();
+      shards.pass(60_000);
+      return new HistoryCluster(shards).page(shards.key(0, "key")).horizonMillis()
+          < shards.env().clock().wallMillis();
     }
   }
 

@@ -91,6 +91,7 @@ class ShardFenceTest {
 
   @Test
   void aSummaryEndsWithItsFence() {
+    state.summary.isCompared = false;
     String unfenced = HexFormat.of().formatHex(state.summary.toBytes());
     byte[] sample = HexFormat.of().parseHex(unfenced + "00000002000000000000004d00000002");
     apply(SECOND);

@@ -381,12 +381,6 @@ final class TestShards implements AutoCloseable {
       return storages.get(1 - leader).scan(from, to).join().size();
     }
 
-    /** Commits the oldest entry as if the follower had been sent other bytes for it. */
-    void commitOneAtLeaderOnly() {
-      var entry = uncommitted.remove(0);
-      roles.get(leader).apply(++index, entry.getKey(), entry.getValue());
-    }
-
     /** Commits the oldest entry, even while paused. */
     void commitOne() {
       var entry = uncommitted.remove(0);
