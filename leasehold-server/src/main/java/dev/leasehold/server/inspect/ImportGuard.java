@@ -2,6 +2,8 @@ package dev.leasehold.server.inspect;
 
 import dev.leasehold.Page;
 import dev.leasehold.Table;
+import dev.leasehold.internal.api.FarKeys;
+import dev.leasehold.store.Key;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -12,7 +14,8 @@ import java.util.stream.Stream;
 
 /**
  * A changed file would count as a new import, and be written whole. So while an import is
- * unfinished, a key that is named after its path and its name holds its identity.
+ * unfinished, a key that is named after its path and its name holds its identity. It has two
+ * copies, since its loss would make the import look ended.
  */
 final class ImportGuard {
   private static final int PAGE_KEYS = 10_000;
@@ -22,7 +25,7 @@ final class ImportGuard {
   private final Path file;
   private final String name;
   private final byte[] identity;
-  private final String key;
+  private final List<String> ownKeys;
 
   /** Releases up to 0.9.1 used the key of the import with no name for all names. */
   private final List<String> keys;
@@ -36,8 +39,10 @@ final class ImportGuard {
     String path = file.toAbsolutePath().normalize().toString();
     prefix = table + "/";
     String nameless = prefix + ImportFile.digestOf(path);
-    key = name.isEmpty() ? nameless : prefix + ImportFile.digestOf(path + "\0" + name);
-    keys = Stream.of(key, nameless).distinct().toList();
+    String key = name.isEmpty() ? nameless : prefix + ImportFile.digestOf(path + "\0" + name);
+    List<String> copies = FarKeys.from(new Key(marks.name(), key), key + "/guard");
+    ownKeys = Stream.concat(Stream.of(key), copies.stream()).toList();
+    keys = Stream.concat(ownKeys.stream(), Stream.of(nameless)).distinct().toList();
   }
 
   void requireSameFile() throws IOException {
@@ -54,7 +59,7 @@ final class ImportGuard {
   }
 
   void begin() {
-    marks.put(key, identity);
+    ownKeys.forEach(key -> marks.put(key, identity));
   }
 
   /** Every release sets the key before its first line, so marks without one are of an ended run. */
@@ -77,7 +82,7 @@ final class ImportGuard {
       page.items().stream()
           .filter(item -> Arrays.equals(item.value(), identity))
           .map(Page.Item::key)
-          .filter(each -> each.indexOf('/', prefix.length()) < 0)
+          .filter(each -> each.substring(prefix.length()).matches("[^/]+(/guard\\d+)?"))
           .forEach(found::add);
       next = page.next();
     } while (next != null);

@@ -246,18 +246,19 @@ class ImportOnceTest {
     assertThat(again.out() + again.err()).contains("has lost", "--if-absent");
   }
 
-  @Test
-  void anUnfinishedImportGoesOnAfterTheLossOfAShard() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anUnfinishedImportGoesOnAfterTheLossOfAShard(int shard) throws Exception {
+    String table = "torn" + shard;
     String file = purses(MANY);
-    Map<String, Long> spent = interrupted("torn", file);
+    Map<String, Long> spent = interrupted(table, file);
     spent.replaceAll((key, one) -> 0L);
-    game.table("torn", Codecs.int64()).putAll(spent);
-    int guarding = new Key(ImportLane.TABLE, "torn/" + ImportFile.digestOf(file)).slot(2);
-    progressOn(1 - guarding, "torn").forEach(marks()::delete);
+    game.table(table, Codecs.int64()).putAll(spent);
+    progressOn(shard, table).forEach(marks()::delete);
 
-    Outcome again = cluster.run("import", "torn", file);
+    Outcome again = cluster.run("import", table, file);
 
-    assertThat(all(game, "torn")).hasSize(MANY).containsAllEntriesOf(spent);
+    assertThat(all(game, table)).hasSize(MANY).containsAllEntriesOf(spent);
     assertThat(again.status()).isEqualTo(Report.INCOMPLETE);
   }
 
