@@ -90,9 +90,10 @@ final class TrustDiskCommand implements Callable<Integer> {
               .give(acceptLoss);
     }
     if (acceptLoss) {
-      LostData.afterRepair(cluster, cluster.groupsOf(server).get(0), acceptLostSettings)
-          .forEach(out::println);
-      out.println(needed ? "Done." : "Nothing was changed.");
+      boolean opened =
+          LostData.afterRepair(
+              cluster, cluster.groupsOf(server).get(0), acceptLostSettings, out::println);
+      out.println(needed || opened ? "Done." : "Nothing was changed.");
     } else {
       out.println("Nothing was changed." + (needed ? " Add --accept-loss to go ahead." : ""));
     }

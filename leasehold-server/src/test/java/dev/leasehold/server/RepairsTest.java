@@ -163,6 +163,7 @@ class RepairsTest extends ServersOnFolders {
     assertThat(run("trust-disk", server, "--accept-loss", "--accept-lost-settings"))
         .as("%s", output)
         .isZero();
+    assertThat(output.toString().strip()).endsWith("Done.");
 
     keepAll();
     play();

@@ -15,10 +15,10 @@ import dev.leasehold.server.replication.ReplicaStatus;
 import dev.leasehold.store.HistorySetting;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /** Tells from its replicas' answers that a group refuses to serve because data is missing. */
 public final class LostData {
@@ -145,12 +145,14 @@ public final class LostData {
   }
 
   /**
-   * Gives the coordinator time to resume a shard, and returns what the operator must then know.
+   * Gives the coordinator time to resume a shard, and tells what the operator must then know.
    *
+   * @return whether it has had the coordinator accept lost settings
    * @throws IOException if settings may have been lost, and that is not accepted
    */
-  public static List<String> afterRepair(
-      ClusterFile cluster, Group shard, boolean acceptsLostSettings) throws IOException {
+  public static boolean afterRepair(
+      ClusterFile cluster, Group shard, boolean acceptsLostSettings, Consumer<String> say)
+      throws IOException {
     try (Calls calls = new Calls(cluster)) {
       SettingsLeft accepted = null;
       long endNanos = Clock.SYSTEM.nanos() + Calls.PATIENCE.toNanos();
@@ -168,26 +170,25 @@ public final class LostData {
         }
         LockSupport.parkNanos(100 * Timing.MILLISECOND_NANOS);
       }
-      List<String> sentences = new ArrayList<>();
       if (waitingIn(calls, shard) != 0) {
         Optional<SettingsLeft> left = doubt(calls, cluster, shard);
         if (left.isPresent()) {
           throw new IOException(lacksSettings(shard, left.get()));
         }
-        sentences.add(shard.name() + " " + FenceMessages.AWAITS_RESUME);
+        say.accept(shard.name() + " " + FenceMessages.AWAITS_RESUME);
       }
       if (accepted != null) {
-        sentences.add(stillKept(accepted) + " If the cluster had any other, " + SET_AGAIN);
+        say.accept(stillKept(accepted) + " If the cluster had any other, " + SET_AGAIN);
       } else if (describe(calls, shard)
           .map(ShardIs::facts)
           .filter(facts -> !facts.settings().isEmpty())
           .isEmpty()) {
-        sentences.add(
+        say.accept(
             shard.name()
                 + " has shown no setting of history or feeds. If the cluster had any, "
                 + SET_AGAIN);
       }
-      return sentences;
+      return accepted != null;
     }
   }
 
