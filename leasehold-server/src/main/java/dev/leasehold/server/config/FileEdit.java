@@ -1,8 +1,5 @@
 package dev.leasehold.server.config;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.leasehold.server.disk.DiskFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -25,7 +22,7 @@ final class FileEdit {
       throws IOException {
     Path real = file.toRealPath();
     try (FileChannel lock =
-        FileChannel.open(real.resolveSibling(real.getFileName() + ".lock"), CREATE, WRITE)) {
+        DiskFiles.openLock(real.resolveSibling(real.getFileName() + ".lock"), real)) {
       lock.lock();
       ClusterFile before = ClusterFile.read(file);
       ClusterFile after = change.apply(before);

@@ -20,6 +20,8 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Whole reads and writes, and files whose names survive a power cut. */
@@ -61,6 +63,24 @@ public final class DiskFiles {
     }
     Files.move(next, path, ATOMIC_MOVE);
     Folders.syncParent(path);
+  }
+
+  /** Opens a lock. A new one is given to those who can write {@code model}, as far as it may be. */
+  public static FileChannel openLock(Path path, Path model) throws IOException {
+    try {
+      Files.createFile(path);
+      PosixFileAttributes wanted = Files.readAttributes(model, PosixFileAttributes.class);
+      PosixFileAttributeView view =
+          Files.getFileAttributeView(path, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+      Set<PosixFilePermission> mode = new HashSet<>(wanted.permissions());
+      mode.add(PosixFilePermission.OWNER_WRITE);
+      view.setPermissions(mode);
+      view.setGroup(wanted.group());
+      view.setOwner(wanted.owner());
+    } catch (FileSystemException e) {
+      // It exists, or only root could give it away. If it cannot be made, opening says so.
+    }
+    return FileChannel.open(path, CREATE, WRITE);
   }
 
   private static void copyAccess(Path model, Path file) throws IOException {
