@@ -12,6 +12,17 @@ Several open bugs have one shape: two runs look the same to whoever must decide,
 | A healthy shard loses a transfer's part (J6) | [The home had committed, or had refused](lost-home.md) | Two more rounds for each such commit, to save half of a transfer | `KnownRepairIssuesTest` |
 | A handler gets erased items (J73) | The key was erased just after a page was read, or not at all | `erase` waits for every consumer, or for its lease. Reading each page again would narrow the gap, and not close it | `ErasureAndReadAheadTest` |
 
+## A second reading
+
+Another model read the arguments for J3, J5, J6, J17 and J47 against their tests, and built nothing for them.
+
+| Bug | Reading |
+|---|---|
+| J3 | It holds where nothing is left. With only direct members the database is left, but `begin` has no URL for it; the database then refuses the coordinator, so no answer is wrong (`BeginAgainTest`). A database that is adopted by mistake is the same case as the right one (`OneCoordinatorTest`) |
+| J5, J17 | They hold. The side that is left behind hears nothing, so only a lease could stop it, and each lease would end a promised row of the availability table |
+| J6 | It holds. The one cure keeps half of a transfer whose other half is lost |
+| J47 | The command cannot tell. But this one is a choice, not a proof: the coordinator could refuse for good a process that had joined before the repair. That needs a new word in `Join`, and a state in which a member has ended itself. The write is gone either way, and the next process reads the same absence. Not tried |
+
 ## A growth that three replicas lose (J4)
 
 `UnseenServersTest` stops one of three before a growth, and puts the other two back on earlier disks. They do not serve: the coordinators' marks show that the group had committed more.
@@ -21,6 +32,5 @@ So by reading it takes a rollback that no server or member has witnessed, which 
 
 | Bug | What a fix needs | Test |
 |---|---|---|
-| A follower that an earlier release damaged is not found (J42) | Each replica scans its rows at one index of the log, and the digests are compared. That cannot say which is right, and finds nothing once the damaged one has refilled the others. Not built | `KnownRepairIssuesTest` |
 | `erase` leaves arguments if a lost erasure's clock was ahead (J74) | The shards report the highest life that their records name, and the key is erased again above it. That changes the store's interface, and the write. Not built | `ErasureAfterLossTest` |
 | `pg_stats` keeps samples from before 0.7.0 of a column that a user's view reads (J74) | PostgreSQL drops them only with a change of type, which the view bars. The store would have to rewrite views that it need not own | `ReportsTest` |

@@ -13,3 +13,8 @@ and the shard would drop receipts early. That would trade disk space for retries
 
 A model-run test showed that it does not. One machine had the leader and a member that made one write, and its clock was a year ahead for two retentions. The doubled pace first expired every true receipt, so the one from the future became the oldest.
 The shard then refused all writes for a year, where 0.8.0 recovered in 30 s. The leap was a guess from evidence, and traded spare disk for an outage. A fact would be the median of the replicas' clocks, as the coordinator has it.
+
+## With the median
+
+It now takes most of the clocks, and that case has no cure. Clocks that start a year behind and are corrected look, to the shard, like clocks that start right and go a year ahead: the two runs differ only by a constant.
+In the first the shard should drop receipts by the new time. In the second that puts its horizon past requests which are dated a year ahead, so that it [cannot come back](stopped-shard-stays-stopped.md). We keep the receipts.

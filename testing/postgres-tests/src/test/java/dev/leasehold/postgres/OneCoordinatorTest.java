@@ -1,6 +1,7 @@
 package dev.leasehold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.Codecs;
@@ -118,6 +119,22 @@ class OneCoordinatorTest {
 
     assertThatThrownBy(() -> call(new TestMemory(2, 70), "stale"))
         .hasMessageContaining("leasehold.adopt(2)");
+  }
+
+  /** An open bug of the known issues, which is expected to show. */
+  @Test
+  void anOldCopyThatIsAdoptedByMistakeIsServed() throws Exception {
+    SERVER.sql("create database newer");
+    call(first, "newer");
+    SERVER.shutAndCopy("newer", "older");
+    SERVER.allowConnections("newer");
+    call(first, "newer");
+
+    SERVER.sql("older", "call leasehold.adopt(2)");
+
+    assertThatCode(() -> call(rebuilt, "older"))
+        .as("This now holds, so take it off the known issues: the older database is refused")
+        .doesNotThrowAnyException();
   }
 
   @Test
