@@ -97,6 +97,9 @@ record ReplicaChange(ReplicaClient client, List<Address> before, Group wanted) {
    * Has the leader fill the new replicas and switch to them, and waits until they have caught up.
    */
   void make(Duration limit) throws IOException {
+    // A partition that has yet to grow takes more replicas than the one that is named.
+    List<Address> live = leader().map(ReplicaStatus::replicas).orElse(before);
+    List<Address> joining = without(wanted.replicas(), without(live, coming()));
     // Another change may be made while this one waits, so each try is checked.
     if (client
         .poll(
@@ -112,7 +115,7 @@ record ReplicaChange(ReplicaClient client, List<Address> before, Group wanted) {
     }
     // Three of six are no majority. But if one of the first three had missed the growth, two old
     // disks, which six must bear, would leave all three believing that they are the whole group.
-    for (Address replica : going().isEmpty() ? wanted.replicas() : coming()) {
+    for (Address replica : going().isEmpty() ? wanted.replicas() : joining) {
       awaitInformed(replica, limit);
     }
   }
