@@ -127,6 +127,23 @@ class IdFromRecordTest extends ClusterTest {
   }
 
   @Test
+  void itRunsOnThePartnerOfATransferThatOnlyItsRetryApplied() {
+    RequestId unknown = new RequestId("", 99, 1, System.currentTimeMillis());
+    Table<Long> banks = b.banks();
+    b.leasehold().transact(PAY, banks.key("ada"), banks.key("bo"), 50L, unknown);
+    RequestId id = newestIdOf("ada");
+
+    for (Game game : List.of(b, a)) {
+      assertThat(game.banks().apply("bo", ADD, 5L, id)).isEqualTo(55);
+      game.leasehold().transact(PAY, game.banks().key("ada"), game.banks().key("bo"), 50L, unknown);
+      assertThatThrownBy(() -> banks.apply("bo", ADD, 5L, unknown))
+          .isInstanceOf(RequestIdReusedException.class);
+      a.banks().release("bo");
+    }
+    assertThat(banks.get("bo")).isEqualTo(55);
+  }
+
+  @Test
   void aCodecsPassingFailureDoesNotUseItUp() {
     AtomicBoolean away = new AtomicBoolean(true);
     Table<Long> taxes =

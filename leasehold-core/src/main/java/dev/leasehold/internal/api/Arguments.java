@@ -5,6 +5,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.codec.ArgumentForm;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.schema.PayloadType;
 import dev.leasehold.internal.value.ScratchCells;
 import dev.leasehold.internal.value.Value;
@@ -24,7 +25,8 @@ record Arguments(
   /** Returns the stamp of this request under a caller's id. */
   Stamp stamp(RequestId id) {
     ArgumentSums sums = new ArgumentSums(this);
-    return new Stamp(id, true, sums.fingerprint(), null, sums.proof(), KeptCall.of(this).toBytes());
+    byte[] call = RecordedIds.kept(KeptCall.of(this).toBytes(), id);
+    return new Stamp(id, true, sums.fingerprint(), null, sums.proof(), call);
   }
 
   /** Whether its codec is a table's, which no deploy replaces with one of another format. */

@@ -5,6 +5,7 @@ import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -55,9 +56,27 @@ public final class RecordedIds {
     return new RequestId("", id.member(), id.sequence() ^ BESIDE, id.issuedAtMillis());
   }
 
-  /** Whether a receipt is of the very call for which the library made its id. */
+  /**
+   * Returns a call as its receipt keeps it. Under the library's id, a last byte says whether it is
+   * the retry of an unknown outcome, and not a request that has the id from a record.
+   */
+  public static byte[] kept(byte[] call, RequestId id) {
+    return id.generated() ? endingWith(call, !isMarked(id)) : call;
+  }
+
+  private static byte[] endingWith(byte[] call, boolean isOriginal) {
+    byte[] longer = Arrays.copyOf(call, call.length + 1);
+    longer[call.length] = (byte) (isOriginal ? 1 : 0);
+    return longer;
+  }
+
+  /** Whether a receipt is of the very request for which the library made its id. */
   public static boolean isOriginal(@Nullable Receipt receipt) {
-    return receipt != null && receipt.id().generated() && Fingerprints.isNone(receipt);
+    if (receipt == null || !receipt.id().generated()) {
+      return false;
+    }
+    byte[] call = receipt.call();
+    return call == null ? Fingerprints.isNone(receipt) : call[call.length - 1] != 0;
   }
 
   /**

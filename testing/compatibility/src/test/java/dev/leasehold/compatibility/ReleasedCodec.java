@@ -66,7 +66,12 @@ record ReleasedCodec(ClassLoader library, Object codec) {
       return (Long) call(library, "api.Arguments", "fingerprint", released);
     }
     Object arguments = maker.newInstance("buy", List.of(), codec, values, List.of());
-    Object stamp = call(library, "api.Arguments", "stamp", arguments, (Object) null);
+    Object id =
+        library
+            .loadClass("dev.leasehold.RequestId")
+            .getMethod("parse", String.class)
+            .invoke(null, "order@2027-01-01T00:00:00Z");
+    Object stamp = call(library, "api.Arguments", "stamp", arguments, id);
     return (Long) call(library, "peer.Stamp", "fingerprint", stamp);
   }
 
