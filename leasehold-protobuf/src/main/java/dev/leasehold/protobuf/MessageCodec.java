@@ -189,6 +189,11 @@ final class MessageCodec<M extends Message> implements Schema<M>, NumberedFields
   }
 
   @Override
+  public boolean areEqual(byte[] one, byte[] other) {
+    return parseAll(canonical(one)).equals(parseAll(canonical(other)));
+  }
+
+  @Override
   public boolean contradict(byte[] one, byte[] other) {
     return MessageComparison.contradict(parseAll(one), parseAll(other));
   }

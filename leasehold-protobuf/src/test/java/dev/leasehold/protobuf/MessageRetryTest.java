@@ -22,6 +22,7 @@ import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.UnverifiedRetryException;
 import dev.leasehold.testkit.EmbeddedCluster;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,80 @@ class MessageRetryTest {
     }
   }
 
+  private record Wrapper(Codec<Message> inner) implements Codec<Message> {
+    @Override
+    public byte[] encode(Message value) {
+      return inner.encode(value);
+    }
+
+    @Override
+    public Message decode(byte[] bytes) {
+      return inner.decode(bytes);
+    }
+  }
+
+  @Test
+  void norDoesItBehindAnApplicationsCodecWhichGoesOnWriting() throws Exception {
+    List<Message> builds = List.of(deposit(5), deposit(5, 1));
+    for (int first = 0; first < 2; first++) {
+      String key = "k" + first;
+      Message retry = builds.get(1 - first);
+      Wrapper codec = new Wrapper(codecOf(retry));
+      give(key, new Wrapper(codecOf(builds.get(first))), builds.get(first));
+      assertThatThrownBy(() -> give(key, codec, retry))
+          .isInstanceOf(UnverifiedRetryException.class);
+      assertThat(give("new " + key, codec, retry)).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void packingAListDoesNotMatter() throws Exception {
+    give("k", counts(false, 3, 4));
+    assertThat(give("k", counts(true, 3, 4))).isEqualTo(7);
+    assertThatThrownBy(() -> give("k", counts(true, 4, 3)))
+        .isInstanceOf(RequestIdReusedException.class);
+  }
+
+  /** An open bug of the known issues. It says what should hold, and is expected to fail. */
+  @Test
+  void aLargeListThatADeployHasPacked() throws Exception {
+    Integer[] many = Collections.nCopies(2000, 1).toArray(Integer[]::new);
+    give("k", counts(false, many));
+    assertThatThrownBy(
+            () -> give("k", counts(true, many)),
+            "This now holds, so take it off the known issues: it is not called another request")
+        .isInstanceOf(RequestIdReusedException.class);
+  }
+
+  /** An open bug of the known issues. It says what should hold, and is expected to fail. */
+  @Test
+  void aPackedMapInAnotherOrderBehindAnApplicationsCodec() {
+    Codec<Message> wrapper = new Wrapper(codecOf(Any.getDefaultInstance()));
+    give("k", wrapper, packed("sword", "potion"));
+    assertThatThrownBy(
+            () -> give("k", wrapper, packed("potion", "sword")),
+            "This now holds, so take it off the known issues: it is not called another request")
+        .isInstanceOf(RequestIdReusedException.class);
+  }
+
+  private static Message counts(boolean packed, Integer... counts) throws Exception {
+    FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder();
+    file.addMessageTypeBuilder()
+        .setName("Counts")
+        .addFieldBuilder()
+        .setName("counts")
+        .setNumber(1)
+        .setType(FieldDescriptorProto.Type.TYPE_INT32)
+        .setLabel(FieldDescriptorProto.Label.LABEL_REPEATED)
+        .getOptionsBuilder()
+        .setPacked(packed);
+    Descriptor type =
+        FileDescriptor.buildFrom(file.build(), new FileDescriptor[0]).getMessageTypes().get(0);
+    return DynamicMessage.newBuilder(type)
+        .setField(type.getFields().get(0), List.of(counts))
+        .build();
+  }
+
   private static Message packed(String... items) {
     Struct.Builder gift = Struct.newBuilder();
     for (String item : items) {
@@ -89,8 +164,14 @@ class MessageRetryTest {
   }
 
   private Long give(String key, Message gift) {
-    Codec<Message> codec =
-        ProtobufCodec.of(gift.getDefaultInstanceForType(), List.of(Struct.getDefaultInstance()));
+    return give(key, codecOf(gift), gift);
+  }
+
+  private static Codec<Message> codecOf(Message gift) {
+    return ProtobufCodec.of(gift.getDefaultInstanceForType(), List.of(Struct.getDefaultInstance()));
+  }
+
+  private Long give(String key, Codec<Message> codec, Message gift) {
     Command<Long, Message, Long> give =
         new Command<>("give", 1, codec, Codecs.int64(), (gifts, unused) -> 7L);
     return member.table("gifts", Codecs.int64()).apply(key, give, gift, order);

@@ -6,6 +6,7 @@ import dev.leasehold.internal.codec.ArgumentForm;
 import dev.leasehold.internal.codec.Comparison;
 import dev.leasehold.internal.codec.Contents;
 import dev.leasehold.internal.codec.Digest;
+import dev.leasehold.internal.codec.PerClass;
 import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.code.AdjustedFields;
 import dev.leasehold.internal.codec.json.JsonArgumentForms;
@@ -14,15 +15,21 @@ import dev.leasehold.internal.schema.ArgumentFields;
 import dev.leasehold.internal.value.Value;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
+import java.util.ConcurrentModificationException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The objects that a call's arguments decode to. They outlast a cipher and a hashed order. */
 final class ArgumentState {
   /** Stands for the digest of arguments with a part that cannot be read, or that need none. */
   static final long UNKNOWN = 0;
+
+  private static final PerClass<Long> SHAPES = new PerClass<>(ArgumentState::shapeOf);
 
   private final Codec<?> codec;
   private final List<@Nullable Object> objects = new ArrayList<>();
@@ -56,6 +63,51 @@ final class ArgumentState {
     Predicate<Field> hasDefault =
         codec instanceof JsonCodec<?> json ? ArgumentFields.of(json)::hasDefault : field -> false;
     return Digest.ofState(objects, stored, codec instanceof JsonCodec, hasDefault).orElse(UNKNOWN);
+  }
+
+  /** Returns a digest that covers {@code transient} fields too, or {@link #UNKNOWN}. */
+  long digestOfAllFields() {
+    Function<Class<?>, Field[]> all = type -> Structure.of(type).declared().toArray(Field[]::new);
+    try {
+      return Digest.ofState(objects, all, false, field -> false).orElse(UNKNOWN);
+    } catch (ConcurrentModificationException reachesSharedObjects) {
+      return UNKNOWN;
+    }
+  }
+
+  int shape() {
+    return shapeOf(objects);
+  }
+
+  /**
+   * Returns a digest of the fields and constants that some objects' classes declare. A codec that
+   * takes any class does not change when those do.
+   */
+  static int shapeOf(List<@Nullable Object> objects) {
+    Set<Class<?>> types = new HashSet<>();
+    Contents.find(
+        objects,
+        Comparison.ALL_FIELDS,
+        part -> {
+          types.add(part.getClass());
+          return false;
+        });
+    return (int) types.stream().mapToLong(SHAPES::get).sum();
+  }
+
+  private static long shapeOf(Class<?> type) {
+    long shape = 0;
+    if (!Structure.isOfJdk(type) && !type.isArray()) {
+      for (Field field : Structure.of(type).declared()) {
+        Object[] constants = field.getType().getEnumConstants();
+        List<String> names =
+            constants == null
+                ? List.of()
+                : Stream.of(constants).map(each -> ((Enum<?>) each).name()).toList();
+        shape += Digest.ofText(field.getName() + names);
+      }
+    }
+    return shape;
   }
 
   boolean isKnown() {

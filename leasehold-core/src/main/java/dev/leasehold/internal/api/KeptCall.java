@@ -8,12 +8,14 @@ import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.NumberedFields;
 import dev.leasehold.internal.codec.PlainCodecs;
 import dev.leasehold.internal.codec.Schema;
+import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.schema.ArgumentFields;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
+import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -28,9 +30,12 @@ import java.util.function.Consumer;
  * @param bytes a digest of its arguments' bytes, with their sets and maps sorted where possible
  * @param format equal for two codecs only if each can be given the other's bytes
  * @param livesMillis each key's time to live, or empty if none has one
- * @param form equal for two builds only if they make and write the argument alike
+ * @param form equal for two builds only if they make and write the argument alike. For an
+ *     application's codec, whose format says that of its code, it is {@link ArgumentState#shape}.
  * @param state see {@link ArgumentState#digest}
  * @param isStateWhole see {@link ArgumentState#isWhole}
+ * @param allFields see {@link ArgumentState#digestOfAllFields}, if neither {@code state} nor {@code
+ *     values} can show a retry
  * @param isAdjusted see {@link ArgumentState#isAdjusted}
  * @param values the arguments, or empty if they are large or their bytes say all
  * @param fillings see {@link ArgumentFields#fillings}
@@ -43,6 +48,7 @@ record KeptCall(
     int form,
     long state,
     boolean isStateWhole,
+    long allFields,
     boolean isAdjusted,
     List<Value> values,
     List<Integer> fillings) {
@@ -59,6 +65,7 @@ record KeptCall(
           PlainCodecs.BOOL);
 
   private static final int JSON = 16;
+  private static final int MOST_WRAPPERS = 4;
 
   static KeptCall of(Arguments arguments) {
     Codec<?> codec =
@@ -72,17 +79,26 @@ record KeptCall(
             ? List.of()
             : asKept(codec, arguments.values(), MOST_KEPT_BYTES - Integer.BYTES * fillings.size());
     List<Long> lives = arguments.livesMillis();
+    boolean isWhole = state.isWhole();
     return new KeptCall(
         digest(out -> putTarget(out, arguments)),
         digest(out -> arguments.values().forEach(each -> Value.put(out, sorted(codec, each)))),
         format,
         lives.stream().allMatch(millis -> millis == 0) ? List.of() : lives,
-        formOf(codec),
+        isOwn(codec) ? state.shape() : formOf(codec),
         state.digest(),
-        state.isWhole(),
+        isWhole,
+        isOwn(codec) && !isWhole && values.isEmpty()
+            ? state.digestOfAllFields()
+            : ArgumentState.UNKNOWN,
         state.isAdjusted(),
         values,
         values.isEmpty() ? List.of() : fillings);
+  }
+
+  /** Whether a codec is an application's. */
+  static boolean isOwn(Codec<?> codec) {
+    return !(codec instanceof Schema) && !PLAIN.contains(codec);
   }
 
   private static int formatOf(Codec<?> codec) {
@@ -93,7 +109,23 @@ record KeptCall(
     }
     // An application's codec that has changed may take earlier bytes for anything.
     return Integer.MIN_VALUE
-        | (codec instanceof NumberedFields ? (int) Digest.ofText(codec.toString()) : formOf(codec));
+        | (codec instanceof NumberedFields
+            ? (int) Digest.ofText(codec.toString())
+            : formOf(codec) + formsWrappedBy(codec, MOST_WRAPPERS));
+  }
+
+  /** An {@link ArgumentForm} has nothing of the messages that an application's codec wraps. */
+  private static int formsWrappedBy(Codec<?> codec, int depth) {
+    if (!isOwn(codec) || depth == 0) {
+      return codec instanceof NumberedFields ? formOf(codec) : 0;
+    }
+    int forms = 0;
+    for (Field field : Structure.of(codec.getClass()).compared()) {
+      if (Structure.read(field, codec) instanceof Codec<?> inner) {
+        forms += formsWrappedBy(inner, depth - 1);
+      }
+    }
+    return forms;
   }
 
   private static int formOf(Codec<?> codec) {
@@ -163,7 +195,11 @@ record KeptCall(
           Wire.putNumber(out, Integer.toUnsignedLong(format));
           Wire.putList(out, livesMillis, Wire::putNumber);
           if (!isPlain(format)) {
-            out.writeInt(form).writeLong(state).writeBoolean(isStateWhole).writeBoolean(isAdjusted);
+            out.writeInt(form).writeLong(state).writeBoolean(isStateWhole);
+            if (!isStateWhole) {
+              out.writeLong(allFields);
+            }
+            out.writeBoolean(isAdjusted);
             Wire.putList(out, values, Value::put);
             Wire.putList(out, fillings, Buffer::writeInt);
           }
@@ -176,28 +212,25 @@ record KeptCall(
     long bytes = in.readLong();
     int format = (int) Wire.getNumber(in);
     List<Long> lives = Wire.getList(in, Wire::getNumber);
-    return isPlain(format)
-        ? new KeptCall(
-            target,
-            bytes,
-            format,
-            lives,
-            0,
-            ArgumentState.UNKNOWN,
-            true,
-            false,
-            List.of(),
-            List.of())
-        : new KeptCall(
-            target,
-            bytes,
-            format,
-            lives,
-            in.readInt(),
-            in.readLong(),
-            in.readBoolean(),
-            in.readBoolean(),
-            Wire.getList(in, Value::get),
-            Wire.getList(in, Buffer::readInt));
+    if (isPlain(format)) {
+      long none = ArgumentState.UNKNOWN;
+      return new KeptCall(
+          target, bytes, format, lives, 0, none, true, none, false, List.of(), List.of());
+    }
+    int form = in.readInt();
+    long state = in.readLong();
+    boolean isWhole = in.readBoolean();
+    return new KeptCall(
+        target,
+        bytes,
+        format,
+        lives,
+        form,
+        state,
+        isWhole,
+        isWhole ? ArgumentState.UNKNOWN : in.readLong(),
+        in.readBoolean(),
+        Wire.getList(in, Value::get),
+        Wire.getList(in, Buffer::readInt));
   }
 }

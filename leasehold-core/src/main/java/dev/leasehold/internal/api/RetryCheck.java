@@ -4,6 +4,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.internal.call.EarlierReceipt.Verdict;
 import dev.leasehold.internal.codec.Comparison;
 import dev.leasehold.internal.codec.NumberedFields;
+import dev.leasehold.internal.codec.OwnCodecs;
 import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.code.AdjustedFields;
@@ -16,6 +17,7 @@ import dev.leasehold.internal.value.Sameness;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Receipt;
 import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -55,21 +57,61 @@ final class RetryCheck {
     if (first.target() != own.target()) {
       return Verdict.OTHER;
     }
-    Verdict verdict = first.bytes() == own.bytes() ? Verdict.RETRY : byContents(first, receipt);
+    Verdict verdict = first.bytes() == own.bytes() ? byMeaning(first) : byContents(first, receipt);
     // A deploy may have changed the view. The library's id is given out only for a retry.
     boolean livesAlike = first.livesMillis().equals(own.livesMillis()) || stamp.retriesUnknown();
     return verdict == Verdict.RETRY && !livesAlike ? Verdict.UNCOMPARED : verdict;
   }
 
+  /** A deploy may have given equal bytes another meaning, as by moving an ordinal. */
+  private Verdict byMeaning(KeptCall first) {
+    boolean isSame;
+    if (!areStatesKnown(first) || first.state() == own.state()) {
+      isSame = true;
+    } else if (first.format() != own.format()) {
+      isSame = false;
+    } else if (arguments.codec() instanceof JsonCodec && !first.values().isEmpty()) {
+      // What is kept has a legend, and spells defaults out.
+      isSame = bytesOf(first).equals(bytesOf(own)) || byValues(first) == Verdict.RETRY;
+    } else {
+      isSame = first.form() == own.form();
+    }
+    return isSame ? Verdict.RETRY : Verdict.UNCOMPARED;
+  }
+
+  private static List<ByteBuffer> bytesOf(KeptCall call) {
+    return call.values().stream()
+        .flatMap(value -> Stream.ofNullable(value.bytes()))
+        .map(ByteBuffer::wrap)
+        .toList();
+  }
+
+  private boolean areStatesKnown(KeptCall first) {
+    return first.state() != ArgumentState.UNKNOWN && own.state() != ArgumentState.UNKNOWN;
+  }
+
+  /** Whether equal digests of two calls' states leave nothing out that their bytes differ in. */
+  private boolean areStatesWhole(KeptCall first, Receipt receipt) {
+    if (arguments.codec() instanceof JsonCodec
+        && first.format() == own.format()
+        && first.form() == own.form()
+        && !Fingerprints.match(stamp.fingerprint(), receipt.fingerprint())) {
+      // A holder's getter may store what its parts leave out.
+      return false;
+    }
+    return (first.isStateWhole() && own.isStateWhole())
+        || (first.allFields() != ArgumentState.UNKNOWN && first.allFields() == own.allFields());
+  }
+
   private Verdict byContents(KeptCall first, Receipt receipt) {
     boolean isSameFormat = first.format() == own.format();
     Verdict decoded = isSameFormat && !first.values().isEmpty() ? byValues(first) : null;
-    boolean areKnown =
-        first.state() != ArgumentState.UNKNOWN && own.state() != ArgumentState.UNKNOWN;
-    if (areKnown && first.state() == own.state()) {
+    boolean areKnown = areStatesKnown(first);
+    // Without the application's code, nothing but the arguments can make the decodings differ.
+    boolean isOther = decoded == Verdict.OTHER && !arguments.form().runsCode();
+    if (areKnown && first.state() == own.state() && !isOther) {
       // If the decodings differ, the digests have collided or a cipher has a new key.
-      boolean areWhole = first.isStateWhole() && own.isStateWhole();
-      return decoded == Verdict.RETRY || (areWhole && decoded != Verdict.OTHER)
+      return decoded == Verdict.RETRY || (decoded == null && areStatesWhole(first, receipt))
           ? Verdict.RETRY
           : Verdict.UNCOMPARED;
     } else if (decoded != null) {
@@ -89,13 +131,23 @@ final class RetryCheck {
   /** Returns null if this build cannot read the first arguments in the sense that they had. */
   private @Nullable Verdict byValues(KeptCall first) {
     Set<Verdict> verdicts = EnumSet.noneOf(Verdict.class);
+    List<UnknownFields> unshown = new ArrayList<>();
     try {
+      if (KeptCall.isOwn(arguments.codec())
+          && !OwnCodecs.collecting(unshown, () -> hasKeptItsShape(arguments.codec(), first))) {
+        return unshown.isEmpty() ? null : Verdict.UNCOMPARED;
+      }
       for (int i = 0; i < first.values().size(); i++) {
+        Value theirs = first.values().get(i);
+        Value ours = arguments.values().get(i);
         verdicts.add(
-            compare(arguments.codec(), first, first.values().get(i), arguments.values().get(i)));
+            OwnCodecs.collecting(unshown, () -> compare(arguments.codec(), first, theirs, ours)));
       }
     } catch (RuntimeException unreadable) {
-      return null;
+      return unshown.isEmpty() ? null : Verdict.UNCOMPARED;
+    }
+    if (!unshown.isEmpty()) {
+      return Verdict.UNCOMPARED;
     }
     return Stream.of(Verdict.OTHER, Verdict.UNCOMPARED)
         .filter(verdicts::contains)
@@ -112,6 +164,9 @@ final class RetryCheck {
     } else if (before == null || now == null) {
       return Verdict.OTHER;
     } else if (codec instanceof NumberedFields messages) {
+      if (messages.areEqual(before, now)) {
+        return Verdict.RETRY;
+      }
       return isSameForm || messages.contradict(before, now) ? Verdict.OTHER : Verdict.UNCOMPARED;
     }
     List<UnknownFields> unseen = new ArrayList<>();
@@ -137,6 +192,12 @@ final class RetryCheck {
     return Comparison.differenceInAnyOrder(later, earlier, ofCaller) == null
         ? Verdict.UNCOMPARED
         : Verdict.OTHER;
+  }
+
+  private static boolean hasKeptItsShape(Codec<?> codec, KeptCall first) {
+    List<@Nullable Object> objects = new ArrayList<>();
+    first.values().forEach(each -> objects.add(each.decode(codec, (with, missed) -> {})));
+    return ArgumentState.shapeOf(objects) == first.form();
   }
 
   /** Beside a cipher, a stored field that is marked as left out may hold a secret or a nonce. */

@@ -127,7 +127,9 @@ public final class Digest {
         Class<?> type = skipsUnset ? constant.getDeclaringClass() : value.getClass();
         return mix(ofText(nameOf(type)), ofText(constant.name()));
       } else if (takesFractionsByBits && (value instanceof Double || value instanceof Float)) {
-        return mix(5, Double.doubleToLongBits(((Number) value).doubleValue()));
+        return mix(
+            value instanceof Float ? 6 : 5,
+            Double.doubleToLongBits(((Number) value).doubleValue()));
       } else if (takesFractionsByBits && value instanceof OptionalDouble held && held.isPresent()) {
         return mix(1, of(held.getAsDouble(), depth));
       }
@@ -156,9 +158,10 @@ public final class Digest {
     if (takesFractionsByBits && (value instanceof double[] || value instanceof float[])) {
       return IntStream.range(0, Array.getLength(value))
           .mapToLong(i -> of(Array.get(value, i), depth))
-          .reduce(2, Digest::mix);
+          .reduce(ofText(value.getClass().getName()), Digest::mix);
     } else if (value.getClass().isArray()) {
-      return ofText(Arrays.deepToString(new Object[] {value}));
+      String type = takesFractionsByBits ? value.getClass().getName() : "";
+      return ofText(type + Arrays.deepToString(new Object[] {value}));
     }
     if (value instanceof Number || value instanceof URI || value instanceof Locale) {
       return ofText(value.toString());

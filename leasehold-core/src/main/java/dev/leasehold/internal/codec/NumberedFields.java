@@ -11,6 +11,9 @@ public interface NumberedFields {
    */
   byte[] withEncodings(byte[] bytes);
 
+  /** Whether two values are the same, though one may have packed a list that the other has not. */
+  boolean areEqual(byte[] one, byte[] other);
+
   /** Whether two values differ in a field that both have set. Any other, one build may lack. */
   boolean contradict(byte[] one, byte[] other);
 }

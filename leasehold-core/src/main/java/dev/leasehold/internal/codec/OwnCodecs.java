@@ -3,6 +3,7 @@ package dev.leasehold.internal.codec;
 import dev.leasehold.Codec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Finds the unknown fields of a value that an application's codec decodes. That codec may wrap a
@@ -19,19 +20,23 @@ public final class OwnCodecs {
     if (!codec.keepsUnknownFields()) {
       return asked(codec, codec.decode(bytes));
     }
-    List<UnknownFields> outer = FOUND.get();
     List<UnknownFields> found = new ArrayList<>(0);
-    FOUND.set(found);
-    V value;
-    try {
-      value = codec.decode(bytes);
-    } finally {
-      FOUND.set(outer);
-    }
+    V value = collecting(found, () -> codec.decode(bytes));
     if (found.isEmpty()) {
       return asked(codec, value);
     }
     return new Schema.Reading<>(value, found.stream().reduce(UnknownFields::and).orElseThrow());
+  }
+
+  /** Runs code whose decodings the program is not shown unasked, and collects what they lack. */
+  public static <T> T collecting(List<UnknownFields> found, Supplier<T> code) {
+    List<UnknownFields> outer = FOUND.get();
+    FOUND.set(found);
+    try {
+      return code.get();
+    } finally {
+      FOUND.set(outer);
+    }
   }
 
   private static <V> Schema.Reading<V> asked(Codec<V> codec, V value) {

@@ -9,7 +9,11 @@ import static dev.leasehold.internal.call.EarlierReceipt.Verdict.UNCOMPARED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
 import dev.leasehold.Stored;
@@ -17,13 +21,17 @@ import dev.leasehold.internal.call.EarlierReceipt.Verdict;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Date;
 import java.util.EventObject;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -307,6 +315,38 @@ class RetryCheckTest {
     }
   }
 
+  record Prize(String pad, Object amount) {}
+
+  @Test
+  void aLargeArgumentsDigestKnowsTheTypesOfItsNumbers() {
+    List<Object> amounts = List.of(1.5f, 1.5, new int[] {5}, new long[] {5});
+    Codec<Prize> codec =
+        new Text<>(
+            prize -> amounts.indexOf(prize.amount()) + prize.pad(),
+            text -> new Prize(text.substring(1), amounts.get(text.charAt(0) - '0')));
+    List<Arguments> prizes =
+        amounts.stream().map(each -> ArgumentsTest.of(codec, new Prize(LARGE, each))).toList();
+    requireBothWays(OTHER, prizes.get(0), prizes.get(1));
+    requireBothWays(OTHER, prizes.get(2), prizes.get(3));
+  }
+
+  /** An open bug of the known issues. It says what should hold, and is expected to fail. */
+  @Test
+  void largeArgumentsThatDifferInASortedSetsComparator() {
+    List<Object> sets =
+        List.of(new TreeSet<>(Set.of(1, 2)), new TreeSet<>(Set.of(1, 2)).descendingSet());
+    Codec<Prize> codec =
+        new Text<>(
+            prize -> (((SortedSet<?>) prize.amount()).comparator() == null ? 0 : 1) + prize.pad(),
+            text -> new Prize(text.substring(1), sets.get(text.charAt(0) - '0')));
+    assertThat(
+            verdict(
+                ArgumentsTest.of(codec, new Prize(LARGE, sets.get(0))),
+                ArgumentsTest.of(codec, new Prize(LARGE, sets.get(1)))))
+        .as("This now holds, so take it off the known issues: neither passes for the other")
+        .isEqualTo(RETRY);
+  }
+
   @Test
   void anEqualDigestDoesNotOutrankArgumentsThatDiffer() {
     Codec<Order> codec =
@@ -359,6 +399,155 @@ class RetryCheckTest {
     assertThat(bySums(lasting, brief))
         .as("This now holds, so take it off the known issues: it does not pass for a retry")
         .isEqualTo(RETRY);
+  }
+
+  static final class OldShop {
+    @JsonFormat(shape = JsonFormat.Shape.NUMBER)
+    enum Item {
+      SHIELD,
+      SWORD
+    }
+
+    record Pick(String pad, OldShop.Item item) {}
+
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    static final class Lot {
+      public String pad;
+      public int count = 1;
+    }
+  }
+
+  static final class NewShop {
+    @JsonFormat(shape = JsonFormat.Shape.NUMBER)
+    enum Item {
+      DAGGER,
+      SHIELD,
+      SWORD
+    }
+
+    record Pick(String pad, NewShop.Item item) {}
+
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    static final class Lot {
+      public String pad;
+      public int count = 10;
+    }
+  }
+
+  @Test
+  void equalBytesWithAnotherMeaningAreNoRetry() {
+    for (String pad : PADS) {
+      requireBothWays(
+          UNCOMPARED,
+          json(new OldShop.Pick(pad, OldShop.Item.SWORD)),
+          json(new NewShop.Pick(pad, NewShop.Item.SHIELD)));
+      OldShop.Lot one = new OldShop.Lot();
+      NewShop.Lot ten = new NewShop.Lot();
+      one.pad = pad;
+      ten.pad = pad;
+      requireBothWays(UNCOMPARED, json(one), json(ten));
+    }
+  }
+
+  record Renamed(String pad, @JsonProperty("gems") long stones) {}
+
+  @Test
+  void equalBytesOfARenamedClassStillAre() {
+    requireBothWays(RETRY, json(new Order("", 5)), json(new Renamed("", 5)));
+  }
+
+  static final class Line {
+    public String name;
+    @JsonIgnore int count;
+  }
+
+  @JsonPropertyOrder({"lines", "counts"})
+  static final class Bill {
+    public List<Line> lines = new ArrayList<>();
+
+    public List<Integer> getCounts() {
+      return lines.stream().map(line -> line.count).toList();
+    }
+
+    public void setCounts(List<Integer> counts) {
+      for (int i = 0; i < counts.size(); i++) {
+        lines.get(i).count = counts.get(i);
+      }
+    }
+  }
+
+  private static Arguments bill(String name, int count) {
+    Bill bill = new Bill();
+    bill.lines.add(new Line());
+    bill.lines.get(0).name = name;
+    bill.lines.get(0).count = count;
+    return json(bill);
+  }
+
+  @Test
+  void anIgnoredFieldThatItsHolderStoresLetsNoOtherRequestPass() {
+    for (String pad : PADS) {
+      requireBothWays(RETRY, bill(pad, 1), bill(pad, 1));
+      requireBothWays(UNCOMPARED, bill(pad, 1), bill(pad, 50));
+    }
+  }
+
+  static final class Party {
+    final Set<String> names;
+    final transient String leader;
+
+    Party(String text) {
+      List<String> words = List.of(text.split(","));
+      leader = words.get(0);
+      names = new LinkedHashSet<>(words.subList(1, words.size()));
+    }
+  }
+
+  @Test
+  void aLargeSetMayComeInAnotherOrderBesideATransientField() {
+    Codec<Party> codec =
+        new Text<>(party -> party.leader + "," + String.join(",", party.names), Party::new);
+    Function<String, Arguments> party = text -> ArgumentsTest.of(codec, new Party(text));
+    requireBothWays(RETRY, party.apply("ada,bo," + LARGE), party.apply("ada," + LARGE + ",bo"));
+    requireBothWays(UNCOMPARED, party.apply("ada,bo," + LARGE), party.apply("cy,bo," + LARGE));
+  }
+
+  /** Its code and its fields are the same for every class, as with Java's serialization. */
+  private static final class Generic implements Codec<Object> {
+    private final transient boolean isNewBuild;
+
+    Generic(boolean isNewBuild) {
+      this.isNewBuild = isNewBuild;
+    }
+
+    @Override
+    public byte[] encode(Object value) {
+      String text =
+          value instanceof ShopOrder order
+              ? order.pad() + "," + order.gems() + (order.shop() == null ? "" : "," + order.shop())
+              : ((Order) value).pad() + "," + ((Order) value).gems();
+      return text.getBytes(UTF_8);
+    }
+
+    @Override
+    public Object decode(byte[] bytes) {
+      List<String> words = List.of(new String(bytes, UTF_8).split(","));
+      long gems = Long.parseLong(words.get(1));
+      return isNewBuild
+          ? new ShopOrder(words.get(0), gems, words.size() > 2 ? words.get(2) : null)
+          : new Order(words.get(0), gems);
+    }
+  }
+
+  @Test
+  void aClassMayGainAFieldBehindACodecThatTakesAnyClass() {
+    for (String pad : PADS) {
+      Arguments old = ArgumentsTest.of(new Generic(false), new Order(pad, 5));
+      Arguments grown = ArgumentsTest.of(new Generic(true), new ShopOrder(pad, 5, "web"));
+      assertThat(verdict(old, grown)).isEqualTo(UNCOMPARED);
+      assertThat(verdict(grown, old)).isEqualTo(UNCOMPARED);
+      requireBothWays(OTHER, old, ArgumentsTest.of(new Generic(false), new Order(pad, 6)));
+    }
   }
 
   @Test
