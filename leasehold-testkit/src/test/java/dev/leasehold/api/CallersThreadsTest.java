@@ -13,6 +13,8 @@ import dev.leasehold.UpdateFailedException;
 import dev.leasehold.Watch;
 import dev.leasehold.testkit.Fault;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +55,30 @@ class CallersThreadsTest extends ClusterTest {
         .isEqualTo(50);
     try (Watch<Long> watch = starved.banks().watch("p1")) {
       assertThat(watch.nextAsync().get(1, TimeUnit.MINUTES)).isOne();
+    }
+  }
+
+  @Test
+  void thousandsOfCallbacksCanWaitForACombinationOfCallsThatEndInTheirMidst() throws Exception {
+    AsyncTable<Long> banks = a.banks().withTimeout(LONG).async();
+    CompletableFuture<Boolean> shop = new CompletableFuture<>();
+    Thread caller = Thread.currentThread();
+    List<CompletableFuture<?>> logins = new ArrayList<>();
+    try {
+      for (int i = 0; i < 5000; i++) {
+        logins.add(
+            banks.put("k", 1L).thenApply(none -> Thread.currentThread() == caller || shop.join()));
+        if (i == 2500) {
+          var unused =
+              CompletableFuture.allOf(banks.put("k", 2L), banks.put("k", 3L))
+                  .thenRun(() -> shop.complete(true));
+        }
+      }
+
+      assertThat(CompletableFuture.allOf(logins.toArray(CompletableFuture[]::new)))
+          .succeedsWithin(LONG);
+    } finally {
+      shop.complete(false);
     }
   }
 

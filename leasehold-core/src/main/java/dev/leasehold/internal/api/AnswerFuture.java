@@ -18,6 +18,9 @@ class AnswerFuture<T> extends CompletableFuture<T> {
 
     /** Does a step, unless another thread has. Returns whether more may follow. */
     boolean help();
+
+    /** Hears that a stage has been derived from the future. */
+    void gotStage();
   }
 
   private final Work work;
@@ -28,6 +31,7 @@ class AnswerFuture<T> extends CompletableFuture<T> {
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
+    work.gotStage();
     return new AnswerFuture<>(work);
   }
 

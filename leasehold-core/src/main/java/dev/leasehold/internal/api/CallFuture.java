@@ -3,6 +3,7 @@ package dev.leasehold.internal.api;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.internal.call.Completion;
+import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.value.Value;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * One call, as its caller holds it. It turns the engine's answer into the caller's, on the executor
  * that it was given, where it also returns the call's share of the limits.
  */
-final class CallFuture<A, T> implements Completion<A>, Runnable, AnswerFuture.Work {
+final class CallFuture<A, T> implements Completion<A>, CallbackPool.Completion, AnswerFuture.Work {
   /** Completes a blocking call, whose thread only waits. */
   static final Executor AT_ONCE = Runnable::run;
 
@@ -49,6 +50,7 @@ final class CallFuture<A, T> implements Completion<A>, Runnable, AnswerFuture.Wo
   private @Nullable A answer;
   private @Nullable RuntimeException failure;
   private int answerBytes;
+  private volatile boolean hasStage;
   private volatile Step step = Step.WAITING;
   private volatile @Nullable CompletableFuture<Boolean> awaited;
 
@@ -70,6 +72,16 @@ final class CallFuture<A, T> implements Completion<A>, Runnable, AnswerFuture.Wo
 
   boolean isAnswered() {
     return step != Step.WAITING;
+  }
+
+  @Override
+  public void gotStage() {
+    hasStage = true;
+  }
+
+  @Override
+  public boolean isBare() {
+    return !hasStage;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.api;
 
+import dev.leasehold.internal.callback.CallbackPool;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -10,10 +11,11 @@ import org.jspecify.annotations.Nullable;
  * The steps that lead to one future. Each runs once: on the callbacks' executor, or on a thread
  * that waits for that future, whichever comes first.
  */
-final class Errands implements Executor, AnswerFuture.Work {
+final class Errands implements Executor, CallbackPool.Completion, AnswerFuture.Work {
   private final Executor callbacks;
   private final Queue<Runnable> steps = new ArrayDeque<>(1);
   private @Nullable CompletableFuture<Boolean> ready;
+  private volatile boolean hasStage;
 
   Errands(Executor callbacks) {
     this.callbacks = callbacks;
@@ -30,7 +32,7 @@ final class Errands implements Executor, AnswerFuture.Work {
     if (signal != null) {
       signal.complete(true);
     }
-    CallFuture.run(this::help, callbacks);
+    CallFuture.run(this, callbacks);
   }
 
   @Override
@@ -42,6 +44,21 @@ final class Errands implements Executor, AnswerFuture.Work {
       ready = new CompletableFuture<>();
     }
     return ready;
+  }
+
+  @Override
+  public void run() {
+    help();
+  }
+
+  @Override
+  public void gotStage() {
+    hasStage = true;
+  }
+
+  @Override
+  public boolean isBare() {
+    return !hasStage;
   }
 
   @Override

@@ -59,6 +59,7 @@ final class WatchWait<T extends @Nullable Object> {
 
     @Override
     public <X> CompletableFuture<X> newIncompleteFuture() {
+      errands.gotStage();
       return new Stage<>(audience.follow(seat));
     }
 

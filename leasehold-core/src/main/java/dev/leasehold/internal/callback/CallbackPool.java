@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * behind them. A wait for one call takes its answer itself, but a wait for a future that combines
  * several cannot. So a callback that is still running when one of its own calls ends gets a helper
  * thread for that, while there are any. And once nothing moves, more threads take completions from
- * the back of the queue, where those that are waited for usually are.
+ * the back of the queue, where those that are waited for usually are. Others take the {@linkplain
+ * Completion#isBare bare} ones from all of it.
  */
 public final class CallbackPool implements Executor {
   static final int MOST_THREADS = 64;
@@ -33,6 +34,7 @@ public final class CallbackPool implements Executor {
 
   private static final int RUNNING_THREADS = 2;
   private static final int MOST_RELIEVERS = 1024;
+  private static final int MOST_SIFTERS = 16;
   private static final long STILL_NANOS = 400 * Timing.MILLISECOND_NANOS;
 
   /** A fork-join pool of Java 17 stops for good once 32,768 threads have idled out: JDK-8351933. */
@@ -46,12 +48,22 @@ public final class CallbackPool implements Executor {
   private final Runnable runOldest = this::runOldest;
   private final AtomicInteger workersMade = new AtomicInteger();
   private final AtomicInteger relievers = new AtomicInteger();
+  private final AtomicInteger sifters = new AtomicInteger();
   private final Progress byWorkers = new Progress();
   private final Progress byRelievers = new Progress();
   private final int threadsPerPool;
   private final Executor helpers;
   private volatile ForkJoinPool workers;
   private volatile @Nullable DirectCallbacks direct;
+
+  /** A task that ends a call. It may be run again, and then does nothing. */
+  public interface Completion extends Runnable {
+    /**
+     * Whether no stage has been derived from the call's future. It can then only be waited for, or
+     * be a part of another future, as with {@code allOf}.
+     */
+    boolean isBare();
+  }
 
   /** Callbacks get the context class loader of the thread that calls this. */
   public CallbackPool() {
@@ -118,14 +130,36 @@ public final class CallbackPool implements Executor {
     long backNanos = byRelievers.stillFor(nowNanos, idle);
     if (frontNanos > patienceNanos || Math.min(frontNanos, backNanos) > STILL_NANOS) {
       int running = relievers.get();
-      for (int more = Math.min(Math.max(1, running), MOST_RELIEVERS - running); more > 0; more--) {
-        try {
-          prepare(new Thread(this::relieve), loader).start();
-        } catch (OutOfMemoryError noThread) {
-          return;
-        }
+      start(this::sift, Math.min(1, MOST_SIFTERS - sifters.get()));
+      start(this::relieve, Math.min(Math.max(1, running), MOST_RELIEVERS - running));
+    }
+  }
+
+  private void start(Runnable task, int threads) {
+    for (int i = 0; i < threads; i++) {
+      try {
+        prepare(new Thread(task), loader).start();
+      } catch (OutOfMemoryError noThread) {
+        return;
       }
     }
+  }
+
+  private void sift() {
+    sifters.incrementAndGet();
+    try {
+      for (Runnable next : queue) {
+        if (isBare(next)) {
+          run(next);
+        }
+      }
+    } finally {
+      sifters.decrementAndGet();
+    }
+  }
+
+  private static boolean isBare(Runnable task) {
+    return task instanceof Completion completion && completion.isBare();
   }
 
   private void relieve() {
@@ -192,13 +226,7 @@ public final class CallbackPool implements Executor {
         return;
       }
       // The helper may itself be waiting for this, so whichever thread comes first runs it.
-      AtomicBoolean taken = new AtomicBoolean();
-      Runnable once =
-          () -> {
-            if (!taken.getAndSet(true)) {
-              completion.run();
-            }
-          };
+      Runnable once = new Once(completion, new AtomicBoolean());
       enqueue(once);
       // If no helper is to be had, this stage fails, and the next one tries again.
       caller.helped = caller.helped.whenCompleteAsync((done, failure) -> run(once), helpers);
@@ -220,6 +248,20 @@ public final class CallbackPool implements Executor {
       synchronized (running) {
         running.returned = true;
       }
+    }
+  }
+
+  private record Once(Runnable task, AtomicBoolean taken) implements Completion {
+    @Override
+    public void run() {
+      if (!taken.getAndSet(true)) {
+        task.run();
+      }
+    }
+
+    @Override
+    public boolean isBare() {
+      return CallbackPool.isBare(task);
     }
   }
 
