@@ -114,12 +114,21 @@ final class Commits implements Lane.Work<Commits.Pending> {
 
   /** A commit and who waits for it. */
   static final class Pending extends Request {
+    /**
+     * An erasure outlasts its cancellation. Sent again meanwhile, it would take a second connection
+     * only to wait for its own locks.
+     */
+    private static final int ERASURE_PATIENCE_SECONDS = 4 * Link.PATIENCE_SECONDS;
+
     private final Commit commit;
     private final Consumer<Boolean> caller;
 
     Pending(Commit commit, Consumer<Boolean> caller) {
       this.commit = commit;
       this.caller = caller;
+      if (commit.erases()) {
+        patienceSeconds = ERASURE_PATIENCE_SECONDS;
+      }
     }
 
     @Override

@@ -267,7 +267,10 @@ final class Lane<R extends Request> {
     for (R request : batch) {
       seconds = Math.max(seconds, request.patienceSeconds);
     }
-    session.allow(seconds);
+    boolean isLonger = seconds > Link.PATIENCE_SECONDS;
+    if (isLonger) {
+      session.allow(seconds);
+    }
     try {
       sendOrSplit(session, batch);
     } catch (SQLException e) {
@@ -278,7 +281,9 @@ final class Lane<R extends Request> {
       }
       throw e;
     } finally {
-      session.allow(Link.PATIENCE_SECONDS);
+      if (isLonger) {
+        session.allow(Link.PATIENCE_SECONDS);
+      }
     }
   }
 

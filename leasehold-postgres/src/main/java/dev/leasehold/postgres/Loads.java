@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Loads implements Lane.Work<Loads.Ask> {
   private static final String UNINDEXED = " unindexed";
 
+  private final AnswerSize answerSize = new AnswerSize();
   private final RowAges ages;
   private final Supplier<Duration> retention;
 
@@ -85,23 +86,26 @@ final class Loads implements Lane.Work<Loads.Ask> {
     List<Ask> batch =
         offered.stream()
             .filter(ask -> !ask.isClaim || claimed.add(ask.key))
+            .limit(answerSize.fitting(offered.size()))
             .sorted(Comparator.comparing(ask -> ask.key))
             .toList();
     RowAges.Old old = ages.old();
     RowAges.Moment sent = ages.now();
-    Buffer in =
-        new Buffer(
-            session.call(
-                byte[].class,
-                "load_3",
-                Lane.BATCH_BYTES,
-                System.currentTimeMillis(),
-                retention.get().toMillis(),
-                old.snapshot(),
-                Columns.bytes(batch, ask -> Schema.keyBytes(ask.key)),
-                Columns.numbers(batch, ask -> ask.number),
-                Columns.bytes(batch, ask -> ask.request),
-                Columns.flags(batch, ask -> ask.isClaim)));
+    long sentNanos = System.nanoTime();
+    byte[] answer =
+        session.call(
+            byte[].class,
+            "load_3",
+            Lane.BATCH_BYTES,
+            System.currentTimeMillis(),
+            retention.get().toMillis(),
+            old.snapshot(),
+            Columns.bytes(batch, ask -> Schema.keyBytes(ask.key)),
+            Columns.numbers(batch, ask -> ask.number),
+            Columns.bytes(batch, ask -> ask.request),
+            Columns.flags(batch, ask -> ask.isClaim));
+    answerSize.answered(batch.size(), answer.length, System.nanoTime() - sentNanos);
+    Buffer in = new Buffer(answer);
     long horizonMillis = in.readLong();
     String seen = Columns.getText(in);
     ages.saw(seen.replace(UNINDEXED, ""), sent);

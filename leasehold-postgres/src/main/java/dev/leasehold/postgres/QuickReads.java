@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class QuickReads implements Lane.Work<QuickReads.Read> {
   private static final int MAX_ROW_BYTES = 8 << 10;
 
+  private final AnswerSize answerSize = new AnswerSize();
   private final Database database;
   private final Supplier<Duration> retention;
   private final BiFunction<Key, Consumer<Store.Reading>, Call> slowly;
@@ -35,10 +36,12 @@ final class QuickReads implements Lane.Work<QuickReads.Read> {
   }
 
   @Override
-  public void send(Session session, List<Read> batch) throws SQLException {
+  public void send(Session session, List<Read> offered) throws SQLException {
+    List<Read> batch = offered.subList(0, answerSize.fitting(offered.size()));
     RowAges.Old old = database.ages.old();
     Buffer in = new Buffer(0);
     if (database.ages.isStillAnchored(old)) {
+      long sentNanos = System.nanoTime();
       byte[] answer =
           session.query(
               byte[].class,
@@ -49,6 +52,7 @@ final class QuickReads implements Lane.Work<QuickReads.Read> {
               old.snapshot(),
               MAX_ROW_BYTES,
               Columns.bytes(batch, read -> Schema.keyBytes(read.key)));
+      answerSize.answered(batch.size(), answer.length, System.nanoTime() - sentNanos);
       in = database.ages.isStillAnchored(old) ? new Buffer(answer) : in;
     }
     long horizonMillis = in.isReadable() ? in.readLong() : 0;

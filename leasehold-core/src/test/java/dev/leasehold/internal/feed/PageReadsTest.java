@@ -67,6 +67,18 @@ class PageReadsTest {
     assertThat(out).hasSize(1);
   }
 
+  /** A known issue: the assertion is that it still shows. */
+  @Test
+  void pollsThatAllMeetLargeValuesAtOnceCanBringMoreThanALinkHolds() {
+    ask(64, 0, false);
+    for (int i = 0; i < 20; i++) {
+      answer(0);
+    }
+    assertThat(out.size() * (4L << 20))
+        .as("If they fit now, take this off the known issues")
+        .isGreaterThan(32L << 20);
+  }
+
   @Test
   void overASlowLinkEachPageIsReadOnceAndOneAtATime() {
     ask(16, 0, true);

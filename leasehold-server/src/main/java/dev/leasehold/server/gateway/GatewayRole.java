@@ -74,6 +74,7 @@ public final class GatewayRole implements Actor {
   private OptionalInt storedGeneration = OptionalInt.empty();
   private boolean leaving;
   private long bytes;
+  private int reads;
   private long progressNanos;
   private long announceNanos;
   private long answered;
@@ -84,10 +85,12 @@ public final class GatewayRole implements Actor {
   private static final class Waiting {
     final long sinceNanos;
     final long bytes;
+    final boolean isRead;
     @Nullable Call first;
     @Nullable Call second;
 
-    Waiting(long sinceNanos, long bytes) {
+    Waiting(long sinceNanos, long bytes, boolean isRead) {
+      this.isRead = isRead;
       this.sinceNanos = sinceNanos;
       this.bytes = bytes;
     }
@@ -179,12 +182,13 @@ public final class GatewayRole implements Actor {
       }
       return;
     }
+    boolean isRead = body instanceof ReadKey;
     long size = REQUEST_BYTES + (body instanceof CommitWrites commit ? commit.commit().bytes() : 0);
-    if (!waiting.isEmpty() && (bytes + size > maxBytes || isBehind())) {
+    if (!waiting.isEmpty() && (bytes + size > maxBytes || isBehind(isRead))) {
       refuse(caller);
       return;
     }
-    Waiting request = new Waiting(env.clock().nanos(), size);
+    Waiting request = new Waiting(env.clock().nanos(), size, isRead);
     if (waiting.isEmpty()) {
       progressNanos = request.sinceNanos;
     }
@@ -192,15 +196,17 @@ public final class GatewayRole implements Actor {
     if (request.first != null) {
       waiting.put(caller, request);
       bytes += size;
+      reads += isRead ? 1 : 0;
     }
   }
 
   /**
    * A queue here cannot hear that a caller has given up, so a long one would be spent on requests
-   * that nobody wants. Refused ones wait at their members, which can.
+   * that nobody wants. Refused ones wait at their members, which can. Reads have a queue of their
+   * own in the store, so they count only against reads.
    */
-  private boolean isBehind() {
-    return waiting.size() >= SHORT_QUEUE
+  private boolean isBehind(boolean forRead) {
+    return waiting.size() - (forRead ? 0 : reads) >= SHORT_QUEUE
         && env.clock().nanos() - waiting.values().iterator().next().sinceNanos > LATE_NANOS;
   }
 
@@ -254,6 +260,7 @@ public final class GatewayRole implements Actor {
     Waiting request = waiting.remove(caller);
     if (request != null) {
       bytes -= request.bytes;
+      reads -= request.isRead ? 1 : 0;
       cancel(request.first);
       cancel(request.second);
     }

@@ -8,6 +8,7 @@ import dev.leasehold.internal.rpc.Leading;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.server.FakeEnv;
 import dev.leasehold.store.Call;
@@ -33,7 +34,7 @@ class GatewayRoleTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {Store.class},
                 (proxy, method, arguments) -> {
-                  if (method.getName().equals("read")) {
+                  if (method.getReturnType() == Call.class) {
                     atTheStore++;
                     return (Call) () -> atTheStore--;
                   }
@@ -73,6 +74,18 @@ class GatewayRoleTest {
     read(5000);
 
     assertThat(env.sent).containsExactly(new Busy(5000));
+  }
+
+  @Test
+  void lateReadsMakeItRefuseNothingElse() {
+    for (int call = 0; call < 5000; call++) {
+      read(call);
+    }
+    pass(300);
+    role.receive(MEMBER, new Request(5000, new ClaimKey(new Key("gold", "bob"), 1)));
+
+    assertThat(env.sent).isEmpty();
+    assertThat(atTheStore).isEqualTo(5001);
   }
 
   private void read(long call) {

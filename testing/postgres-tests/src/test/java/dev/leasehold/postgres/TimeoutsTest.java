@@ -139,6 +139,10 @@ class TimeoutsTest {
             new Commit.Write(TestMember.key("guild"), 1, empty, List.of(), Margins.NONE, true));
     TestServer.await(
         () -> SERVER.sql("select wait_event from pg_stat_activity").contains("PgSleep"));
+    Thread.sleep(1000L * Link.PATIENCE_SECONDS + 1500);
+    assertThat(SERVER.sql("select wait_event from pg_stat_activity"))
+        .as("no second copy waits for the first")
+        .doesNotContain("transactionid");
 
     member.create("ada", "1");
 

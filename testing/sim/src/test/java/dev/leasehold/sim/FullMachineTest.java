@@ -124,6 +124,28 @@ class FullMachineTest {
   }
 
   @Test
+  void oneKeyThatIsOfferedTooMuchGoesOnServingAndRecovers() {
+    cluster.services.get(0).machine().runOn(new Cores(world, 1, 0, 500 * MICROSECOND), FOREVER);
+    cluster.slowStore(50 * MILLISECOND, FOREVER);
+    hotWrites(5000, 10);
+    assertThat(hotWrites(5000, 10).answered).isGreaterThan(10 * 400);
+
+    hotWrites(100, 5);
+    Calls afterwards = hotWrites(100, 5);
+    world.runFor(3 * SECOND);
+    assertThat(afterwards.answered).isEqualTo(500);
+  }
+
+  private Calls hotWrites(int rate, int seconds) {
+    Calls calls = new Calls();
+    offer(
+        rate,
+        seconds,
+        () -> calls.add(tables.get(world.random().nextInt(1, MEMBERS)).put("0/0", 1L)));
+    return calls;
+  }
+
+  @Test
   void itsKeysAreReadAtTheStoreSoThatItsWritesGoOn() {
     cluster.services.get(0).machine().runOn(new Cores(world, 1, 0, 2 * MILLISECOND), FOREVER);
     Calls reads = new Calls();
