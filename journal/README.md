@@ -131,6 +131,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [A fleet that starts cold at full rate](cold-fleet.md)
 - [Many owners at once, and a rolling restart](mass-takeover.md)
 - [Overload](overload.md)
+- [Why an overrun shard never recovered](bugs/overrun-shard.md)
 - [Answers say how long they queued](queue-times.md)
 - [A fleet that is short of CPU](starved-fleet.md)
 - [A hot key that starved in a slow fleet](starved-keys.md)

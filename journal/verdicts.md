@@ -21,11 +21,16 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J16 | A retired coordinator's partition begins a move | Fixed. Shown only in a unit test |
 | J17 | Old coordinators serve through a rebuild | Open, with an argument: `UnseenServersTest` |
 | J18 | `put` stores what no build reads | Fixed for types: `PutLeavesKeyUnreadable` |
+| J19 | An overrun shard never recovers | [Fixed](bugs/overrun-shard.md): `OverrunShardTest`. Not tried on separate processes |
+| J20 | 1,000 members nearly fill the coordinators' links | Not tried. It needs many machines |
+| J21 | Calls missed the availability table on a busy machine | Not tried |
+| J23 | A zone's loss and return fail calls for long | Not tried. `KnownOverloadsTest` has the mass death, which is still open |
 | J24 | A member is out for 13 s after a full heap | Open: `LostDialTest`. No fix was tried; the step that loses the dial is not known |
 | J25 | Hung calls stop a function until a restart | Open: `KnownIssuesTest`. A JVM cannot end a hung thread, so any further try may cost one more for good; `isLive()` and `problems()` report it |
 | J27 | `trust-disk` refuses a second run | Fixed: `TrustDiskRefusesSecondRun` |
 | J29 | A first `send` fails beside a gateway of 0.8.0 | No bug, by reading only: it is the documented wait for every server to run 0.9.0 |
 | J30, J32, J34, J2 | Rights for each certificate; the anchor's price; a test that failed by chance; bugs of earlier releases | No bug to fix: a feature, an accepted cost, fixed before, and already released |
+| J31 | Calls end after their deadline in new JVMs on a busy machine | Open, and not tried anew. By reading, a blocking call's own thread ends it on time, so that thread had no CPU. `BusyMemberLosesLease` shows that kind |
 | J33 | One shard's outage stops JSON tables at new members, `erase` and sends | Open for the first two: `SpreadingOutageTest`. A send is no bug: it is stored at its receiver's shard, in its sender's commit |
 | J35, J84 | Scenarios pass by their seeds | One hid a bug, which is fixed: `StaleFollowerTest`. [The others](scenario-seeds.md) miss their set-up, or fail for speed only |
 | J38 | A stale swap succeeds | Fixed, but for [a narrow case](../docs/known-issues.md#with-no-program): `StaleSwapLosesItem` |
@@ -42,11 +47,16 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J49 | A `transient` cache fails the swap of an equal value | Fixed: `ExcusedStateTest`. Object ids take the same path, untested |
 | J50 | A name runs again while PostgreSQL lacks its index | Fixed: `MigrationTest` |
 | J51, J52 | A stalled first timer; four stale reads among 1,000 members | Only read. The journal's explanations fit, for J52 about 10 ms of drift against misses of 1.6 ms. Neither run can be repeated |
-| J53 | Waiting callbacks take every thread | Open: `CombinedWaitsTakeEveryCallbackThread` |
+| J53 | Waiting callbacks take every thread | [Fixed](bugs/combined-waits.md) for a combination of calls. Open for one of their stages: `CombinedStagesTakeEveryCallbackThread` |
 | J54 | A read in part stops other keys | Open: `ReadInPartStopsOtherKeys`. [No rule](limits-of-deploys.md) passes both this and J1 |
 | J55 | A confirmed value becomes unreadable | Fixed for the locale: `GetterMakesValueUnreadable`. Open for the clock: `ClockMakesValueUnreadable` |
+| J60 | A store that is suddenly slow fails calls | No longer shows: no call fails in seeds 1 to 30. By reading, 442144c8 ended it, which leaves an unwanted key lent. `SlowStoreTest` now allows no failure |
 | J61 | A default that differs between JVMs refuses a build | Fixed, but for [two cases](../docs/known-issues.md#with-no-program): `DefaultOfOneProcessRefusesRestart`, its only test |
-| J62 | Expired keys outgrow the sweeper | Open: `ExpiredKeysOutgrowSweeper` |
+| J62 | Expired keys outgrow the sweeper | [The fixed pace is gone](bugs/sweeper-pace.md): `SweeperPaceTest`. One member's speed is still the limit: `ExpiredKeysOutgrowSweeper` |
+| J64 | A large call waits at the gate; a first burst of transactions times out | The burst is open: `KnownOverloadsTest`. No fix was tried. The 134 ms were not tried; by reading they arise only while that shard's small calls stand in line |
+| J66 | 400 members come back slowly after all were killed | Not tried |
+| J67, J68 | Single stalls and timeouts of earlier releases | Not tried. None has a program or a seed |
+| J69 | A hot key's backlog narrows no window | Tried in the simulation, and not shown: `FullMachineTest.oneKeyThatIsOfferedTooMuchGoesOnServingAndRecovers`. Callers' retries were not tried |
 | J73 | Erased data stays, or reaches a handler | Open, with an argument: `ErasureAndReadAheadTest`. Logs, backups and other keys' events have no test |
 | J74 | `erase` misses arguments, and samples in `pg_stats` | Open: `ErasureAfterLossTest`, `ReportsTest`. No fix was attempted, and one may exist |
 | J75 | The promises gained an assumption on operators | It stands while J3, J5, J17 and J47 are open. P1 and P2 now name it |
