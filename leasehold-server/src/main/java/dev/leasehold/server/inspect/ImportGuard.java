@@ -25,6 +25,7 @@ final class ImportGuard {
   private final Path file;
   private final String name;
   private final byte[] identity;
+  private final String path;
   private final List<String> ownKeys;
 
   /** Releases up to 0.9.1 used the key of the import with no name for all names. */
@@ -36,13 +37,16 @@ final class ImportGuard {
     this.file = file;
     this.name = name;
     this.identity = identity.getBytes(StandardCharsets.UTF_8);
-    String path = file.toAbsolutePath().normalize().toString();
+    path = file.toAbsolutePath().normalize().toString();
     prefix = table + "/";
-    String nameless = prefix + ImportFile.digestOf(path);
-    String key = name.isEmpty() ? nameless : prefix + ImportFile.digestOf(path + "\0" + name);
+    String key = keyFor(name);
     List<String> copies = FarKeys.from(new Key(marks.name(), key), key + "/guard");
     ownKeys = Stream.concat(Stream.of(key), copies.stream()).toList();
-    keys = Stream.concat(ownKeys.stream(), Stream.of(nameless)).distinct().toList();
+    keys = Stream.concat(ownKeys.stream(), Stream.of(keyFor(""))).distinct().toList();
+  }
+
+  private String keyFor(String importName) {
+    return prefix + ImportFile.digestOf(importName.isEmpty() ? path : path + "\0" + importName);
   }
 
   void requireSameFile() throws IOException {
@@ -59,6 +63,12 @@ final class ImportGuard {
   }
 
   void begin() {
+    byte[] earlier = name.isEmpty() ? marks.get(keyFor("")) : null;
+    if (earlier != null) {
+      // It may be of a named import that a release up to 0.9.1 left unfinished.
+      String text = new String(earlier, StandardCharsets.UTF_8);
+      marks.put(keyFor(text.substring(0, Math.max(0, text.lastIndexOf('\n')))), earlier);
+    }
     ownKeys.forEach(key -> marks.put(key, identity));
   }
 
