@@ -6,7 +6,10 @@ import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.store.HistorySetting;
+import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +57,30 @@ class AgeingTest {
 
     pass(9);
     assertThat(recordsAndEntries()).endsWith("0");
+  }
+
+  /** An open bug of the known issues, which is expected to show. */
+  @Test
+  void aPurgingProcessWhoseClockIsBehind() throws SQLException {
+    assertThat(timeMovesWithAClockThatIsBehindBy(0)).isTrue();
+
+    assertThat(timeMovesWithAClockThatIsBehindBy(DAY_SECONDS))
+        .as("This now holds, so take it off the known issues: the clean-up goes on")
+        .isFalse();
+  }
+
+  private static boolean timeMovesWithAClockThatIsBehindBy(long seconds) throws SQLException {
+    try (Connection locked =
+            SERVER.transaction(
+                "set leasehold.entered = yes; select pg_advisory_xact_lock(1818583411, 5);"
+                    + " update leasehold.history_tables set horizon_millis = leasehold.now_millis() - 10000 where id = 0");
+        Statement statement = locked.createStatement();
+        ResultSet moved =
+            statement.executeQuery(
+                "select before < upper(leasehold.count_time(leasehold.now_millis() - %d, 0)) from (select leasehold.noted_millis() offset 0) noted(before)"
+                    .formatted(seconds * 1000))) {
+      return moved.next() && moved.getBoolean(1);
+    }
   }
 
   private void writeAgain() throws Exception {
