@@ -5,10 +5,10 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | Id | Suspect | Verdict |
 |---|---|---|
 | J1 | A copy into another class loses a field | Open: `FieldIsLostThroughAnotherType` |
-| J3 | A second order begins an empty cluster; a wrong or cloned database is served | Open, with [an argument](unseen-by-repairs.md): `KnownOperatorIssuesTest`. The half on PostgreSQL has no test |
+| J3 | A second order begins an empty cluster; a wrong or cloned database is served | Open, with [an argument](unseen-by-repairs.md) that has had a second reading: `KnownOperatorIssuesTest`, `OneCoordinatorTest`, `BeginAgainTest`. A clone with its memory has no test |
 | J4 | Three replicas that lose a growth take themselves for the group | Tried in the simulation, and not shown: `UnseenServersTest`. By reading, what is left is the unwitnessed rollback |
-| J5 | A false `--gone` splits a group | Open, with an argument: `UnseenServersTest` |
-| J6 | `trust-disk` takes transfers' parts from healthy shards | Open, with an argument: `KnownRepairIssuesTest` |
+| J5 | A false `--gone` splits a group | Open, with an argument that has had a second reading: `UnseenServersTest` |
+| J6 | `trust-disk` takes transfers' parts from healthy shards | Open, with an argument that has had a second reading: `KnownRepairIssuesTest` |
 | J7 | A copy keeps the grant of `adopt` | Fixed: `OneCoordinatorTest`. Not tried on separate processes |
 | J8 | An old lease outlasts `adopt` | Fixed: `AnchorPartTest`. Not tried on separate processes |
 | J9 | A catalogue's items swap their codes | Open: `RenumberedCatalogueGoesUnnoticed` |
@@ -19,15 +19,18 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J14 | A retry is called reused after a changed condition | Fixed: it hears "unverified". `RetryCheckTest` |
 | J15 | A retry gets no result after a change of class | Aliased constants and added defaults get the result again. A changed default or constructor hears "unverified", since nothing can tell |
 | J16 | A retired coordinator's partition begins a move | Fixed. Shown only in a unit test |
-| J17 | Old coordinators serve through a rebuild | Open, with an argument: `UnseenServersTest` |
+| J17 | Old coordinators serve through a rebuild | Open, with an argument that has had a second reading: `UnseenServersTest` |
 | J18 | `put` stores what no build reads | Fixed for types: `PutLeavesKeyUnreadable` |
 | J19 | An overrun shard never recovers | [Fixed](bugs/overrun-shard.md): `OverrunShardTest`. Not tried on separate processes |
 | J20 | 1,000 members nearly fill the coordinators' links | Not tried. It needs many machines |
 | J21 | Calls missed the availability table on a busy machine | Not tried |
+| J22 | With TLS, a leader steps down while a zone returns | Not tried. No test is expected to fail |
 | J23 | A zone's loss and return fail calls for long | Not tried. `KnownOverloadsTest` has the mass death, which is still open |
 | J24 | A member is out for 13 s after a full heap | Open: `LostDialTest`. No fix was tried; the step that loses the dial is not known |
 | J25 | Hung calls stop a function until a restart | Open: `KnownIssuesTest`. A JVM cannot end a hung thread, so any further try may cost one more for good; `isLive()` and `problems()` report it |
+| J26 | A restart during `replace` or `grow` stops a group | Open, and not tried, since it follows from trusting no restarted disk: `KnownStopsTest`. The case of `grow` has no test |
 | J27 | `trust-disk` refuses a second run | Fixed: `TrustDiskRefusesSecondRun` |
+| J28 | A snapshot's copy starts again | Open, and not tried. `SnapshotStoreTest` requires that of a newer snapshot. A leader puts its next one off while it is copied |
 | J29 | A first `send` fails beside a gateway of 0.8.0 | No bug, by reading only: it is the documented wait for every server to run 0.9.0 |
 | J30, J32, J34, J2 | Rights for each certificate; the anchor's price; a test that failed by chance; bugs of earlier releases | No bug to fix: a feature, an accepted cost, fixed before, and already released |
 | J31 | Calls end after their deadline in new JVMs on a busy machine | Open, and not tried anew. By reading, a blocking call's own thread ends it on time, so that thread had no CPU. `BusyMemberLosesLease` shows that kind |
@@ -37,12 +40,12 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J39 | A returned field is dropped | Fixed, unless members of 0.10.0 or 0.9.1 take part: `ReturnedFieldIsDropped` |
 | J40 | An asynchronous replica vouches for the standby | No loss: `CascadedReplicaVouchesForStandby2`. The runbook is corrected |
 | J41 | An old build's start shortens a retention | Fixed for builds on 0.10.0: `OldBuildsStartCutsHistory` |
-| J42 | A damaged follower is not found | Open: `KnownRepairIssuesTest`. No fix was attempted, and one may exist |
+| J42 | A damaged follower is not found | [Fixed](bugs/damaged-follower-not-found.md), unless most replicas have the damage: `ReplicaComparisonTest` |
 | J43 | Clocks that are ahead drop PostgreSQL's history early | Fixed: `AgeingTest`. Steps of under 15 s still count |
 | J44 | Another request hears that it was applied | Fixed: `OtherRequestHearsAlreadyApplied` |
 | J45 | A switched lambda, or a setting in a concurrent map | Open after the same attempt as J10: `SwitchedLambdaGoesUnnoticed`, `SettingInConcurrentMapGoesUnnoticed` |
 | J46 | Arguments are told apart by 28 bits | Fixed: 64 bits. Older receipts and owners keep 28 |
-| J47 | A paused member outlives `trust-disk` | Open, with an argument: `PausedMemberOutlivesTrustDisk` |
+| J47 | A paused member outlives `trust-disk` | Open: `PausedMemberOutlivesTrustDisk`. By [a second reading](unseen-by-repairs.md#a-second-reading), the member could be ended. Not tried |
 | J48 | Gaps in the check that a value reads back | Open: `CipherHidesDroppedPart`, `OverlappingViewsReadBackApart`. Letters in any order were not tried |
 | J49 | A `transient` cache fails the swap of an equal value | Fixed: `ExcusedStateTest`. Object ids take the same path, untested |
 | J50 | A name runs again while PostgreSQL lacks its index | Fixed: `MigrationTest` |
@@ -50,13 +53,21 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J53 | Waiting callbacks take every thread | [Fixed](bugs/combined-waits.md) for a combination of calls. Open for one of their stages: `CombinedStagesTakeEveryCallbackThread` |
 | J54 | A read in part stops other keys | Open: `ReadInPartStopsOtherKeys`. [No rule](limits-of-deploys.md) passes both this and J1 |
 | J55 | A confirmed value becomes unreadable | Fixed for the locale: `GetterMakesValueUnreadable`. Open for the clock: `ClockMakesValueUnreadable` |
+| J56 | Six replicas stop at two restarts while a zone is away | Open, and not tried, for the same reason as J26: `KnownStopsTest` |
+| J57 | One silent shard blocks a rebuilt coordinator | Open, and not tried. Only that shard knows its generation: `KnownStopsTest` |
+| J58 | A member that knows no coordinator's address stays out | Open, and not tried: `KnownStopsTest`. The shards could name them |
+| J59 | Large writes on a slow link cost an election | Not tried. No test is expected to fail |
 | J60 | A store that is suddenly slow fails calls | No longer shows: no call fails in seeds 1 to 30. By reading, 442144c8 ended it, which leaves an unwanted key lent. `SlowStoreTest` now allows no failure |
 | J61 | A default that differs between JVMs refuses a build | Fixed, but for [two cases](../docs/known-issues.md#with-no-program): `DefaultOfOneProcessRefusesRestart`, its only test |
 | J62 | Expired keys outgrow the sweeper | [The fixed pace is gone](bugs/sweeper-pace.md): `SweeperPaceTest`. One member's speed is still the limit: `ExpiredKeysOutgrowSweeper` |
+| J63 | Names that do not resolve | Not tried. No test is expected to fail |
 | J64 | A large call waits at the gate; a first burst of transactions times out | The burst is open: `KnownOverloadsTest`. No fix was tried. The 134 ms were not tried; by reading they arise only while that shard's small calls stand in line |
+| J65 | An index's build fails an operator's `ALTER TABLE` | Not tried. No test is expected to fail |
 | J66 | 400 members come back slowly after all were killed | Not tried |
 | J67, J68 | Single stalls and timeouts of earlier releases | Not tried. None has a program or a seed |
 | J69 | A hot key's backlog narrows no window | Tried in the simulation, and not shown: `FullMachineTest.oneKeyThatIsOfferedTooMuchGoesOnServingAndRecovers`. Callers' retries were not tried |
+| J70 | A race in SOFAJRaft stalls a `replace` | Not tried. The race has never been reproduced |
+| J72 | Strangers delay connections and health checks | Open, and not tried: `StrangersTest`. A share for each address would stop only a single host. The HTTP port has no test |
 | J73 | Erased data stays, or reaches a handler | Open, with an argument: `ErasureAndReadAheadTest`. Logs, backups and other keys' events have no test |
 | J74 | `erase` misses arguments, and samples in `pg_stats` | Open: `ErasureAfterLossTest`, `ReportsTest`. No fix was attempted, and one may exist |
 | J75 | The promises gained an assumption on operators | It stands while J3, J5, J17 and J47 are open. P1 and P2 now name it |
