@@ -262,6 +262,38 @@ class ImportOnceTest {
     assertThat(again.status()).isEqualTo(Report.INCOMPLETE);
   }
 
+  /**
+   * Open bugs of the known issues, which are expected to fail. An unfinished import of an earlier
+   * release has a guard, and only one copy of each mark to lose.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRerunThatFindsNoMark(boolean isGuarded) throws IOException {
+    String table = "unmarked" + isGuarded;
+    String file = write(line("ada", 1));
+    assertThat(cluster.run("import", table, file).status()).isZero();
+    game.table(table, Codecs.int64()).put("ada", 500L);
+    marks().keys(table + "/", null, 1000).items().forEach(marks()::delete);
+    if (isGuarded) {
+      guard(table, file);
+    }
+
+    cluster.run("import", table, file);
+
+    assertThat(all(game, table))
+        .as("This now holds, so take it off the known issues: the later write stays")
+        .isEqualTo(Map.of("ada", 1L));
+  }
+
+  private static void guard(String table, String file) throws IOException {
+    try (ImportFile source = new ImportFile(Path.of(file))) {
+      marks()
+          .put(
+              table + "/" + ImportFile.digestOf(file),
+              ("\n" + source.digest).getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
   /** The other line was bad for a release before 0.10.0, or its lane's only mark is lost. */
   @Test
   void anImportThatAnEarlierReleaseFinishedWritesNoMore() throws IOException {
@@ -391,12 +423,7 @@ class ImportOnceTest {
         .put(
             "sample/2dd48dc24117cc3b3931fa159ff7aeecdc584f7da781552a578f7b6e5780b9fa/4",
             HexFormat.of().parseHex("01" + "0000000000000001".repeat(2) + "0000000000000000"));
-    try (ImportFile source = new ImportFile(Path.of(file))) {
-      marks()
-          .put(
-              "sample/" + ImportFile.digestOf(file),
-              ("\n" + source.digest).getBytes(StandardCharsets.UTF_8));
-    }
+    guard("sample", file);
 
     assertThat(cluster.run("import", "sample", file).out()).contains("Imported 2 keys");
     assertThat(all(game, "sample")).isEqualTo(Map.of("bo", 1L));
