@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -231,6 +232,33 @@ class RetryTest extends ClusterTest {
     }
     assertThatThrownBy(() -> b.banks().apply("k", ADD, -9L, order)).hasMessage("no gold");
     assertThat(b.banks().putIfAbsent("k", 2L, late)).isFalse();
+  }
+
+  @Test
+  void aCodecThatThrowsAnErrorAtTheFirstArgumentOnlyLeavesTheCallUnverified() {
+    AtomicLong broken = new AtomicLong();
+    Codec<Long> codec =
+        new Codec<>() {
+          @Override
+          public byte[] encode(Long gold) {
+            return Codecs.int64().encode(gold);
+          }
+
+          @Override
+          public Long decode(byte[] bytes) {
+            long gold = Codecs.int64().decode(bytes);
+            if (gold == broken.get()) {
+              throw new NoClassDefFoundError("game/Coupon");
+            }
+            return gold;
+          }
+        };
+    Command<Long, Long, Long> add = new Command<>("own", 1, codec, Codecs.int64(), ADD.body());
+    a.banks().apply("k", add, 5L, order);
+    broken.set(5);
+
+    assertThatThrownBy(() -> b.banks().apply("k", add, 6L, order))
+        .isInstanceOf(UnverifiedRetryException.class);
   }
 
   record Sum(long gold) {}

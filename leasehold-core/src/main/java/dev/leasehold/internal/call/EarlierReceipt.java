@@ -1,6 +1,5 @@
 package dev.leasehold.internal.call;
 
-import dev.leasehold.CodecException;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Fingerprints;
@@ -108,7 +107,8 @@ public final class EarlierReceipt {
     }
     try {
       return verdicts.apply(receipt);
-    } catch (CodecException cannotBeWrittenAgain) {
+    } catch (RuntimeException | Error cannotBeCompared) {
+      // An application's codec has met another build's bytes, on the engine's thread.
       return Verdict.UNCOMPARED;
     }
   }

@@ -376,6 +376,19 @@ class RetryCheckTest {
         .isEqualTo(OTHER);
   }
 
+  record Picks(Set<String> items) {}
+
+  record ListedPicks(List<String> items) {}
+
+  /** An open bug of the known issues. It says what should hold, and is expected to fail. */
+  @Test
+  void aRetryWhoseSetHasBecomeAList() {
+    Arguments first = json(new Picks(new LinkedHashSet<>(List.of("axe", "bow"))));
+    assertThat(verdict(first, json(new ListedPicks(List.of("bow", "axe")))))
+        .as("This now holds, so take it off the known issues: it is not called another request")
+        .isEqualTo(OTHER);
+  }
+
   record Bid(long gold, Instant placed) {
     static Bid now(long gold) {
       return new Bid(gold, Instant.now());
