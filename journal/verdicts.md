@@ -68,8 +68,8 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J69 | A hot key's backlog narrows no window | Tried in the simulation, and not shown: `FullMachineTest.oneKeyThatIsOfferedTooMuchGoesOnServingAndRecovers`. Callers' retries were not tried |
 | J70 | A race in SOFAJRaft stalls a `replace` | Not tried. The race has never been reproduced |
 | J72 | Strangers delay connections and health checks | Open, and not tried: `StrangersTest`. A share for each address would stop only a single host. The HTTP port has no test |
-| J73 | Erased data stays, or reaches a handler | Open, with an argument: `ErasureAndReadAheadTest`. Logs, backups and other keys' events have no test |
-| J74 | `erase` misses arguments, and samples in `pg_stats` | Open: `ErasureAfterLossTest`, `ReportsTest`. No fix was attempted, and one may exist |
+| J73 | Erased data stays, or reaches a handler | Open, with [an argument](unseen-by-repairs.md): `ErasureAndReadAheadTest`, and `KnownIdIssuesTest` for other keys' events. Logs and backups have no test |
+| J74 | `erase` misses arguments, and samples in `pg_stats` | [Fixed](bugs/life-by-one-clock.md) for a member's wrong clock. Open for the coordinators' clocks and for the samples: `ErasureAfterLossTest`, `ReportsTest` |
 | J75 | The promises gained an assumption on operators | It stands while J3, J5, J17 and J47 are open. P1 and P2 now name it |
 | J76 | The assumption on ids was weakened | Both exceptions have left the promises |
 | J77, J82 | No reads while the store is down after the coordinator's absence; early failures beside a silent shard | Open. `SpreadingOutageTest` expects both to fail |

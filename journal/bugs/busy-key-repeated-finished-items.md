@@ -20,3 +20,4 @@ A worker of an earlier release ignores that list, and repeats those items, as it
 ## Test
 
 `FeedTest.oneCommitsEventsComeOnceThoughTheHandlerFailsAndIsClosedAmongThem`, and the three cases of `WorkerTest` with many items in an entry. The simulation's handlers now stop and fail within entries.
+A list that is stale after an erasure or a restore skips nothing, as two more cases show. Nor does passing between this build and 0.10.0: `ReleasedConsumersTest`.
