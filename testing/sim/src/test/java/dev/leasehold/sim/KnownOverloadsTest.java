@@ -143,26 +143,27 @@ class KnownOverloadsTest {
 
   @Test
   void aBurstOfTransfersOnASlowStoreByAMemberThatKnowsNoSizesYet() {
-    assertThat(burstDone(20)).isEqualTo(50);
+    assertThat(burstDone(200)).isEqualTo(200);
 
-    expectedToFail("none times out", burstDone(0) == 50);
+    expectedToFail("none times out", burstDone(0) == 200);
   }
 
   private static int burstDone(int transfersBefore) {
     World world = new World(1, null);
-    try (Cluster cluster = new Cluster(world, Mix.plain(2, 102, MovePolicy.NEVER_MOVE, true))) {
+    try (Cluster cluster = new Cluster(world, Mix.plain(2, 400, MovePolicy.NEVER_MOVE, true))) {
       Service owner = cluster.services.get(0);
       Service caller = cluster.services.get(1);
-      for (int key = 0; key < 102; key++) {
+      for (int key = 0; key < 400; key++) {
         cluster.await(owner, cluster.request(Kind.PUT, Temper.WILLING, key), null);
         cluster.await(owner, cluster.request(Kind.PREFER, Temper.WILLING, key), null);
       }
       for (int i = 0; i < transfersBefore; i++) {
-        cluster.await(caller, cluster.request(Kind.TRANSFER, Temper.WILLING, 100, 101), null);
+        cluster.await(
+            caller, cluster.request(Kind.TRANSFER, Temper.WILLING, 2 * i, 2 * i + 1), null);
       }
       cluster.slowStore(1800 * MILLISECOND, FOREVER);
       int[] done = {0};
-      for (int key = 0; key < 100; key += 2) {
+      for (int key = 0; key < 400; key += 2) {
         var transfer = cluster.request(Kind.TRANSFER, Temper.WILLING, key, key + 1);
         caller.call(transfer, null, answer -> done[0] += answer.settled() ? 1 : 0);
       }
