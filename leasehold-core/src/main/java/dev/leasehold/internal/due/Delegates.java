@@ -32,6 +32,7 @@ final class Delegates extends dev.leasehold.internal.member.Timer {
 
   private final Context context;
   private final TimerWrites writes;
+  private final DelegatedRuns asked;
   private final Map<WhoCanRun, Named> named = new HashMap<>();
   private final Map<WhoCanRun, List<Consumer<List<Address>>>> asking = new HashMap<>();
 
@@ -46,6 +47,7 @@ final class Delegates extends dev.leasehold.internal.member.Timer {
   Delegates(Context context, TimerWrites writes) {
     this.context = context;
     this.writes = writes;
+    asked = new DelegatedRuns(context);
   }
 
   /** Has a timer run, and then runs {@code ended}, whatever has become of it. */
@@ -133,7 +135,8 @@ final class Delegates extends dev.leasehold.internal.member.Timer {
     if (message instanceof RunTimer run) {
       Runnable answer = () -> context.env.send(from, new RunEnded(run.number()));
       if (serving) {
-        runHere(run.timer(), TimerBody.of(run.timer().body()), answer);
+        Timer timer = run.timer();
+        asked.start(timer, ended -> runHere(timer, TimerBody.of(timer.body()), ended), answer);
       } else {
         answer.run();
       }

@@ -40,7 +40,7 @@ final class DueLane extends dev.leasehold.internal.member.Timer {
   /** The positions from {@code from} up to {@code to}, which lie in one sector and one shard. */
   record Range(int sector, long from, long to, boolean failing) {}
 
-  private record Id(Key key, String name, long token) {}
+  record Id(Key key, String name, long token) {}
 
   final Range range;
 
@@ -183,7 +183,7 @@ final class DueLane extends dev.leasehold.internal.member.Timer {
     context.timers.setBy(this, timers.isEmpty() && after == null ? nextPassNanos : context.now());
   }
 
-  private static Id idOf(Timer timer) {
+  static Id idOf(Timer timer) {
     return new Id(timer.key(), timer.name(), timer.token());
   }
 }

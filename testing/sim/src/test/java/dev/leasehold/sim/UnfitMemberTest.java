@@ -335,6 +335,26 @@ class UnfitMemberTest {
     assertThat(a.leasehold().problems()).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aRunnerThatLacksTheCommandWaitsForNoMemberWithNoStore(Cut how) {
+    start(how, 3);
+    cluster.services.get(2).crash();
+    Service runner = cluster.replace(cluster.services.get(2), true);
+    world.runFor(5 * SECOND);
+    cluster.services.forEach(service -> TimerRules.open(service.leasehold()));
+    long dueNanos = world.now() + 15 * SECOND;
+    for (String name : NAMES) {
+      setTimer(runner, name, (int) ((dueNanos - world.now()) / MILLISECOND));
+      finish(TimerRules.open(a.leasehold()).async().prefer(name));
+    }
+    world.runFor(dueNanos - world.now() - 5 * SECOND);
+    cutFromStore(List.of(a.machine()), FAULT_NANOS);
+
+    world.runFor(5 * SECOND + Tuning.QUIET_DELEGATE_NANOS - 500 * MILLISECOND);
+    assertThat(timersRun()).isEqualTo(NAMES.size());
+  }
+
   @Test
   void membersThatHaveDiedAreNoProblemOfTheSurvivor() {
     start(Cut.DROPS, 3);
