@@ -355,6 +355,28 @@ class UnfitMemberTest {
     assertThat(timersRun()).isEqualTo(NAMES.size());
   }
 
+  /** An open bug. A run that is in doubt after 2 s counts as failed, and its timer is postponed. */
+  @Test
+  void aTimerWhoseRunWaitedForItsKeyToLeaveAMemberWithNoStore() {
+    start(Cut.DROPS, 2);
+    TimerRules.open(b.leasehold());
+    setTimer(b, "first", 0);
+    world.runFor(5 * SECOND);
+    NAMES.forEach(name -> finish(TimerRules.open(a.leasehold()).async().prefer(name)));
+    long dueNanos = world.now() + 10 * SECOND;
+    NAMES.forEach(name -> setTimer(b, name, (int) ((dueNanos - world.now()) / MILLISECOND)));
+    world.runFor(dueNanos - world.now() - 20 * MILLISECOND);
+    cutFromStore(List.of(a.machine()), FAULT_NANOS);
+
+    world.runFor(3200 * MILLISECOND);
+    long inTime = timersRun();
+    assertThat(b.leasehold().stats().timersFailed()).isPositive();
+    world.runFor(3 * SECOND);
+
+    assertThat(timersRun()).isEqualTo(NAMES.size());
+    KnownIssuesTest.expectedToFail("it runs about 3 s late at most", inTime == NAMES.size());
+  }
+
   @Test
   void membersThatHaveDiedAreNoProblemOfTheSurvivor() {
     start(Cut.DROPS, 3);
