@@ -33,7 +33,7 @@ final class HeldDetails {
         && LOCAL_WEEKS.matcher(format.toString()).find()) {
       WeekFields weeks = WeekFields.of(format.getLocale());
       addWeeks(
-          format.toString(),
+          SettingTexts.patternOf(format),
           weeks.getFirstDayOfWeek().getValue(),
           weeks.getMinimalDaysInFirstWeek());
     } else if (setting instanceof SimpleDateFormat format
@@ -49,7 +49,7 @@ final class HeldDetails {
     if (setting instanceof DateTimeFormatter format) {
       Chronology calendar =
           Objects.requireNonNullElse(format.getChronology(), IsoChronology.INSTANCE);
-      add("calendar", format + " in " + calendar.getId());
+      add("calendar", SettingTexts.patternOf(format) + " in " + calendar.getId());
     } else if (setting instanceof SimpleDateFormat format
         && format.toPattern().matches(".*[yY].*")) {
       add("calendar", format.toPattern() + " in " + format.getCalendar().getCalendarType());

@@ -10,8 +10,13 @@ import java.text.DecimalFormat;
 import java.text.MessageFormat;
 import java.text.SimpleDateFormat;
 import java.time.Clock;
+import java.time.DateTimeException;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.chrono.Chronology;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
 import java.time.temporal.WeekFields;
 import java.util.Arrays;
 import java.util.Base64;
@@ -24,6 +29,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.TimeZone;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Texts for the JDK's values that are the same in every JVM. They are part of a stored format. */
@@ -47,6 +53,11 @@ final class SettingTexts {
               Structure.of(type).kind == Structure.Kind.SCALAR
                   || PRINTED.stream().anyMatch(each -> each.isAssignableFrom(type)));
 
+  private static final Pattern DEFAULT_FOR_PARSING =
+      Pattern.compile("java\\.time\\.format\\.\\w+\\$DefaultValueParser@[0-9a-f]+");
+  private static final ZonedDateTime SAMPLE_TIME =
+      ZonedDateTime.of(2027, 3, 14, 15, 26, 53, 0, ZoneOffset.UTC);
+
   private SettingTexts() {}
 
   /** Returns null for any other object. */
@@ -60,7 +71,7 @@ final class SettingTexts {
     } else if (value instanceof Enum<?> constant) {
       return constant.name();
     } else if (value instanceof DateTimeFormatter format) {
-      return format + " " + format.getZone();
+      return patternOf(format) + " " + format.getZone();
     } else if (value instanceof SimpleDateFormat format) {
       // One that reads a zone's name keeps the last that it has read.
       boolean namesZone = format.toPattern().replaceAll("'[^']*'", "").contains("z");
@@ -87,6 +98,22 @@ final class SettingTexts {
       return ConversionCode.isLibrary(type) || type.isPrimitive() ? type.getName() : "class";
     }
     return IS_PRINTED.get(value.getClass()) ? value.toString() : null;
+  }
+
+  /** The JDK prints a default for parsing with an identity hash. Its effect takes that place. */
+  static String patternOf(DateTimeFormatter format) {
+    String printed = format.toString();
+    String steady = DEFAULT_FOR_PARSING.matcher(printed).replaceAll("Default");
+    if (steady.equals(printed)) {
+      return printed;
+    }
+    try {
+      TemporalAccessor read = format.parse(format.format(SAMPLE_TIME));
+      return steady
+          + Stream.of(ChronoField.values()).filter(read::isSupported).map(read::getLong).toList();
+    } catch (DateTimeException readsNotItsOwnText) {
+      return steady;
+    }
   }
 
   /** JDKs spell the same pattern differently. */

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.core.JsonParser;
+import dev.leasehold.internal.codec.Comparison;
 import dev.leasehold.internal.codec.Contents;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Snapshots;
@@ -177,13 +178,16 @@ public final class FieldDefault {
   }
 
   /**
-   * Returns a digest that also has the order of its lists. It is null if it has none, or if its
-   * creator may take that order from a set or a map, and so give another in each JVM.
+   * Returns a digest that also has the order of its lists. It is null if it has none, or if it
+   * holds a set, or its creator may take that order from a set or a map, and so give another in
+   * each JVM.
    */
   @Nullable String inOrder() {
     DefaultValue known = initialJson().equals(VARIES) ? null : initialValue();
     Node json = known == null || !known.isJson() ? null : Node.parse(known.json());
-    if (json == null
+    if (known == null
+        || json == null
+        || Contents.find(known.value(), Comparison.ALL_FIELDS, Set.class::isInstance) != null
         || json.all().noneMatch(part -> part.kind == Node.Kind.ARRAY && part.children.size() > 1)) {
       return null;
     }
