@@ -107,6 +107,20 @@ class EncodingMarksTest {
         .isEqualTo("928080000012088a008400f501000012060a0407000000");
   }
 
+  /** This is an open bug. */
+  @Test
+  void whatAnAnyHoldsHasNoMarks() throws Exception {
+    Message prize = prize("INT64", "purses { gold: 501 }");
+    Message zigzag = prize("SINT64", "");
+    byte[] bytes =
+        sent(ProtobufCodec.of(Any.getDefaultInstance(), List.of(prize)), Any.pack(prize));
+    Any read =
+        Value.of(bytes).decodeWhole(ProtobufCodec.of(Any.getDefaultInstance(), List.of(zigzag)));
+    assertThat(zigzag.getParserForType().parseFrom(read.getValue()).toString())
+        .as("This now holds, so take it off the known issues: another encoding is refused")
+        .contains("-251");
+  }
+
   @Test
   void anyParserReadsTheSameMessage() throws Exception {
     Message tree =

@@ -83,6 +83,22 @@ class FieldEncodingsTest {
     }
   }
 
+  /** This is an open bug. */
+  @Test
+  void aTableThatOpensOnAThreadThatMustNotWaitIsNotCompared() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start()) {
+      var unused =
+          cluster.member().table("player", playerWith(FieldDescriptorProto.Type.TYPE_INT64));
+      Codec<DynamicMessage> zigzag = playerWith(FieldDescriptorProto.Type.TYPE_SINT64);
+      Leasehold next = cluster.member();
+      assertThat(
+              next.table("names", Codecs.string())
+                  .update("last", name -> next.table("player", zigzag).name()))
+          .as("This now holds, so take it off the known issues: another encoding is refused")
+          .isEqualTo("player");
+    }
+  }
+
   @Test
   void aPackedListHasTheWireTypeOfAText() {
     assertThat(FieldEncodings.of(SourceCodeInfo.Location.getDescriptor()))

@@ -83,6 +83,10 @@ class FormsTest {
     return casesIn("admitted.txt");
   }
 
+  static Stream<Named<String>> unnoticed() throws IOException {
+    return casesIn("unnoticed.txt");
+  }
+
   private static Stream<Named<String>> casesIn(String file) throws IOException {
     try (InputStream in = FormsTest.class.getResourceAsStream("/forms/" + file)) {
       return Stream.of(new String(in.readAllBytes(), StandardCharsets.UTF_8).split("\n\n"))
@@ -111,6 +115,17 @@ class FormsTest {
       Codec<?> codec = compile(side(both, side));
       assertThat(catchThrowable(() -> builds.open(codec))).as(both).isNull();
     }
+  }
+
+  /** These are open bugs. */
+  @ParameterizedTest
+  @MethodSource("unnoticed")
+  void someChangesOfMeaningAreStillAdmitted(String both) throws Exception {
+    builds.open(compile(side(both, 1)));
+    Codec<?> newer = compile(side(both, 2));
+    assertThat(catchThrowable(() -> builds.open(newer)))
+        .as("%s%s", KnownValueIssuesTest.NOW_HOLDS, both)
+        .isNull();
   }
 
   @ParameterizedTest
@@ -206,6 +221,11 @@ class FormsTest {
     Codec<?> moved = compile(source.formatted("BOW," + kinds));
     assertThatThrownBy(() -> schemas.read(moved, event, Source.ONLY_COPY))
         .hasMessageContaining("$.item in another sense");
+
+    Codec<?> swapped = compile(source.formatted(kinds.replace("K0,K1,", "K1,K0,")));
+    assertThat(catchThrowable(() -> schemas.read(swapped, event, Source.ONLY_COPY)))
+        .as(KnownValueIssuesTest.NOW_HOLDS + "a swap among the early ones is refused")
+        .isNull();
   }
 
   /** If this fails, the release would refuse builds that have not changed. */

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -468,6 +469,60 @@ class SchemaCommandsTest {
             ("{'table':'charmed','key':'ada','timer':'set','time':'2100-01-01T00:00:00Z',"
                     + "'command':'pay','version':1,'value':{'gold':1,'charm':500}}")
                 .replace('\'', '"'));
+  }
+
+  /** This is an open bug. */
+  @Test
+  void aTimerThatIsSetAfterTheRetirementsLastLookLosesTheFieldUnsaved() throws Exception {
+    CompletableFuture<Player> paid = new CompletableFuture<>();
+    Command<String, Player, Void> oldPay =
+        new Command<>(
+            "pay late",
+            1,
+            Codecs.json(Player.class),
+            Codecs.none(),
+            (cell, sum) -> {
+              paid.complete(sum);
+              return null;
+            });
+    Command<String, Charmed, Void> pay =
+        new Command<>(
+            "pay late", 1, Codecs.json(Charmed.class), Codecs.none(), (cell, sum) -> null);
+    Command<String, Void, Void> promise =
+        new Command<>(
+            "promise late",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (cell, none) -> {
+              cell.schedule("late", cell.now(), pay, new Charmed(1, 500));
+              return null;
+            });
+    try (Leasehold old = cluster.member(builder -> builder.register(oldPay));
+        Leasehold unaware = member()) {
+      old.table("lately", Codecs.json(Player.class));
+      old.table("promises", Codecs.string());
+      try (Leasehold next = member()) {
+        next.table("lately", Codecs.json(Charmed.class));
+      }
+      cluster.run("schema", "lately", "--retire", "$.charm", "--save", folder + "/late");
+      unaware.table("promises", Codecs.string()).apply("ada", promise, null);
+
+      assertThat(paid.get(120, TimeUnit.SECONDS))
+          .as("This now holds, so take it off the known issues: a timer that was not saved waits")
+          .isEqualTo(new Player(1));
+    }
+  }
+
+  /** This is an open bug. */
+  @Test
+  void withNoMemberRunningPutPassesWhatAConstructorRefuses() {
+    try (Leasehold first = member()) {
+      first.table("unattended", Codecs.json(Solvent.class));
+    }
+    assertThat(cluster.run("put", "unattended/ada", "{\"gold\":-1}").status())
+        .as("This now holds, so take it off the known issues: it is refused")
+        .isZero();
   }
 
   @Retired("fame")
