@@ -1,17 +1,23 @@
 package dev.leasehold.protobuf;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Lists how a message's fields are encoded, by their paths of numbers. The words are stored. */
+/**
+ * Lists how a message's fields are encoded and their defaults, by their paths of numbers. The words
+ * are stored.
+ */
 final class FieldEncodings {
   /** Beyond so many paths, a type is listed only where it first occurs. */
   private static final int MOST_PATHS_WITH_REPEATS = 1000;
@@ -47,11 +53,31 @@ final class FieldEncodings {
           }
           if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
             places.add(new Place(field.getMessageType(), path, above));
+          } else if (!field.isRepeated()) {
+            byPath.put(path + " (default)", defaultOf(field));
           }
         }
       }
     }
     return byPath;
+  }
+
+  /** Returns the same word for one default in any of the types that a field may change between. */
+  private static String defaultOf(FieldDescriptor field) {
+    Object value = field.getDefaultValue();
+    if (value instanceof EnumValueDescriptor constant) {
+      return Integer.toString(constant.getNumber());
+    } else if (value instanceof Boolean flag) {
+      return flag ? "1" : "0";
+    } else if (value instanceof Double || value instanceof Float) {
+      double number = ((Number) value).doubleValue();
+      return number == 0 ? "0" : Double.toHexString(number);
+    } else if (value instanceof Number) {
+      return value.toString();
+    }
+    ByteString bytes =
+        value instanceof ByteString own ? own : ByteString.copyFromUtf8((String) value);
+    return bytes.isEmpty() ? "0" : "0x" + HexFormat.of().formatHex(bytes.toByteArray());
   }
 
   /** Types share a word if Protocol Buffers lets a field change between them. */

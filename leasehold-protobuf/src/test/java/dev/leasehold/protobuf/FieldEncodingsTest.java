@@ -11,6 +11,7 @@ import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Struct;
+import com.google.protobuf.TextFormat;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
@@ -99,6 +100,29 @@ class FieldEncodingsTest {
     }
   }
 
+  private static Codec<DynamicMessage> parcelWith(String count) throws Exception {
+    FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder();
+    TextFormat.merge(
+        "message_type { name: 'Parcel' field { name: 'count' number: 1 " + count + " } }", file);
+    return ProtobufCodec.of(
+        DynamicMessage.getDefaultInstance(
+            FileDescriptor.buildFrom(file.build(), new FileDescriptor[0])
+                .getMessageTypes()
+                .get(0)));
+  }
+
+  @Test
+  void soIsAnotherDefault() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start()) {
+      var unused = cluster.member().table("parcel", parcelWith("type: TYPE_INT32"));
+      unused = cluster.member().table("parcel", parcelWith("type: TYPE_INT64 default_value: '0'"));
+      unused = cluster.member().table("parcel", parcelWith("type: TYPE_BOOL"));
+      Codec<DynamicMessage> ten = parcelWith("type: TYPE_INT32 default_value: '10'");
+      assertThat(catchThrowable(() -> cluster.member().table("parcel", ten)))
+          .hasMessageContaining("$.1 (default)");
+    }
+  }
+
   @Test
   void aPackedListHasTheWireTypeOfAText() {
     assertThat(FieldEncodings.of(SourceCodeInfo.Location.getDescriptor()))
@@ -126,6 +150,6 @@ class FieldEncodingsTest {
   void aTypeThatHoldsItselfHasAnEnd() {
     assertThat(FieldEncodings.of(Struct.getDescriptor()))
         .containsEntry(".1.2.2 (wire type 1)", "double")
-        .hasSize(10);
+        .hasSize(15);
   }
 }

@@ -6,6 +6,7 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdException;
 import dev.leasehold.Limits;
 import dev.leasehold.Table;
+import dev.leasehold.internal.api.EntryCopies;
 import dev.leasehold.internal.api.LocalTables;
 import dev.leasehold.internal.api.RepairCheck;
 import dev.leasehold.internal.schema.SchemaEntry;
@@ -260,8 +261,19 @@ public final class ImportCommand extends MemberCommand {
 
   /** The values that go with a different entry may mean something else to the builds here. */
   private boolean isRivalEntry(JsonLines.Line line) {
-    byte[] present = isOfEntries() && !ifAbsent ? patiently(() -> target.get(line.key())) : null;
+    String table = isOfEntries() ? tableOfEntry(line.key()) : null;
+    // A copy can replace its entry, so it is held to that even where it is absent itself.
+    byte[] present =
+        table != null && !(ifAbsent && table.equals(line.key()))
+            ? patiently(() -> target.get(table))
+            : null;
     return present != null && !Arrays.equals(present, line.value());
+  }
+
+  /** Takes the key of an entry, or of one of its copies. */
+  private static String tableOfEntry(String key) {
+    String table = key.replaceFirst("^[^/]*/(.+)/\\d+$", "$1");
+    return !table.equals(key) && EntryCopies.namesOf(table).contains(key) ? table : key;
   }
 
   private Report tryOut(ImportFile source, List<ImportLane> lanes, long earlier)
@@ -320,7 +332,7 @@ public final class ImportCommand extends MemberCommand {
       if (isDue && isRivalEntry(read)) {
         say(
             "Line %s is left out: the table '%s' has another entry here, which stays. Before you copy its values, start the build that wrote them in this cluster, which checks that it fits"
-                .formatted(item.number(), read.key()));
+                .formatted(item.number(), tableOfEntry(read.key())));
         bad++;
         continue;
       }

@@ -82,13 +82,17 @@ final class Retirement {
     long keys;
     try (FileChannel saved = create(file)) {
       keys = scan(batch -> remove(batch, saved));
+      // While a key keeps the field, those who have read it in part must stay careful.
+      if (skipped.isEmpty()) {
+        giveUp(timersFile);
+        // Finding no key is the sign to roll back, so it must rest on a scan after the hold.
+        if (keys == 0 && !entry.rollout().held().contains(path)) {
+          keys = scan(batch -> remove(batch, saved));
+        }
+      }
     }
     if (keys == 0) {
       Files.delete(file);
-    }
-    // While a key keeps the field, those who have read it in part must stay careful.
-    if (skipped.isEmpty()) {
-      giveUp(timersFile);
     }
     return keys;
   }

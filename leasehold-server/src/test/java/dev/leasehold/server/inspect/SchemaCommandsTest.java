@@ -13,9 +13,16 @@ import dev.leasehold.History;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Retired;
 import dev.leasehold.Table;
+import dev.leasehold.Timers;
+import dev.leasehold.internal.api.EntryCopies;
+import dev.leasehold.internal.api.RepairCheck;
+import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.server.config.Protection;
 import dev.leasehold.server.inspect.TestCluster.Outcome;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -103,6 +111,60 @@ class SchemaCommandsTest {
             cluster.run("put", "leasehold.schemas/guarded", "{\"format\":1,\"places\":[[]]}").err())
         .contains("has another entry");
     assertThat(cluster.run("schema", "guarded").out()).contains("$.gold");
+  }
+
+  @Test
+  void norDoesAnImportBringACopyOfAnotherEntry() throws IOException {
+    Table<byte[]> entries = game.table(SchemaEntry.TABLE, Codecs.bytes());
+    game.table("narrow", Codecs.json(Player.class));
+    game.table("wide", Codecs.json(Famous.class));
+    entries.put("uncopied", entries.get("narrow"));
+    String copy = EntryCopies.namesOf("uncopied").get(0);
+    Path file = folder.resolve("copies.jsonl");
+    try (OutputStream out = Files.newOutputStream(file)) {
+      JsonLines.write(out, copy, entries.get("wide"), null);
+    }
+    assertThat(cluster.run("import", SchemaEntry.TABLE, file.toString(), "--if-absent").err())
+        .contains("'uncopied' has another entry");
+    assertThat(entries.get(copy)).isNull();
+  }
+
+  @Test
+  void aRetirementThatFindsNoKeyHasLookedAfterTheHold() throws IOException {
+    try (Leasehold first = member();
+        Leasehold tool = member()) {
+      first.table("racing", Codecs.json(Player.class));
+      RepairCheck check = RepairCheck.of(tool.table("racing", Codecs.bytes()));
+      Table<Famous> players = game.table("racing", Codecs.json(Famous.class));
+      check.allow("$.fame");
+      // The first listing of timers comes between the scan and the hold.
+      AtomicBoolean hasRaced = new AtomicBoolean();
+      Timers timers =
+          proxy(
+              Timers.class,
+              (unused, method, arguments) -> {
+                if (!hasRaced.getAndSet(true)) {
+                  players.put("ada", new Famous(1, 500));
+                }
+                return method.invoke(tool.timers(), arguments);
+              });
+      Leasehold racing =
+          proxy(
+              Leasehold.class,
+              (unused, method, arguments) ->
+                  method.getName().equals("timers") ? timers : method.invoke(tool, arguments));
+      SchemaEntry entry =
+          SchemaEntry.of(tool.table(SchemaEntry.TABLE, Codecs.bytes()).get("racing"));
+
+      Path saved = folder.resolve("raced");
+      assertThat(new Retirement(racing, "racing", entry, "$.fame", false).run(saved)).isOne();
+      assertThat(saved).content().contains("500");
+      assertThat(players.get("ada").fame).isZero();
+    }
+  }
+
+  private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.processes.Releases;
 import java.net.URLClassLoader;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs of the known issues. Each says what should hold, and asserts that it does not yet. */
@@ -12,8 +13,8 @@ class KnownRollbackIssuesTest {
 
   public record Player(long gold) {}
 
-  public record Rank(String name) {
-    static final Rank NOVICE = new Rank("novice");
+  public record Rank(List<String> perks) {
+    static final Rank NOVICE = new Rank(List.of("novice"));
   }
 
   public record Ranked(long gold, Rank rank) {
