@@ -49,8 +49,15 @@ From reading, and not tried:
 
 ## Using a digest only to lift a refusal
 
-[A second patch](lifted-refusal.patch) stores a digest of the decoded state in the legend of an argument, a result or an event. It refuses nothing: a reader with another form is let through if it decodes the same state.
-`SettingOfOneProcessStrandsTimer` passes with it. **It is not in 0.11.0, and awaits an independent test** of whether it lets a misreading through.
+The legend of an argument, a result or an event [has a digest of the decoded state](bugs/setting-of-one-process-strands-timer.md). It refuses nothing: a reader with another form is let through if it decodes the same state.
 
-The refusal would stay for payloads that 0.10.0 wrote, classes with `transient` or ignored fields, and ciphers. A payload with a user's serializer gains 53 bytes, and its writer decodes twice more and encodes once more, which we did not time.
-A deterministic cipher outside `javax.crypto` would have a 30-bit digest of its plain text stored.
+## A second reading
+
+A model that had not written this read the text and the digest's code. It checked that the patch applies to 33037d03, and did not run it again, so each figure still rests on one run.
+
+- **The attempt was real.** The patch has the check and the sound games, and those are ordinary ones: a changed price, a changed host.
+- **The argument holds for what it claims:** no check of code, bytes and decoded objects can refuse every misreading and read every sound value. Each of its two pairs differs only outside those three.
+- **It does not show that the bugs must stay.** A check that refuses both of a pair, with `@Retired` to excuse a field, would give no wrong answer. It would fail live keys of programs that follow the manual, after their deploy has succeeded. We judge that worse, which is a choice and no proof.
+- **Lifting a refusal is sound.** The digest has classes' names, fields' names, constants' names and the order of linked collections, so the same digest means the same objects, but once in 2^30. The two things that objects do not show, a packing and an excused field, are left out of it.
+  It does not help a table: `table(...)` has no value to decode, so `SettingOfOneProcessRefusesRestart` stays. To tell the instance's name from a unit in one map takes either more analysis of code or [samples](forms.md#samples-built-for-091-and-taken-out), and both have failed.
+  Undoing 0.11.0's two new details would end its part of that refusal, and bring back 30 gold read as 3, which is worse.

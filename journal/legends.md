@@ -30,13 +30,13 @@ A fact is tied to an offset in the JSON, since two builds may have other paths f
 | Two fields, or two subtypes, that swapped their stored names went unnoticed | A name in the code is a fact if it differs from the stored one. It may change, unless another field or subtype now has it |
 | Legends took a run of 10,000 small events past its 4 MiB (`LegendsStrandWaitingPayout`) | They have [the room that the commit has left](bugs/legends-outgrew-commit.md) |
 | A held field reached history in a call's argument, and an unset place of an array was unknown (`CanaryArgumentStopsOldWrites`) | The hold covers arguments, and such a place is judged as a field is |
-| A converter that logs its instance's name strands the timers of the instance before it (`SettingOfOneProcessStrandsTimer`) | None. It is the entry's known false refusal. To leave a converter's settings out of legends would let a changed one be misread in silence |
+| A converter that logs its instance's name strands the timers of the instance before it (`SettingOfOneProcessStrandsTimer`) | To leave a converter's settings out of legends would let a changed one be misread in silence. Since 0.11.0 [the same decoding lifts the refusal](bugs/setting-of-one-process-strands-timer.md) |
 
 ## Costs
 
 | | Bytes |
 |---|---|
-| Any JSON payload but a result that its key keeps | 41 |
+| Any JSON payload but a result that its key keeps | 41, and 66 since 0.11.0 |
 | Each field that is left out as null or 0, once for each path | 25 to about 40 |
 | Each other default, ordinal, place, form or differing name | 53 to about 70 |
 

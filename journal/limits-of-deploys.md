@@ -1,6 +1,6 @@
 # What deploys and decoding still get wrong, and why
 
-Each has a program that CI expects to fail. Most arguments have one form: two programs that the library cannot tell apart need different answers.
+Each has a program or a test that CI expects to fail. Most arguments have one form: two programs that the library cannot tell apart need different answers.
 
 ## A copy into another type
 
@@ -30,11 +30,24 @@ and for a table with no entry that would be a new command.
 `LegendsOutgrowRun`. A reader must tell a field that the writer left out from one that it never had, and a consumer may start at any event. So each event has to list its left-out fields, whose number its JSON does not bound. A commit must fit a message.
 A digest of them all would be small, but would stop every consumer after any added field. The limit [has been raised](bugs/legends-outgrew-commit.md) from about 65 such fields in each of 10,000 events to about 190. Beyond that, both stores would have to keep a shared legend and hand it out with each event. That was not built.
 
-## A codec that wraps JSON
+## Merged constants in a payload
 
-`WrappedJsonReadsInNewSense`. `table(...)` sees only two functions of bytes, and has no value to try them on, so it can make no entry.
-[An attempt](legends-in-encode.patch) had the JSON codec's own `encode` add a legend, and its `decode` check it. That changes the bytes of a public method, which programs compare, sign and send elsewhere, and from which a request's fingerprint is made. 133 of the codec's 627 tests failed.
-Such a table also has no `--accept`, so tidying a serializer would make its stored values unreadable.
+A timer holds `DAGGER`, and the new build has that as an alias of `SWORD`. That is a new name if the writer had no `SWORD`, and a merge if it had. Only a list of all the writer's constants tells, at 25 bytes for each in every payload.
+A digest of the list would miss a merge in a deploy that also adds a constant. Neither was built. If a table holds the enum, its entry refuses the build.
+
+## An event's class with a new name
+
+A consumer's own class may parse a text that the writer left plain, or take as a number what the writer converted. A renamed class with a changed form is the same pair of classes. To refuse it [stopped sound consumers](bugs/consumers-own-name-stopped-feed.md).
+
+## A timer that a retirement has not saved
+
+An old build drops a retired field from any timer, and `--retire --save` has only those that waited when it looked. A later one comes from a member that has yet to hear of the hold, from a commit that was under way, or from a service that has not opened the table and so knows no hold.
+A further look or a census would close only the first two. The runner would have to know which timers were saved: by a list in the entry, which has no bound, or by a mark on each timer, which needs a new write and a new stored form. Neither was built.
+
+## An added `Optional` or `JsonNode` with no default
+
+Older values read it as null, and a null is refused, since it would read back as empty. Reading a missing one as empty would change what programs already get. Leaving the null out of the JSON would fix the field's default for good,
+and so refuse the build that gives it an initialiser, which is the natural repair. Neither was built.
 
 ## A cipher, and overlapping views
 
@@ -45,6 +58,19 @@ The entry refuses the changed converter, so the loss needs an `--accept` that wa
 
 ## What `put` and `import` cannot check
 
-`PutPassesWhatConstructorRefuses`. A constructor or a deserializer is any code, and the commands have no classes. A repair is often made while no member runs that could be asked.
-For a `Date`, adding it to the entry's types was tried and refused nothing more. Required fields, patterns with names and equal objects in a set could be recorded, and were not:
-the entry holds the union of what its builds take, so the words that 0.10.0 has left in it would pass them anyway.
+A constructor or a deserializer is any code, and the commands have no classes. [They ask a member](bugs/put-passes-what-constructor-refuses.md). While none runs, nothing has that code.
+
+## A second reading
+
+A model that had not written these arguments read them with their programs and the code.
+
+| Bug | Was there an attempt? | Is the argument sound? |
+|---|---|---|
+| J1 | Only 0.8.0's guesses | Yes, as long as a read in part returns. **But it is no proof that no fix exists:** to fail that read would end J1, J54 and `OwnCodecRefusesUntilRestart` together, since a read that shows nothing can be copied nowhere. It would take away a documented ability, and after a rollback those players could not log in until `--retire`. Tables with no entry have no such command. That is a choice of availability, and it has not been built or measured |
+| J54, `OwnCodecRefusesUntilRestart` | The same | Yes, under the same condition. The two calls are the same in every byte |
+| `PoolsObjectsAreFilled` | Running the creator twice is built, and catches constants | Yes. A pool and a registry do the same for any number of runs, and [need opposite handling](shared-objects.md) |
+| `RestartDuringRemovalCannotCopy` | The first answer was 0.9.1's, and the others are on paper | Yes. The same class files make the same call, and the chosen answer loses nothing |
+| `CipherHidesDroppedPart` | No | Yes. A shorter text would be a hint, but padding and compression give sound ciphers that too |
+| `OverlappingViewsReadBackApart` | Refusing any overlap, which refused ordinary trimming | Not quite. Putting an equal twin into one view and looking for it in the other would tell, for numbers and texts. That writes into a list which other threads may use, and could undo their write, so it was not built |
+| `LegendsOutgrowRun` | The limit was raised | Yes. One fact that all left-out fields are null would fit, but would stop consumers at any added default, where now the write is refused with nothing changed |
+| A codec that wraps JSON, and `put` | Yes | **No.** Both had a fix for the common case: [the first](bugs/wrapped-json-read-in-new-sense.md), [the second](bugs/put-passes-what-constructor-refuses.md) |

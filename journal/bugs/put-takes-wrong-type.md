@@ -7,7 +7,7 @@
 **Fix.** Each build adds a line `TAKES` for each field and element: its scalar type or pattern, whether it reads `null`, a map's keys, and whether an id may stand for an object. `PartCheck` passes a part if any build takes it.
 It has the codec itself read each scalar as that type, so the patterns are gone. Earlier releases keep the new lines as names to pass over, as 0.8.0 does with those of 0.9.0.
 
-Asking a running member to decode the value would also run the application's constructors. It was rejected, since a repair is often made while none runs, and an import would send every line twice.
+Asking a running member to decode the value would also run the application's constructors. It was rejected, since a repair is often made while none runs, and an import would send every line twice. [It was added later](put-passes-what-constructor-refuses.md).
 
 **Left.** What constructors, serializers and required fields demand, a `Date`, a pattern with names, and equal objects in a set. A type that only a build on an earlier release has is not known, so a value that only such a build reads is refused.
 
