@@ -4,7 +4,7 @@
 
 **Cause.** Those kinds write the same JSON again, so no reading can tell, and a legend had no fact on them.
 
-**Fix.** A legend names the three kinds that take a text's, a list's or a map's JSON otherwise: bytes, and sets and maps with no order. One more fact says that it does so, since those of 0.10.0 do not.
+**Fix.** A legend names the two kinds that take a text's or a list's JSON otherwise: bytes and sets. One more fact says that it does so, since those of 0.10.0 do not.
 That fact replaces the one which only Kotlin's classes had, so a change from a Java class to a value class now shows too. An empty text and a single element pass, as does a consumer's own class.
 
 **Left.** [Merged constants](../limits-of-deploys.md#merged-constants-in-a-payload).

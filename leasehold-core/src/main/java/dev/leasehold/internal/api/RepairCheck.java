@@ -41,7 +41,10 @@ public final class RepairCheck {
   private final TableCalls<?> calls;
   private final TableCalls<byte[]> entries;
   private final String table;
-  private final RunningBuilds builds;
+
+  /** Null for a service, whose bytes are its own. */
+  private @Nullable RunningBuilds builds;
+
   private @Nullable Known known;
 
   RepairCheck(Gate gate, TableCalls<?> calls) {
@@ -49,13 +52,16 @@ public final class RepairCheck {
     this.calls = calls;
     entries = OpenTables.entries(gate, gate.entrance.keys());
     table = calls.table.name;
-    builds = new RunningBuilds(gate, table);
   }
 
-  /** Takes a member's table. */
+  /** Takes a tool's view of a table. */
   public static RepairCheck of(Table<?> table) {
     BlockingTable<?> own = (BlockingTable<?>) table;
-    return new RepairCheck(own.gate, own.calls);
+    RepairCheck check = new RepairCheck(own.gate, own.calls);
+    if (own.calls.codec.equals(check.entries.codec) && !check.table.equals(SchemaEntry.TABLE)) {
+      check.builds = new RunningBuilds(own.gate, check.table);
+    }
+    return check;
   }
 
   /**
@@ -74,12 +80,9 @@ public final class RepairCheck {
     }
   }
 
-  /**
-   * Says for each value why no member that runs can decode it, or "". Only a table of bytes may be
-   * a tool's view of one that has classes.
-   */
+  /** Says for each value why no member that runs can decode it, or "". */
   public List<String> problemsInMembers(List<byte[]> values) {
-    return values.isEmpty() || !calls.codec.equals(entries.codec) || table.equals(SchemaEntry.TABLE)
+    return builds == null || values.isEmpty()
         ? Collections.nCopies(values.size(), "")
         : builds.problemsOf(values);
   }

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -442,10 +443,12 @@ public final class Comparison {
   /** Pairs the parts of two sets or two maps that do not iterate alike. */
   private @Nullable String inAnyOrder(Collection<?> written, Collection<?> read, int depth) {
     Map<Long, List<@Nullable Object>> unpaired = new HashMap<>();
+    ToLongFunction<@Nullable Object> digest = Digest.ofLevelsOfMany(PAIRING_DEPTH, kept);
     read.forEach(
-        part -> unpaired.computeIfAbsent(look(part), unused -> new ArrayList<>(1)).add(part));
+        part ->
+            unpaired.computeIfAbsent(look(part, digest), unused -> new ArrayList<>(1)).add(part));
     for (Object part : written) {
-      List<@Nullable Object> alike = unpaired.getOrDefault(look(part), List.of());
+      List<@Nullable Object> alike = unpaired.getOrDefault(look(part, digest), List.of());
       int start = met.size();
       int at = alike.size() - 1;
       while (at >= 0 && compare(part, alike.get(at), depth) != null) {
@@ -463,9 +466,9 @@ public final class Comparison {
     return null;
   }
 
-  private long look(@Nullable Object part) {
+  private static long look(@Nullable Object part, ToLongFunction<@Nullable Object> digest) {
     Object key = part instanceof SimpleImmutableEntry<?, ?> entry ? entry.getKey() : part;
-    return key instanceof String ? key.hashCode() : Digest.ofLevels(key, PAIRING_DEPTH, kept);
+    return key instanceof String ? key.hashCode() : digest.applyAsLong(key);
   }
 
   private void forgetSince(int start) {

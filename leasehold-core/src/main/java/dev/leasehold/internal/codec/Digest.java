@@ -7,9 +7,12 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.net.URI;
 import java.time.temporal.ChronoField;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Date;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,10 @@ public final class Digest {
 
   private final Function<Class<?>, Field[]> kept;
   private final int levels;
+
+  /** The digests of the containers met so far, if it keeps them. */
+  private final List<Map<Object, Long>> byDepth = new ArrayList<>(0);
+
   private boolean whole = true;
   private boolean unordered;
   private boolean skipsUnset;
@@ -99,6 +107,17 @@ public final class Digest {
     return new Digest(kept, levels).of(value, 0);
   }
 
+  /**
+   * The same for the many elements of one collection. What they share, such as a reference back to
+   * their holder, is digested once.
+   */
+  static ToLongFunction<@Nullable Object> ofLevelsOfMany(
+      int levels, Function<Class<?>, Field[]> kept) {
+    Digest digest = new Digest(kept, levels);
+    IntStream.rangeClosed(0, levels).forEach(depth -> digest.byDepth.add(new IdentityHashMap<>(2)));
+    return value -> digest.of(value, 0);
+  }
+
   /** Adds a number to a digest. The order of additions matters. */
   public static long mix(long sum, long next) {
     long mixed = (sum * 0x9E3779B97F4A7C15L + next + 1) * 0xBF58476D1CE4E5B9L;
@@ -153,7 +172,7 @@ public final class Digest {
     }
     if (structure.kind != Structure.Kind.OPAQUE) {
       whole &= structure.compared.length == 0 || structure.ownClass == null;
-      return ofParts(value, Structure.parts(value), depth + 1);
+      return ofContainer(value, depth);
     }
     if (takesFractionsByBits && (value instanceof double[] || value instanceof float[])) {
       return IntStream.range(0, Array.getLength(value))
@@ -179,6 +198,16 @@ public final class Digest {
     }
     whole = false;
     return 0;
+  }
+
+  private long ofContainer(Object value, int depth) {
+    Map<Object, Long> met = byDepth.isEmpty() ? null : byDepth.get(depth);
+    Long known = met == null ? null : met.get(value);
+    long digest = known != null ? known : ofParts(value, Structure.parts(value), depth + 1);
+    if (met != null) {
+      met.put(value, digest);
+    }
+    return digest;
   }
 
   /** The JDK's other objects show their state only so, as they do to {@link HiddenState}. */

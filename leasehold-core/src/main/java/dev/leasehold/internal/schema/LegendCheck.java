@@ -65,7 +65,7 @@ final class LegendCheck {
       Set<Integer> meant = meantBy(meaning);
       if (!meant.isEmpty()
           && meant.stream().noneMatch(meaning::is)
-          && !(wasFormerly(meaning) && meant.stream().noneMatch(type::hasName))
+          && !(wasFormerly(meaning) && !hasSibling(meaning, meant))
           && !own.isMeantToChange(meaning)
           && !(meaning.isForm()
               && meant.stream().anyMatch(other -> accepted.alike(meaning.text(), other)))
@@ -87,6 +87,12 @@ final class LegendCheck {
         throw refusal(naming.own());
       }
     }
+  }
+
+  /** Whether this build has the writer's name beside its own, which the writer has merged. */
+  private boolean hasSibling(Meaning meaning, Set<Integer> meant) {
+    Integer place = own.places.get(meaning);
+    return place == null || meant.stream().anyMatch(name -> type.hasName(place, name));
   }
 
   /** Whether the writer has declared this build's name for a part to be its former one. */

@@ -8,9 +8,11 @@ import dev.leasehold.internal.schema.Line.Step;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -28,12 +30,11 @@ final class Meanings {
   /** The subject that names the field in a place of an array. */
   static final String COLUMN = "field";
 
-  /**
-   * The kinds that read a text's, a list's or a map's JSON otherwise. A legend names only these.
-   */
-  static final Set<String> TELLING_KINDS = Set.of("bytes", "set", "unordered-map");
-
+  /** The kind of a part of which a legend names none, be that a text or a list. */
   static final String TEXT = "text";
+
+  static final String SET = "set";
+  static final String ORDERED_SET = "ordered set";
 
   private static final String KIND = "kind";
   private static final Pattern PUNCTUATION = Pattern.compile("\\p{Punct}");
@@ -100,6 +101,14 @@ final class Meanings {
   /** Those of the constants that are stored under another one's name in the code. */
   final List<Meaning> namesakes = new ArrayList<>();
 
+  /**
+   * The kinds of the sets that keep their order. They can read a list, so only a writer says so.
+   */
+  final List<Meaning> orderedSets = new ArrayList<>();
+
+  /** The place of each constant, and of each place of an array, among its siblings. */
+  final Map<Meaning, Integer> places = new HashMap<>();
+
   private final PayloadType type;
   private final Set<List<String>> seen = new HashSet<>();
 
@@ -140,7 +149,7 @@ final class Meanings {
 
   private void see(Line line, String path, Span part) {
     addForms(line, path, part, "");
-    addKind(String.join("", line.kinds()), path, part);
+    addKind(line, path, part);
     String inCode = type.nameInCode(line);
     if (inCode != null && seen.add(List.of(path, "name"))) {
       Meaning own =
@@ -163,11 +172,14 @@ final class Meanings {
   }
 
   /** An empty text is the same in any kind, and one element in any order. */
-  private void addKind(String kind, String path, Span part) {
+  private void addKind(Line line, String path, Span part) {
     boolean matters =
         part.token() == JsonToken.VALUE_STRING ? !part.text().isEmpty() : part.parts().size() > 1;
-    if (matters && (kind.equals(TEXT) || TELLING_KINDS.contains(kind))) {
-      add(part, path, KIND, kind, Set.of());
+    String kind = type.kindOf(line);
+    if (matters && kind != null && seen.add(List.of(path, KIND))) {
+      boolean keepsOrder = kind.equals(ORDERED_SET);
+      (keepsOrder ? orderedSets : all)
+          .add(new Meaning(part.start(), path, KIND, keepsOrder ? SET : kind, Set.of()));
     }
   }
 
@@ -200,7 +212,9 @@ final class Meanings {
     }
     if (line.step() == Step.COLUMN) {
       Outline.Member field = type.column(line);
-      add(part, path, COLUMN + inside, field.name(), field.aliases());
+      if (add(part, path, COLUMN + inside, field.name(), field.aliases())) {
+        places.put(all.get(all.size() - 1), type.placeOf(line));
+      }
     }
   }
 
@@ -218,8 +232,11 @@ final class Meanings {
                   "constant " + constant.name() + inside,
                   String.join("", constant.kinds()),
                   constant.aliases());
-              if (all.size() > before && type.hasConstantNamed(place, constant.name())) {
-                namesakes.add(all.get(before));
+              if (all.size() > before) {
+                places.put(all.get(before), place);
+                if (type.hasConstantNamed(place, constant.name())) {
+                  namesakes.add(all.get(before));
+                }
               }
             });
   }
@@ -271,10 +288,10 @@ final class Meanings {
     }
   }
 
-  private void add(Span part, String path, String subject, String text, Set<String> former) {
-    if (seen.add(List.of(path, subject))) {
-      all.add(new Meaning(part.start(), path, subject, text, former));
-    }
+  /** Returns whether it is the first under its path. */
+  private boolean add(Span part, String path, String subject, String text, Set<String> former) {
+    return seen.add(List.of(path, subject))
+        && all.add(new Meaning(part.start(), path, subject, text, former));
   }
 
   static boolean isZero(Span part) {

@@ -52,6 +52,7 @@ public final class PayloadType {
   private final IdentityHashMap<Line, Integer> places = new IdentityHashMap<>();
   private final IdentityHashMap<Line, String> namesInCode = new IdentityHashMap<>();
   private final IdentityHashMap<Line, List<String>> forms = new IdentityHashMap<>();
+  private final IdentityHashMap<Line, String> kinds = new IdentityHashMap<>();
   private final byte[] emptyLegend;
 
   private PayloadType(JsonCodec<?> codec) {
@@ -64,6 +65,7 @@ public final class PayloadType {
       lines.get(place).forEach(line -> places.put(line, place));
     }
     entry = new SchemaEntry(lines, Rollout.NONE);
+    places.keySet().stream().filter(Line::isStored).forEach(this::findKind);
     name = Legend.typeOf(codec.toString());
     places.keySet().forEach(this::findNameInCode);
     spellsAllOut = places.keySet().stream().allMatch(this::needsNoFact);
@@ -97,6 +99,7 @@ public final class PayloadType {
         Stream.of(
                 own.all.stream(),
                 own.namings.stream().filter(each -> !each.isAsStored()).map(Meanings.Naming::own),
+                own.orderedSets.stream(),
                 own.formerNames())
             .flatMap(some -> some)
             .filter(each -> !each.isPlain())
@@ -141,9 +144,9 @@ public final class PayloadType {
         .collect(Collectors.toSet());
   }
 
-  /** Whether any constant or any place of an array has a name in the code with some digest. */
-  boolean hasName(int meaning) {
-    return places.keySet().stream()
+  /** Whether one of a place's constants or columns has a name in the code with some digest. */
+  boolean hasName(int place, int meaning) {
+    return entry.at(place).stream()
         .flatMap(
             line ->
                 switch (line.step()) {
@@ -163,11 +166,28 @@ public final class PayloadType {
                     && text.equalsIgnoreCase(String.join("", line.kinds())));
   }
 
+  /** Returns a line's kind if another reads the same JSON otherwise, or null. */
+  @Nullable String kindOf(Line line) {
+    return kinds.get(line);
+  }
+
+  /** A set counts as it is declared. What a constructor makes of it is the application's affair. */
+  private void findKind(Line line) {
+    String kind = String.join("", line.kinds());
+    Outline held = build.outline(line.holds());
+    if (kind.equals(Meanings.TEXT) || kind.equals("bytes")) {
+      kinds.put(line, kind);
+    } else if (held != null && kind.matches("list|set") && held.declared().isSet()) {
+      boolean keepsOrder = !held.declared().kind().equals(Meanings.SET);
+      kinds.put(line, keepsOrder ? Meanings.ORDERED_SET : Meanings.SET);
+    }
+  }
+
   private boolean needsNoFact(Line line) {
     String inCode = nameInCode(line);
     if (inCode != null && !inCode.equals(Meanings.plainName(line.name()))) {
       return false;
-    } else if (line.isStored() && !Collections.disjoint(line.kinds(), Meanings.TELLING_KINDS)) {
+    } else if (kindOf(line) != null && !Meanings.TEXT.equals(kindOf(line))) {
       return false;
     }
     return switch (line.step()) {
@@ -189,7 +209,7 @@ public final class PayloadType {
     return Meanings.isZero(field.unset()) && takes != null && !takes.kinds().contains(Takes.NULL);
   }
 
-  private int placeOf(Line line) {
+  int placeOf(Line line) {
     return Objects.requireNonNull(places.get(line));
   }
 

@@ -16,6 +16,8 @@ import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.codec.json.DecodedState;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.Value;
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import javax.crypto.spec.SecretKeySpec;
@@ -78,6 +80,41 @@ class DecodedStateTest {
     assertThat(read(codec(Prize.class, "b", 100), prize)).isEqualTo(new Prize(30L));
     assertThatThrownBy(() -> read(codec(Prize.class, "b", 1000), prize))
         .hasMessageContaining("$.gold in another sense");
+  }
+
+  /** Each needs both of the tier before, so a walk along all paths doubles with each tier. */
+  static final class Tech {
+    static final Tech TOP = new Tech(20);
+
+    List<Tech> needs;
+
+    Tech(int tier) {
+      needs = tier == 0 ? List.of() : Collections.nCopies(2, new Tech(tier - 1));
+    }
+  }
+
+  static final class TechOut extends StdConverter<Tech, String> {
+    @Override
+    public String convert(Tech tech) {
+      return "top";
+    }
+  }
+
+  static final class TechIn extends StdConverter<String, Tech> {
+    @Override
+    public Tech convert(String id) {
+      return Tech.TOP;
+    }
+  }
+
+  record Research(
+      @JsonSerialize(converter = TechOut.class) @JsonDeserialize(converter = TechIn.class)
+          Tech tech) {}
+
+  @Test
+  void whatReachesFarBeyondItsJsonHasNoDigest() {
+    JsonCodec<?> codec = (JsonCodec<?>) Codecs.json(Research.class);
+    assertThat(DecodedState.of(codec, Builds.json("{'tech':'top'}"))).isEmpty();
   }
 
   record Queue(Set<String> names) {}

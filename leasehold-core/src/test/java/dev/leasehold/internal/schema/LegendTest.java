@@ -26,8 +26,11 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** One build writes an argument, a result or an event, and another reads it. */
@@ -388,6 +391,39 @@ class LegendTest {
     assertThat(readForProcedure(queued, MeantHashed.class).all).isEqualTo(hashed.all);
     assertThat(readForProcedure(new Queued(List.of(List.of(9))), Hashed.class).all).hasSize(1);
     assertThat(read(queued, Hashed.class)).as("a consumer's own class").isEqualTo(hashed);
+  }
+
+  record Stock(Map<String, Integer> counts, Set<String> tags) {}
+
+  record CopiedStock(Map<String, Integer> counts, Set<String> tags) {
+    CopiedStock {
+      counts = Map.copyOf(counts);
+      tags = Set.copyOf(tags);
+    }
+  }
+
+  record HashedStock(HashMap<String, Integer> counts, HashSet<String> tags) {}
+
+  @Test
+  void aMapOrASetMayBecomeAnyOther() {
+    Stock stock = new Stock(Map.of("a", 1, "b", 2), Set.of("x", "y"));
+    assertThat(readForProcedure(stock, CopiedStock.class).counts).isEqualTo(stock.counts);
+    assertThat(readForProcedure(stock, HashedStock.class).tags).isEqualTo(stock.tags);
+  }
+
+  @JsonFormat(shape = Shape.NUMBER)
+  enum Other {
+    BLADE
+  }
+
+  record Armed(Kind kind, Other other) {}
+
+  record RenamedArmed(Inserted kind, Other other) {}
+
+  @Test
+  void aNamesakeInAnotherEnumIsNoMerge() {
+    assertThat(readForProcedure(new RenamedArmed(Inserted.BLADE, Other.BLADE), Armed.class).kind)
+        .isEqualTo(Kind.SWORD);
   }
 
   @Test

@@ -17,10 +17,13 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.Stored;
 import java.time.Instant;
+import java.util.AbstractCollection;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +31,10 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A field that need not read back may be stored all the same, and then it counts. */
@@ -113,6 +118,51 @@ class ExcusedStateTest {
     Codec<Sack> codec = Codecs.json(Sack.class);
     assertMatches(codec, json("{'gold':500}"), json("{'gold':100}"), false);
     assertMatches(codec, json("{'gold': 100}"), json("{'gold':100}"), true);
+  }
+
+  static final class Deposit {
+    public int number;
+    final transient long loadedNanos = System.nanoTime();
+    transient Depot depot;
+  }
+
+  static final class Depot {
+    private HashSet<Deposit> all = new HashSet<>();
+    final transient Collection<Integer> walked = new Walked();
+
+    public HashSet<Deposit> getAll() {
+      return all;
+    }
+
+    public void setAll(HashSet<Deposit> given) {
+      all = given;
+      all.forEach(each -> each.depot = this);
+    }
+  }
+
+  /** Counts how often a comparison goes through a large collection of its holder. */
+  static final class Walked extends AbstractCollection<Integer> {
+    static final AtomicInteger TIMES = new AtomicInteger();
+
+    @Override
+    public Iterator<Integer> iterator() {
+      TIMES.incrementAndGet();
+      return Collections.nCopies(size(), 0).iterator();
+    }
+
+    @Override
+    public int size() {
+      return 100;
+    }
+  }
+
+  @Test
+  void aHolderThatEachElementRefersToIsNotWalkedForEach() {
+    Codec<Depot> codec = Codecs.json(Depot.class);
+    List<String> all = IntStream.range(0, 1000).mapToObj(i -> "{'number':" + i + "}").toList();
+    Value stored = json("{'all':" + all + "}");
+    assertThat(Sameness.change(codec, stored.decode(codec), stored)).isNull();
+    assertThat(Walked.TIMES).hasValueLessThan(all.size());
   }
 
   @Test

@@ -59,6 +59,11 @@ final class ContainerOutline implements Outline {
   }
 
   @Override
+  public Outline declared() {
+    return declared == null ? this : declared;
+  }
+
+  @Override
   public String takes() {
     return declared == null ? Takes.ALL : declared.takes();
   }

@@ -16,12 +16,17 @@ import java.util.Spliterator;
  * alike, however their code differs. Another digest, or none, proves nothing.
  */
 public final class DecodedState {
+  /** How many more objects than its JSON has bytes a payload may reach, as through a catalogue. */
+  private static final int FURTHER_OBJECTS = 1000;
+
   private final JsonCodec<?> codec;
+  private long objectsLeft;
 
   /** A field that need not read back may be stored all the same, or may hold half the program. */
   private boolean hasExcused;
 
-  private DecodedState(JsonCodec<?> codec) {
+  private DecodedState(JsonCodec<?> codec, int bytes) {
+    objectsLeft = (long) bytes + FURTHER_OBJECTS;
     this.codec = codec;
   }
 
@@ -37,14 +42,14 @@ public final class DecodedState {
   }
 
   public static OptionalLong of(JsonCodec<?> codec, byte[] json) {
-    DecodedState state = new DecodedState(codec);
+    DecodedState state = new DecodedState(codec, json.length);
     try {
       Object value = codec.read(json, false).value();
       OptionalLong digest = state.digestOf(value);
       return digest.isEmpty() || state.hasExcused
           ? OptionalLong.empty()
           : OptionalLong.of(digest.getAsLong() + state.ordersIn(value));
-    } catch (RuntimeException unreadableOrNoBean) {
+    } catch (RuntimeException unreadableOrNoBeanOrTooLarge) {
       return OptionalLong.empty();
     }
   }
@@ -72,6 +77,9 @@ public final class DecodedState {
   }
 
   private Field[] fieldsOf(Class<?> type) {
+    if (--objectsLeft < 0) {
+      throw new IllegalStateException("It reaches too many objects");
+    }
     Field[] kept = codec.keptFields.apply(type);
     hasExcused |= !List.of(kept).containsAll(Structure.of(type).readable());
     return kept;

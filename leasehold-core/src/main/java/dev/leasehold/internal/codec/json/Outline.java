@@ -46,6 +46,16 @@ public interface Outline {
     return true;
   }
 
+  /** Returns what its type is declared as, whatever its holder's code makes of it. */
+  default Outline declared() {
+    return this;
+  }
+
+  /** Whether it is a set, with an order or without. */
+  default boolean isSet() {
+    return kind().equals("set");
+  }
+
   /** Returns another kind that release 0.8.0 may have found for the same code, by its samples. */
   default @Nullable String sampledKind() {
     return null;

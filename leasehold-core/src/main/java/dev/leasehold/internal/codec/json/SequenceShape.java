@@ -165,12 +165,15 @@ final class SequenceShape extends Shape {
     return maker.apply(new ArrayList<>());
   }
 
+  @Override
+  public boolean isSet() {
+    return empty() instanceof Set;
+  }
+
   /** Objects and arrays that are stored alike need not be equal. */
   @Override
   public String takes() {
-    return element instanceof ScalarShape
-            && !element.kind().equals("bytes")
-            && empty() instanceof Set
+    return element instanceof ScalarShape && !element.kind().equals("bytes") && isSet()
         ? Takes.DISTINCT
         : Takes.WHOLE;
   }

@@ -1,0 +1,14 @@
+# Four regressions from the fixes of legends and of `put`
+
+**Found by** a model-run test of those fixes, within half an hour. No release had them.
+
+| Program | Cause | Fix | Test, which failed before |
+|---|---|---|---|
+| `TechTreeHangsPayloads` | [The digest of a payload's state](setting-of-one-process-strands-timer.md) followed every path through a catalogue, and hung | It gives up after 1,000 more objects than the JSON has bytes. Such a payload has no digest | `DecodedStateTest.whatReachesFarBeyondItsJsonHasNoDigest` |
+| `DefensiveCopyStrandsTimer` | [A legend's kinds](legend-had-no-kinds.md) went by what a constructor makes of a collection, so an added `Map.copyOf` stranded timers | Only declared types count, any set reads any other, and maps have no kind | `LegendTest.aMapOrASetMayBecomeAnyOther` |
+| `RenameBesideNamesakeStopsOldBuild` | [A merge](rollback-after-declared-rename.md) was sought among all enums of the payload | Only among the constant's siblings | `LegendTest.aNamesakeInAnotherEnumIsNoMerge` |
+| `DeadMemberFailsRestoreOfBytes` | A service's restore in a table of bytes [asked the whole fleet](put-passes-what-constructor-refuses.md) | Only the commands ask | The program |
+
+**Left.** A payload's linked map or set loses its order in a build that declares a `HashMap` or a `HashSet`, as on 0.10.0. If such a catalogue's classes are immutable, the check for that follows every path too, as it did on 0.10.0.
+
+**Cost.** A type with any set is parsed for its legend.
