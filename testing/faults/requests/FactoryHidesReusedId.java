@@ -3,19 +3,19 @@ import java.time.*;
 import java.util.*;
 
 /**
- * An order's record has a static factory that reads the clock, as many do.
- * One build, with no deploy and no fault, uses an id for an order that costs too much, and then for
- * one of 1 gold. The second is told "not enough gold", the first one's refusal, with no hint that
- * its id was used. After an order that was applied, another amount is called unverified, which
- * invites the caller to take it for a success. On 0.10.0 both throw RequestIdReusedException.
+ * An order's record has a static factory that reads the clock, as many do. One build, with no
+ * deploy and no fault, uses an id for an order that costs too much, and then for one of 1 gold. The
+ * second is told "not enough gold", the first one's refusal, with no hint that its id was used.
+ * After an order that was applied, another amount is called unverified, which invites the caller to
+ * take it for a success. On 0.10.0 both throw RequestIdReusedException.
  *
  * <p>Promise: the guide, "with other arguments, the call throws RequestIdReusedException". It names
  * as an exception only a field "that its class fills by a setting or the clock". Item and amount
  * are assigned as they are given.
  *
  * <p>Cause: AdjustedFields counts all fields of a class with a factory that reads the clock, a
- * random number or any static field. RetryCheck then
- * says UNCOMPARED, and EarlierReceipt.judge replays a refusal for that as for a retry.
+ * random number or any static field. RetryCheck then says UNCOMPARED, and EarlierReceipt.judge
+ * replays a refusal for that as for a retry.
  *
  * <p>The control's record has no factory. With "old" the service runs on 0.10.0.
  */

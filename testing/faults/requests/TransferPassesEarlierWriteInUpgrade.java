@@ -7,9 +7,9 @@ import java.util.concurrent.*;
 /**
  * Half way through a rolling deploy, with no fault: a member on 0.10.0 owns some keys, and one
  * thread of a member on this release writes them asynchronously, under its own request ids. In each
- * round it starts 24 transfers among four keys, each of which stamps its number on both of its keys.
- * All return, but later ones take effect before earlier ones, and keys end with an older number
- * than the last that was acknowledged.
+ * round it starts 24 transfers among four keys, each of which stamps its number on both of its
+ * keys. All return, but later ones take effect before earlier ones, and keys end with an older
+ * number than the last that was acknowledged.
  *
  * <p>Promise: P9, which both releases make. docs/upgrading.md: "deploy the members at any pace".
  *
@@ -89,7 +89,12 @@ public class TransferPassesEarlierWriteInUpgrade {
   static ProcessBuilder java(boolean old, Class<?> main, String argument) {
     String path = old ? Desk.CP.split(":")[0] + ":" + System.getenv("JARS_0_10_0") : Desk.CP;
     return new ProcessBuilder(
-            "java", "-Dorg.slf4j.simpleLogger.defaultLogLevel=error", "-cp", path, main.getName(), argument)
+            "java",
+            "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
+            "-cp",
+            path,
+            main.getName(),
+            argument)
         .redirectError(ProcessBuilder.Redirect.INHERIT);
   }
 
@@ -100,7 +105,8 @@ public class TransferPassesEarlierWriteInUpgrade {
           Process owner = java(!desk.control, Owner.class, "-").start();
           Desk.need("ready".equals(owner.inputReader().readLine()), "the owner starts");
           String ids = desk.args.contains("noids") ? "none" : "ids";
-          int exit = java(desk.args.contains("old"), Caller.class, ids).inheritIO().start().waitFor();
+          int exit =
+              java(desk.args.contains("old"), Caller.class, ids).inheritIO().start().waitFor();
           Desk.need(exit == 10 || exit == 11, "every call returns");
           return exit == 11;
         });

@@ -3,7 +3,8 @@
 // Every call under a caller's id throws TypeNotPresentException; calls without one work.
 // New in 0.11.0: with "released" the service runs 0.10.0, and works. With "control" Row is there.
 //
-// Promise: the changelog's "This release only fixes bugs"; values.md lists what is refused, and how.
+// Promise: the changelog's "This release only fixes bugs"; values.md lists what is refused, and
+// how.
 // Cause: AdjustedFields.adjustedBy calls getGenericReturnType on each static method. Its caller
 // catches LinkageError for absent classes, but this one is a RuntimeException.
 import java.util.*;
@@ -37,7 +38,8 @@ public class AbsentClassFailsCallsWithIds {
         (rig, control) -> {
           String jars = List.of(args).contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
           Edition build = new Edition(GAME, jars);
-          if (!control) Rig.sh("rm " + System.getProperty("java.io.tmpdir") + "/build*/'Game$Row.class'");
+          if (!control)
+            Rig.sh("rm " + System.getProperty("java.io.tmpdir") + "/build*/'Game$Row.class'");
           var service = build.start("service");
           service.require("plain", "1");
           String answer = service.ask("order-1");

@@ -1,7 +1,10 @@
-// Order 1 buys a sword. After a deploy, a call under the same id asks for a shield. It does not run,
-// and returns the sword's result as its own. The deploy has put a constant before the two, which are
+// Order 1 buys a sword. After a deploy, a call under the same id asks for a shield. It does not
+// run,
+// and returns the sword's result as its own. The deploy has put a constant before the two, which
+// are
 // stored by ordinal. With "default", the argument leaves out a count that has its default, which
-// went from 1 to 10: an order of 10 hears that it succeeded. With "control" the deploy changes nothing.
+// went from 1 to 10: an order of 10 hears that it succeeded. With "control" the deploy changes
+// nothing.
 //
 // Promise: P6 and the assumption on ids: "The same name with other arguments does not run, and is
 // told how the first request ended"; guide.md: "Arguments are compared by value".
@@ -47,12 +50,16 @@ public class EqualBytesPassAsRetry {
     Edition.check(
         args,
         (rig, control) -> {
-          String both = GAME.replace("TYPES", List.of(args).contains("default") ? DEFAULT : ORDINAL);
+          String both =
+              GAME.replace("TYPES", List.of(args).contains("default") ? DEFAULT : ORDINAL);
           String choice = "«(.*?)\\|(.*?)»", at = "-Dat=" + System.currentTimeMillis() / 1000;
           var old = new Edition(both.replaceAll(choice, "$1")).start("old", at);
           old.result("first");
           old.stop();
-          String answer = new Edition(both.replaceAll(choice, control ? "$1" : "$2")).start("new", at).ask("other");
+          String answer =
+              new Edition(both.replaceAll(choice, control ? "$1" : "$2"))
+                  .start("new", at)
+                  .ask("other");
           return Edition.verdict(answer.startsWith("ok"), "reused or unverified", answer);
         });
   }

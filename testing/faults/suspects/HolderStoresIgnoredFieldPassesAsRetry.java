@@ -3,8 +3,10 @@
 // in the same process, returns normally with the first result, and does not run. With "control"
 // each item stores its own count. With "released" the service runs 0.10.0.
 //
-// Promise: P6 and the assumption on ids; changelog: "Another request no longer passes for a retry by
-// an added or transient field"; guide.md names UnverifiedRetryException for an ignored stored field.
+// Promise: P6 and the assumption on ids; changelog: "Another request no longer passes for a retry
+// by
+// an added or transient field"; guide.md names UnverifiedRetryException for an ignored stored
+// field.
 // Cause: ArgumentState leaves the field out of its digest, and hidesField takes an object that is
 // written by fields for whole, though its holder's getter (or a field's converter) stores more of
 // it. RetryCheck.byContents lets the equal digests outrank the decodings, which have said "other".
@@ -47,7 +49,9 @@ public class HolderStoresIgnoredFieldPassesAsRetry {
         args,
         (rig, control) -> {
           String jars = List.of(args).contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
-          var service = new Edition(GAME.replace("MARK", control ? "public" : "@JsonIgnore"), jars).start("service");
+          var service =
+              new Edition(GAME.replace("MARK", control ? "public" : "@JsonIgnore"), jars)
+                  .start("service");
           service.require("buy 1", "true, has 1");
           String answer = service.ask("buy 50");
           return Edition.verdict(answer.startsWith("ok"), "reused or unverified", answer);

@@ -94,13 +94,18 @@ public class TrueRetryIsCalledReused {
         (rig, control) -> {
           String kind = Arrays.stream(args).filter(TYPES::containsKey).findAny().orElse("serial");
           Path module = Files.createTempDirectory("protobuf");
-          Rig.sh("javac -proc:none -nowarn -d %s -cp %s $(find leasehold-protobuf/src/main -name '*.java')".formatted(module, Rig.CP));
+          Rig.sh(
+              "javac -proc:none -nowarn -d %s -cp %s $(find leasehold-protobuf/src/main -name '*.java')"
+                  .formatted(module, Rig.CP));
           String both = GAME.replace("TYPES", TYPES.get(kind)), jars = module + ":" + Rig.CP;
           String choice = "«(.*?)\\|(.*?)»", at = "-Dat=" + System.currentTimeMillis() / 1000;
           var old = new Edition(both.replaceAll(choice, "$1"), jars).start("old", at);
           old.require("buy", "1");
           old.stop();
-          String answer = new Edition(both.replaceAll(choice, control ? "$1" : "$2"), jars).start("new", at).ask("buy");
+          String answer =
+              new Edition(both.replaceAll(choice, control ? "$1" : "$2"), jars)
+                  .start("new", at)
+                  .ask("buy");
           return Edition.verdict(answer.startsWith("RequestIdReused"), "1 or unverified", answer);
         });
   }
