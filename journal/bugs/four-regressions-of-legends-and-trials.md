@@ -9,6 +9,8 @@
 | `RenameBesideNamesakeStopsOldBuild` | [A merge](rollback-after-declared-rename.md) was sought among all enums of the payload | Only among the constant's siblings | `LegendTest.aNamesakeInAnotherEnumIsNoMerge` |
 | `DeadMemberFailsRestoreOfBytes` | A service's restore in a table of bytes [asked the whole fleet](put-passes-what-constructor-refuses.md) | Only the commands ask | The program |
 
-**Left.** A payload's linked map or set loses its order in a build that declares a `HashMap` or a `HashSet`, as on 0.10.0. If such a catalogue's classes are immutable, the check for that follows every path too, as it did on 0.10.0.
+**Left.** A payload's linked map or set loses its order in a build that declares a `HashMap` or a `HashSet`, as on 0.10.0.
+
+If such a catalogue's classes are immutable, the check for that hung in the same way, also on 0.10.0. After 100,000 objects it now notes those that it has seen (`ImmutabilityTest`).
 
 **Cost.** A type with any set is parsed for its legend.

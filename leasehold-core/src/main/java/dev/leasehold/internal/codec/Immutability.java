@@ -2,6 +2,9 @@ package dev.leasehold.internal.codec;
 
 import java.lang.reflect.Field;
 import java.util.AbstractMap.SimpleImmutableEntry;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,13 +14,19 @@ import org.jspecify.annotations.Nullable;
 public final class Immutability {
   private static final int MAX_DEPTH = 100;
 
+  /** A catalogue's items may share their parts, so from here on it visits each object once. */
+  private static final int MOST_UNNOTED = 100_000;
+
+  private int visited;
+  private @Nullable Set<Object> proven;
+
   private Immutability() {}
 
   public static boolean holdsFor(Object value) {
-    return holds(value, 0);
+    return new Immutability().holds(value, 0);
   }
 
-  private static boolean holds(@Nullable Object value, int depth) {
+  private boolean holds(@Nullable Object value, int depth) {
     if (value == null
         || value instanceof String
         || (value instanceof FrozenList<?> list && list.deeplyImmutable)) {
@@ -30,6 +39,16 @@ public final class Immutability {
     if (!structure.frozen || depth == MAX_DEPTH) {
       return structure.kind == Structure.Kind.SCALAR;
     }
+    if (++visited < MOST_UNNOTED) {
+      return holdsInside(structure, value, depth);
+    }
+    Set<Object> known =
+        proven != null ? proven : Collections.newSetFromMap(new IdentityHashMap<>());
+    proven = known;
+    return known.contains(value) || (holdsInside(structure, value, depth) && known.add(value));
+  }
+
+  private boolean holdsInside(Structure structure, Object value, int depth) {
     if (structure.kind == Structure.Kind.OBJECT) {
       for (Field field : structure.fields) {
         if (!field.getType().isPrimitive() && !holds(Structure.read(field, value), depth + 1)) {
