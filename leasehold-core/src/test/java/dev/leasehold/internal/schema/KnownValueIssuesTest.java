@@ -20,7 +20,9 @@ import dev.leasehold.internal.value.Sameness;
 import dev.leasehold.internal.value.Value;
 import java.time.LocalDate;
 import java.util.AbstractList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -118,6 +120,19 @@ class KnownValueIssuesTest {
             readByTimer(Codecs.json(MergedArm.class), written(Codecs.json(Arm.class), Arm.DAGGER)))
         .as(NOW_HOLDS + "a merge needs @Retired, as in a table")
         .isEqualTo(MergedArm.SWORD);
+  }
+
+  record Ranks(LinkedHashMap<String, Integer> all) {}
+
+  record HashedRanks(HashMap<String, Integer> all) {}
+
+  @Test
+  void aLinkedMapThatBecomesAHashedOne() {
+    Ranks ranks = Codecs.json(Ranks.class).decode(json("{'all':{'b':1,'a':2}}"));
+    Value argument = written(Codecs.json(Ranks.class), ranks);
+    assertThat(readByTimer(Codecs.json(HashedRanks.class), argument).all.keySet())
+        .as(NOW_HOLDS + "it keeps its order, or is refused")
+        .containsExactlyInAnyOrder("a", "b");
   }
 
   record Due(LocalDate day) {}
