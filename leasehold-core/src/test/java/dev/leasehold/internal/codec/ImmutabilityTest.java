@@ -16,6 +16,6 @@ class ImmutabilityTest {
       top = new Tech(top, top);
     }
     assertThat(Immutability.holdsFor(top)).isTrue();
-    assertThat(Immutability.holdsFor(new Tech(top, new StringBuilder()))).isFalse();
+    assertThat(Immutability.holdsFor(new Tech(top, new int[1]))).isFalse();
   }
 }

@@ -62,7 +62,8 @@ class KnownValueIssuesTest {
           @Override
           public Masked decode(byte[] bytes) {
             Masked purse = new Masked();
-            purse.maskedGold = Long.parseLong(new String(bytes, UTF_8).split(":")[1]) ^ purse.mask;
+            purse.maskedGold =
+                Long.parseLong(new String(bytes, UTF_8).split(":", -1)[1]) ^ purse.mask;
             return purse;
           }
         };
@@ -132,7 +133,7 @@ class KnownValueIssuesTest {
     Value argument = written(Codecs.json(Ranks.class), ranks);
     assertThat(readByTimer(Codecs.json(HashedRanks.class), argument).all.keySet())
         .as(NOW_HOLDS + "it keeps its order, or is refused")
-        .containsExactlyInAnyOrder("a", "b");
+        .containsExactly("a", "b");
   }
 
   record Due(LocalDate day) {}

@@ -126,6 +126,7 @@ class ExcusedStateTest {
     transient Depot depot;
   }
 
+  @SuppressWarnings("NonApiType") // Each decoding must have an order of its own.
   static final class Depot {
     private HashSet<Deposit> all = new HashSet<>();
     final transient Collection<Integer> walked = new Walked();
