@@ -4,7 +4,7 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 
 | Id | Suspect | Verdict |
 |---|---|---|
-| J1 | A copy into another class loses a field | Open: `FieldIsLostThroughAnotherType` |
+| J1 | A copy into another class loses a field | Open: `FieldIsLostThroughAnotherType`. Only [failing the read](limits-of-deploys.md#a-second-reading) would fix it |
 | J3 | A second order begins an empty cluster; a wrong or cloned database is served | Open, with [an argument](unseen-by-repairs.md) that has had a second reading: `KnownOperatorIssuesTest`, `OneCoordinatorTest`, `BeginAgainTest`. A clone with its memory has no test |
 | J4 | Three replicas that lose a growth take themselves for the group | Tried in the simulation, and not shown: `UnseenServersTest`. By reading, what is left is the unwitnessed rollback |
 | J5 | A false `--gone` splits a group | Open, with an argument that has had a second reading: `UnseenServersTest` |
@@ -12,7 +12,7 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J7 | A copy keeps the grant of `adopt` | Fixed: `OneCoordinatorTest`. Not tried on separate processes |
 | J8 | An old lease outlasts `adopt` | Fixed: `AnchorPartTest`. Not tried on separate processes |
 | J9 | A catalogue's items swap their codes | Open: `RenumberedCatalogueGoesUnnoticed` |
-| J10 | A change in code that no converter holds | Open after [an attempt](check-in-each-value.md), whose argument has had no second reading: `PluggedRuleGoesUnnoticed`. A `toString` that the JDK calls has no program, and a plain number's meaning cannot be told |
+| J10 | A change in code that no converter holds | Open after [an attempt](check-in-each-value.md), which has had a second reading: `PluggedRuleGoesUnnoticed`. A `toString` that the JDK calls is in `FormsTest`, and a plain number's meaning cannot be told |
 | J11 | Timers and events read in a new sense | Fixed for what 0.10.0 writes with `Codecs.json`. Otherwise open: `ReleasedTimerReadsInNewSense` |
 | J12 | A request with an added field passes as a retry | Fixed: `RequestWithAddedFieldPassesAsRetry` |
 | J13 | With an encrypted default, a reused id hears "already applied" | Fixed by construction. No test has two JVMs |
@@ -74,7 +74,7 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J76 | The assumption on ids was weakened | Both exceptions have left the promises |
 | J77, J82 | No reads while the store is down after the coordinator's absence; early failures beside a silent shard | Open. `SpreadingOutageTest` expects both to fail |
 | J78 | P8 has exceptions under the known limits | They stand while group 6's bugs are open, each with its program |
-| J79 | 0.9.0 refuses a build after a rollback of the library | Not run. The refusal is in the released 0.9.0, which no change reaches |
+| J79 | 0.9.0 refuses a build after a rollback of the library | Open: `KnownRollbackIssuesTest`. The refusal is in the released 0.9.0, which no change reaches |
 | J80 | Two more false gaps in a feed | Fixed: `ShardFeedTest` |
 | J81 | Writes stall for over a lease across a cut link | Open: `KnownIssuesTest`. The 40 dead owners were not tried |
 | J85 | Tests of retries were weakened | `ArgumentsTest` requires a retry or another request again, but for three cases that cannot be proven, and hear "unverified": a stored getter that the retry's class lacks, another request against a receipt of 0.8.0 or earlier, and an old build against a set added field. Not restored: a retry against a receipt of 0.6.0 after two classes gained fields |
