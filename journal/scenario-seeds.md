@@ -13,4 +13,8 @@ of 9fbc6f06, from a scratch build that added a number to `World`'s seed. Two ran
 | `SuspensionTest.anOwnerThatWasCommitting…` | 2 of 39 | Its set-up: the member was not ready 10 ms after its renewal |
 | `TimerScenarioTest.aTimerThatSendsToADownShard…`, `UnownedWritesTest.aKeyThatStaysBusyIsTaken` | 1 of 39 each | Not traced |
 
-No test's seed or limit was changed. `SlowStoreTest` is with the [overloads](verdicts.md).
+None of those tests was changed. `HotKeyTest.theHottestKeyOfASlowFleet…` was, after the fix above shifted its random numbers and it failed. It wanted over 0.3 of the hottest key's lambdas to end, on seed 1 alone.
+On 20 seeds that share was 0.27 to 0.94 before the fix, with a mean of 0.55, and 0.23 to 0.83 after it, with 0.51. Three seeds failed on each side, so the test judged the seed and not the build.
+It now runs seeds 1 to 8, holds each to the other three limits as before, and wants 0.35 of all their lambdas and 0.1 of each seed's. It is looser in one way: a single seed may be under 0.3.
+
+`SlowStoreTest` is with the [overloads](verdicts.md).

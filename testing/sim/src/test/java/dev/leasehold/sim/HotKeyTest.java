@@ -25,11 +25,17 @@ class HotKeyTest {
   private static final int MEMBERS = 60;
   private static final int KEYS = 200;
 
-  private final World world = new World(1, null);
-  private final Cluster cluster = new Cluster(world, Mix.plain(MEMBERS, KEYS));
+  private World world;
+  private Cluster cluster;
 
   @BeforeEach
   void spreadKeys() {
+    spreadKeys(1);
+  }
+
+  private void spreadKeys(int seed) {
+    world = new World(seed, null);
+    cluster = new Cluster(world, Mix.plain(MEMBERS, KEYS));
     for (int key = 0; key < KEYS; key++) {
       await(key % MEMBERS, Kind.PUT, key);
     }
@@ -40,9 +46,26 @@ class HotKeyTest {
     cluster.close();
   }
 
-  /** A quarter of the keys that are drawn are key 0, and far more is asked than it can lend. */
+  /** The lambdas' share differs threefold between seeds, so it is judged over several. */
   @Test
   void theHottestKeyOfASlowFleetServesEveryKindOfWrite() {
+    List<Answer> lambdas = new ArrayList<>();
+    for (int seed = 1; seed <= 8; seed++) {
+      cluster.close();
+      spreadKeys(seed);
+      Map<Kind, List<Answer>> onHottest = overloadHottestKey();
+
+      assertThat(settledShare(onHottest.get(Kind.COMMAND))).isGreaterThan(0.95);
+      assertThat(settledShare(onHottest.get(Kind.TRANSFER))).isGreaterThan(0.75);
+      assertThat(settledShare(onHottest.get(Kind.TRANSACTION))).isGreaterThan(0.3);
+      assertThat(settledShare(onHottest.get(Kind.LAMBDA))).isGreaterThan(0.1);
+      lambdas.addAll(onHottest.get(Kind.LAMBDA));
+    }
+    assertThat(settledShare(lambdas)).isGreaterThan(0.35);
+  }
+
+  /** A quarter of the keys that are drawn are key 0, and far more is asked than it can lend. */
+  private Map<Kind, List<Answer>> overloadHottestKey() {
     delayPeers(60);
     Map<Kind, List<Answer>> onHottest = new EnumMap<>(Kind.class);
     List<Kind> deck =
@@ -74,11 +97,7 @@ class HotKeyTest {
       world.runFor(15 * MILLISECOND);
     }
     world.runFor(4 * SECOND);
-
-    assertThat(settledShare(onHottest.get(Kind.COMMAND))).isGreaterThan(0.95);
-    assertThat(settledShare(onHottest.get(Kind.TRANSFER))).isGreaterThan(0.75);
-    assertThat(settledShare(onHottest.get(Kind.LAMBDA))).isGreaterThan(0.3);
-    assertThat(settledShare(onHottest.get(Kind.TRANSACTION))).isGreaterThan(0.3);
+    return onHottest;
   }
 
   @Test
