@@ -210,6 +210,30 @@ class HorizonRepairTest {
   }
 
   @Test
+  void aMoveCarriesTheDateOfPurgedKeys() {
+    cluster = new TestShards(2, YEAR_MILLIS);
+    Key kept = cluster.key(0, "kept");
+    Key deleted = cluster.key(0, "deleted");
+    run(kept, idIn(0), new byte[1]);
+    RequestId ahead = run(deleted, idIn(20 * RETENTION_MILLIS), null);
+    cluster.pass(4 * RETENTION_MILLIS);
+    cluster.wallSkewMillis = 0;
+    cluster.pass(2000);
+    assertThat(wouldRun(kept, idIn(0))).isFalse();
+    cluster.pass(2000);
+    RequestId since = run(kept, idIn(0), new byte[1]);
+
+    new HistoryCluster(cluster).move(0, 1);
+    cluster.pass(4000);
+    assertThat(wouldRun(kept, since)).isFalse();
+    cluster.pass(2000);
+
+    assertThat(wouldRun(kept, since)).isFalse();
+    assertThat(wouldRun(deleted, ahead)).isFalse();
+    assertTakesANewRequestOnce(kept);
+  }
+
+  @Test
   void itWaitsForTheLastReplicasUpgrade() {
     cluster.shards.get(0).level = Level.V0_10;
 
