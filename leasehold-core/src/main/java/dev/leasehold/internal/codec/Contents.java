@@ -1,10 +1,14 @@
 package dev.leasehold.internal.codec;
 
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Date;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -53,6 +57,41 @@ public final class Contents {
                     .anyMatch(field -> scalar.equals(Structure.read(field, part)))
                 : Structure.parts(part).stream().anyMatch(scalar::equals);
     return scalar.equals(value) || find(value, Comparison.ALL_FIELDS, hasIt) != null;
+  }
+
+  /**
+   * Whether a walk along every path of a value meets at most so many fields, elements and
+   * characters. It takes no more steps itself. An object that cannot be measured does not fit.
+   */
+  public static boolean fitsIn(Object value, Function<Class<?>, Field[]> kept, long most) {
+    List<@Nullable Object> left = new ArrayList<>(List.of(value));
+    long room = most;
+    while (room >= 0 && !left.isEmpty()) {
+      Object next = left.remove(left.size() - 1);
+      if (next == null) {
+        continue;
+      }
+      Structure.Kind kind = Structure.of(next.getClass()).kind;
+      if (kind == Structure.Kind.OBJECT) {
+        for (Field field : kept.apply(next.getClass())) {
+          left.add(Structure.read(field, next));
+          room--;
+        }
+      } else if (kind == Structure.Kind.SCALAR) {
+        room -= next instanceof String text ? text.length() : 0;
+      } else if (kind == Structure.Kind.OPAQUE && !next.getClass().isArray()) {
+        if (!(next instanceof Date || next instanceof Locale || next instanceof URI)) {
+          return false;
+        }
+      } else {
+        room -=
+            next.getClass().isArray() ? Array.getLength(next) : Math.max(1, Snapshots.sizeOf(next));
+        if (room >= 0 && kind != Structure.Kind.OPAQUE) {
+          left.addAll(Structure.parts(next));
+        }
+      }
+    }
+    return room >= 0;
   }
 
   /** Returns the value or a part of it that is wanted, or null if none is. */

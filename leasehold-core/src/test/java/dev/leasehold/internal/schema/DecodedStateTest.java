@@ -84,26 +84,31 @@ class DecodedStateTest {
 
   /** Each needs both of the tier before, so a walk along all paths doubles with each tier. */
   static final class Tech {
-    static final Tech TOP = new Tech(20);
+    static final Tech TOP = new Tech("top", 20);
 
+    final String id;
     List<Tech> needs;
+    List<String> texts = List.of();
 
-    Tech(int tier) {
-      needs = tier == 0 ? List.of() : Collections.nCopies(2, new Tech(tier - 1));
+    Tech(String id, int tier) {
+      this.id = id;
+      needs = tier == 0 ? List.of() : Collections.nCopies(2, new Tech("lower", tier - 1));
     }
   }
 
   static final class TechOut extends StdConverter<Tech, String> {
     @Override
     public String convert(Tech tech) {
-      return "top";
+      return tech.id;
     }
   }
 
   static final class TechIn extends StdConverter<String, Tech> {
     @Override
     public Tech convert(String id) {
-      return Tech.TOP;
+      Tech tech = id.equals("top") ? Tech.TOP : new Tech(id, 0);
+      tech.texts = Collections.nCopies(id.equals("wide") ? 40_000 : 0, "story");
+      return tech;
     }
   }
 
@@ -115,6 +120,8 @@ class DecodedStateTest {
   void whatReachesFarBeyondItsJsonHasNoDigest() {
     JsonCodec<?> codec = (JsonCodec<?>) Codecs.json(Research.class);
     assertThat(DecodedState.of(codec, Builds.json("{'tech':'top'}"))).isEmpty();
+    assertThat(DecodedState.of(codec, Builds.json("{'tech':'wide'}"))).isEmpty();
+    assertThat(DecodedState.of(codec, Builds.json("{'tech':'plain'}"))).isPresent();
   }
 
   record Queue(Set<String> names) {}

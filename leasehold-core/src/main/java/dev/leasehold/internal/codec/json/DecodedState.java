@@ -16,17 +16,15 @@ import java.util.Spliterator;
  * alike, however their code differs. Another digest, or none, proves nothing.
  */
 public final class DecodedState {
-  /** How many more objects than its JSON has bytes a payload may reach, as through a catalogue. */
-  private static final int FURTHER_OBJECTS = 1000;
+  /** By how much a payload may be larger than twice its JSON, as through an item of a catalogue. */
+  private static final int FURTHER_SIZE = 1000;
 
   private final JsonCodec<?> codec;
-  private long objectsLeft;
 
   /** A field that need not read back may be stored all the same, or may hold half the program. */
   private boolean hasExcused;
 
-  private DecodedState(JsonCodec<?> codec, int bytes) {
-    objectsLeft = (long) bytes + FURTHER_OBJECTS;
+  private DecodedState(JsonCodec<?> codec) {
     this.codec = codec;
   }
 
@@ -42,14 +40,17 @@ public final class DecodedState {
   }
 
   public static OptionalLong of(JsonCodec<?> codec, byte[] json) {
-    DecodedState state = new DecodedState(codec, json.length);
+    DecodedState state = new DecodedState(codec);
     try {
       Object value = codec.read(json, false).value();
+      if (!Contents.fitsIn(value, state::fieldsOf, 2L * json.length + FURTHER_SIZE)) {
+        return OptionalLong.empty();
+      }
       OptionalLong digest = state.digestOf(value);
       return digest.isEmpty() || state.hasExcused
           ? OptionalLong.empty()
           : OptionalLong.of(digest.getAsLong() + state.ordersIn(value));
-    } catch (RuntimeException unreadableOrNoBeanOrTooLarge) {
+    } catch (RuntimeException unreadableOrNoBean) {
       return OptionalLong.empty();
     }
   }
@@ -77,9 +78,6 @@ public final class DecodedState {
   }
 
   private Field[] fieldsOf(Class<?> type) {
-    if (--objectsLeft < 0) {
-      throw new IllegalStateException("It reaches too many objects");
-    }
     Field[] kept = codec.keptFields.apply(type);
     hasExcused |= !List.of(kept).containsAll(Structure.of(type).readable());
     return kept;
