@@ -46,6 +46,9 @@ final class ScriptedFeed implements Clock {
   /** Whether a write can land between a load and its reply, so that workers race. */
   boolean loadsLag;
 
+  /** Whether an entry comes just before each of the workers' ticks. */
+  boolean publishesAtEachTick;
+
   private final List<Member> members = new ArrayList<>();
   private final Queue<Runnable> replies = new ArrayDeque<>();
   private long nanos;
@@ -70,6 +73,7 @@ final class ScriptedFeed implements Clock {
   void runSeconds(int seconds) {
     for (long end = nanos + seconds * Timing.SECOND_NANOS; nanos < end; ) {
       nanos += Worker.TICK_NANOS;
+      publish(publishesAtEachTick ? 1 : 0);
       members.stream().filter(member -> member.runs).forEach(member -> member.worker.tick());
       while (!replies.isEmpty()) {
         replies.remove().run();

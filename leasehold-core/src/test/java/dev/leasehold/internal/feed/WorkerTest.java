@@ -3,6 +3,8 @@ package dev.leasehold.internal.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.feed.ScriptedFeed.Member;
+import dev.leasehold.internal.history.FeedBody;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistorySetting;
@@ -51,6 +53,20 @@ class WorkerTest {
     feed.runSeconds(1);
     assertThat(all).allMatch(member -> member.worker.hasLeft());
     assertThat(ConsumerState.of(feed.stored).workers()).isEmpty();
+  }
+
+  @Test
+  void noItemIsHandledWhileItsOwnerMayShowTheValueBefore() {
+    List<Long> agesMillis = new ArrayList<>();
+    first.hangsOn =
+        entry -> {
+          agesMillis.add(feed.wallMillis() - FeedBody.millisOf(entry));
+          return false;
+        };
+    feed.runSeconds(5);
+    feed.publishesAtEachTick = true;
+    feed.runSeconds(5);
+    assertThat(agesMillis).isNotEmpty().allMatch(millis -> millis >= Timing.SHOW_OLD_VALUE_MILLIS);
   }
 
   private Member startUnderLoad(long id) {

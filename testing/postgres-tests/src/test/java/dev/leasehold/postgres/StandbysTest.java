@@ -218,7 +218,12 @@ class StandbysTest {
           "select pg_terminate_backend(pid) from pg_stat_wal_receiver");
       TestServer.await(() -> SERVER.sql("select pid from pg_stat_replication").size() == 2);
 
-      assertThat(running.commit(write("ada", 1, 2, "2")).get()).isTrue();
+      // For long enough that a periodic look at the standbys would meet both senders.
+      long endNanos = System.nanoTime() + 7_000_000_000L;
+      int version = 2;
+      do {
+        assertThat(running.commit(write("ada", 1, version++, "2")).get()).isTrue();
+      } while (System.nanoTime() - endNanos < 0);
       assertThat(SERVER.member("new").read("ada").get()).isEqualTo("2");
     } finally {
       signal("-CONT", lost);

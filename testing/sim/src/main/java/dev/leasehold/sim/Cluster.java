@@ -78,6 +78,7 @@ final class Cluster implements AutoCloseable {
   final int readsBeforeCopies;
 
   private int requests;
+  private int requestsBeforeHang;
 
   Cluster(World world, Mix mix) {
     this(world, mix, 0);
@@ -163,6 +164,15 @@ final class Cluster implements AutoCloseable {
 
   int nextRequestNumber() {
     return ++requests;
+  }
+
+  void functionHangs() {
+    requestsBeforeHang = requests;
+  }
+
+  /** Whether a function has begun to hang since this request was made. */
+  boolean mayHaveHung(Request request) {
+    return request.number() <= requestsBeforeHang;
   }
 
   /** Makes a request that does the same to each of its keys. */

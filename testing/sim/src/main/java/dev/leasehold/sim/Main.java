@@ -1,10 +1,14 @@
 package dev.leasehold.sim;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.leasehold.internal.key.Transition;
 import dev.leasehold.sim.world.AllocationLoader;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -56,25 +60,48 @@ public final class Main implements Callable<Integer> {
       description = "Make half of every seed's faults this one: ${COMPLETION-CANDIDATES}.")
   private Faults.@Nullable Kind fault;
 
-  @Option(names = "--expiry", description = "Give half of all writes a time to live.")
-  private boolean expiry;
-
-  @Option(names = "--history", description = "Turn the tables' history on, and check it.")
-  private boolean history;
-
-  @Option(names = "--feed", description = "As --history, and also consume changes and events.")
-  private boolean feed;
-
-  @Option(
-      names = "--timers",
-      description = "Also schedule, cancel and send commands, and check them.")
-  private boolean timers;
+  private final Set<Extra> extras = EnumSet.noneOf(Extra.class);
 
   @Option(
       names = "--recovery",
       description =
           "Simulate whole servers instead, with disks that come back old or empty, and an operator.")
   private boolean recovery;
+
+  @Option(names = "--expiry", description = "Give half of all writes a time to live.")
+  void expiry(boolean on) {
+    add(Extra.EXPIRY, on);
+  }
+
+  @Option(names = "--history", description = "Turn the tables' history on, and check it.")
+  void history(boolean on) {
+    add(Extra.HISTORY, on);
+  }
+
+  @Option(names = "--feed", description = "As --history, and also consume changes and events.")
+  void feed(boolean on) {
+    add(Extra.FEED, on);
+  }
+
+  @Option(
+      names = "--timers",
+      description = "Also schedule, cancel and send commands, and check them.")
+  void timers(boolean on) {
+    add(Extra.TIMERS, on);
+  }
+
+  @Option(
+      names = "--rolling",
+      description = "Have members and shards speak as any release from 0.9.0 on.")
+  void rolling(boolean on) {
+    add(Extra.ROLLING, on);
+  }
+
+  private void add(Extra extra, boolean on) {
+    if (on) {
+      extras.add(extra);
+    }
+  }
 
   public static void main(String[] args) throws ReflectiveOperationException {
     // The warnings of members and servers are all about faults that the simulation made.
@@ -96,7 +123,7 @@ public final class Main implements Callable<Integer> {
   private Simulation.Result runSeed(long seed, @Nullable Consumer<String> trace) {
     return recovery
         ? Simulation.runRecovery(seed, trace)
-        : Simulation.run(seed, fault, expiry, history, feed, timers, trace);
+        : Simulation.run(seed, fault, extras, trace);
   }
 
   private int trace(long seed) {
@@ -133,10 +160,7 @@ public final class Main implements Callable<Integer> {
               System.out.println(
                   result.report()
                       + (fault == null ? "" : " --fault " + fault)
-                      + (expiry ? " --expiry" : "")
-                      + (history ? " --history" : "")
-                      + (feed ? " --feed" : "")
-                      + (timers ? " --timers" : "")
+                      + extras.stream().map(each -> " " + each.option()).collect(joining())
                       + (recovery ? " --recovery" : ""));
             }
           }

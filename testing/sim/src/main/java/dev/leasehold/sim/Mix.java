@@ -5,6 +5,7 @@ import static dev.leasehold.sim.world.World.SECOND;
 
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Network;
@@ -13,7 +14,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param callerIds the share of writes that bring their own id
  * @param echoes the share of answers that a read at the owner follows at once
  * @param expiring whether writes give keys a time to live
+ * @param rolling whether the other members and shards speak at any level from 0.9 on
  * @param market whether most calls are transfers between any two keys, some far busier than others
  */
 record Mix(
@@ -56,12 +60,13 @@ record Mix(
     double echoes,
     List<Faults.Kind> faults,
     boolean expiring,
+    boolean rolling,
     boolean market) {
   static final Duration DAY = Duration.ofHours(24);
 
   private static final long TIMEOUT_NANOS = 3 * SECOND;
 
-  static Mix draw(World world, Faults.@Nullable Kind favourite, boolean expiring) {
+  static Mix draw(World world, Faults.@Nullable Kind favourite, Set<Extra> extras) {
     SplittableRandom random = world.random();
     List<Request.Kind> calls = some(world, Request.Kind.values(), 0.5);
     calls.addAll(
@@ -102,7 +107,8 @@ record Mix(
         world.pick(List.of(0.0, 0.2, 0.8)),
         world.pick(List.of(0.0, 0.3, 1.0)),
         faults,
-        expiring,
+        extras.contains(Extra.EXPIRY),
+        extras.contains(Extra.ROLLING),
         market);
   }
 
@@ -137,6 +143,7 @@ record Mix(
         0,
         List.of(),
         false,
+        false,
         false);
   }
 
@@ -159,6 +166,16 @@ record Mix(
   /** Whether nearly all calls are transfers. */
   boolean trading() {
     return Collections.frequency(calls, Request.Kind.TRANSFER) > calls.size() * 3 / 4;
+  }
+
+  /** Draws the level of a member or a shard that starts, given its chance of the oldest. */
+  Level drawLevel(World world, double oldest) {
+    if (world.chance(oldest)) {
+      return Level.OLDEST;
+    }
+    return rolling
+        ? world.pick(List.copyOf(EnumSet.range(Level.V0_9, Level.CURRENT)))
+        : Level.CURRENT;
   }
 
   Machine newMachine(World world, String name) {

@@ -84,7 +84,7 @@ final class OpenCalls {
       }
       if (cause instanceof UpdateFailedException
           && String.valueOf(cause.getMessage()).endsWith("does not return")
-          && cluster.counts.containsKey(Service.HUNG_FUNCTIONS)) {
+          && cluster.mayHaveHung(request)) {
         // The retry of a request whose function hangs fails without having seen its keys.
         return Answer.told(request, RequestOutcome.FAILED).orElseThrow();
       }

@@ -3,6 +3,7 @@ package dev.leasehold.sim;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 
+import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.server.fence.Generation;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.World;
@@ -33,6 +34,9 @@ final class Rebuilds {
     if (owner != null && world.chance(0.7)) {
       cluster.network.separate(List.of(owner.machine()), coordinators(), nanos);
     }
+    if (world.chance(0.2)) {
+      holdBackFence(nanos);
+    }
     beginAgain();
     if (world.chance(0.3)) {
       play(key, world.between(10 * MILLISECOND, SECOND));
@@ -42,6 +46,20 @@ final class Rebuilds {
     if (world.chance(0.6)) {
       mountOldFolders(key);
     }
+  }
+
+  /** One shard answers all else, and is fenced late, perhaps after the old leases have ended. */
+  private void holdBackFence(long nanos) {
+    String shard = "s" + world.random().nextInt(cluster.mix.shards()) + ".";
+    world.trace(() -> "FAULT fences reach " + shard + " late");
+    cluster.network.delay(
+        packet -> packet.body() instanceof Fence && packet.to().name().startsWith(shard),
+        nanos,
+        nanos);
+  }
+
+  boolean hasRebuilt() {
+    return !retired.isEmpty();
   }
 
   /** A rebuild that was overtaken by one of the abandoned ones asks for another. */

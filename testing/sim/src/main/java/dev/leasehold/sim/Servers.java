@@ -10,11 +10,15 @@ import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.shard.Deliveries;
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.coordinator.Audit;
 import dev.leasehold.server.coordinator.DirectoryMemory;
 import dev.leasehold.server.coordinator.DirectoryRole;
 import dev.leasehold.server.coordinator.LeaseRole;
+import dev.leasehold.server.fence.FenceMessages.FenceIs;
+import dev.leasehold.server.fence.FenceMessages.ShardIs;
+import dev.leasehold.server.fence.FenceMessages.WaitsForCopy;
 import dev.leasehold.server.fence.Generation;
 import dev.leasehold.server.store.MemoryStorage;
 import dev.leasehold.server.store.ShardRole;
@@ -103,6 +107,8 @@ final class Servers implements AutoCloseable {
             Commit ofRows = Deliveries.removeFrom(request.commit());
             durable.sent(ofRows);
             fences.sent(ofRows);
+          } else {
+            noteFence(packet.from(), packet.body());
           }
         },
         World.FOREVER);
@@ -121,10 +127,9 @@ final class Servers implements AutoCloseable {
             mix.retention());
     startCoordinator();
     for (int i = 0; i < shards.size(); i++) {
-      if (world.chance(mix.oldReleases())) {
-        // Each is upgraded when a fault restarts it.
-        shards.get(i).forEach(machine -> machine.install(Level.OLDEST));
-      }
+      // Each is upgraded when a fault restarts it.
+      Level level = mix.drawLevel(world, mix.oldReleases());
+      shards.get(i).forEach(machine -> machine.install(level));
       startShard(i, shards.get(i));
     }
     for (int i = 0; i < gatewayCount; i++) {
@@ -226,6 +231,21 @@ final class Servers implements AutoCloseable {
     }
   }
 
+  private void noteFence(Machine sender, Message body) {
+    if (body instanceof WaitsForCopy waits) {
+      noteFence(sender, waits.shard());
+    } else if (body instanceof ShardIs shard) {
+      noteFence(sender, shard.standing());
+    } else if (body instanceof FenceIs answer) {
+      shardGroups.forEach(
+          (shard, group) -> {
+            if (group.replicas().stream().anyMatch(each -> each.machine().equals(sender))) {
+              fences.confirmed(shard, answer.fence().generation());
+            }
+          });
+    }
+  }
+
   private void startShard(int shard, List<Machine> machines) {
     storeMachines.addAll(machines);
     shardGroups.put(
@@ -242,7 +262,7 @@ final class Servers implements AutoCloseable {
                       shard,
                       mix.retention(),
                       new MemoryStorage(),
-                      new StoreAudit(first));
+                      new StoreAudit(shard, first));
               // Behind gateways the shards play a database, which the coordinator does not know.
               return layout.shards().isEmpty()
                   ? role
@@ -387,9 +407,11 @@ final class Servers implements AutoCloseable {
   }
 
   private final class StoreAudit implements dev.leasehold.server.store.Audit {
+    private final int shard;
     private final BooleanSupplier first;
 
-    StoreAudit(BooleanSupplier first) {
+    StoreAudit(int shard, BooleanSupplier first) {
+      this.shard = shard;
       this.first = first;
     }
 
@@ -398,6 +420,10 @@ final class Servers implements AutoCloseable {
       if (first.getAsBoolean()) {
         durable.claimed(key, epoch);
         fences.claimed(key, epoch);
+        // A shard that was added may have its fence from the one whose keys it took.
+        if (shard < mix.shards()) {
+          fences.requireFenced(shard);
+        }
       }
     }
 

@@ -19,7 +19,6 @@ import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.runtime.Assembly;
 import dev.leasehold.internal.runtime.HeapReserve;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Rules;
@@ -43,8 +42,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One service process: a production member on two simulated threads, and its callers. */
 final class Service implements Observer {
-
-  static final String HUNG_FUNCTIONS = "hung functions";
 
   /** The lease keeper looks for a stuck function each time that it renews. */
   private static final long LONGEST_HOLD_NANOS =
@@ -77,7 +74,7 @@ final class Service implements Observer {
     waiting = new OpenCalls(cluster, machine, this::disturbedUntil);
     hasProcedures = !oldBuild;
     machine.stallInClock(0, 0);
-    machine.install(world.chance(cluster.oldReleases) ? Level.OLDEST : Level.CURRENT);
+    machine.install(cluster.mix.drawLevel(world, cluster.oldReleases));
     boolean small = world.chance(cluster.mix.smallMembers());
     world.trace(
         () ->
@@ -262,7 +259,11 @@ final class Service implements Observer {
       functionHoldsEngineUntil = world.now() + LONGEST_HOLD_NANOS;
       world.trace(
           () -> "FAULT a function hangs at " + machine + " for " + nanos / MILLISECOND + " ms");
-      cluster.count(nanos > Tuning.HUNG_NANOS * 9 / 10 ? HUNG_FUNCTIONS : "slow functions", 1);
+      boolean hangs = nanos > Tuning.HUNG_NANOS * 9 / 10;
+      cluster.count(hangs ? "hung functions" : "slow functions", 1);
+      if (hangs) {
+        cluster.functionHangs();
+      }
       world.stall(nanos);
     }
   }

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -92,20 +93,18 @@ public final class Simulation {
 
   /** Runs one seed. It tells {@code trace}, if there is one, of all that happens. */
   public static Result run(long seed, @Nullable Consumer<String> trace) {
-    return run(seed, null, false, false, false, false, trace);
+    return run(seed, null, Set.of(), trace);
   }
 
   /** Runs one seed, in which half of the faults are {@code favourite} if there is one. */
   static Result run(
       long seed,
       Faults.@Nullable Kind favourite,
-      boolean expiring,
-      boolean keepsHistory,
-      boolean feeds,
-      boolean setsTimers,
+      Set<Extra> extras,
       @Nullable Consumer<String> trace) {
     World world = new World(seed, trace);
-    Mix mix = Mix.draw(world, favourite, expiring);
+    Mix mix = Mix.draw(world, favourite, extras);
+    boolean feeds = extras.contains(Extra.FEED);
     world.trace(() -> "MIX " + mix);
     int gateways = seed % 6 == 3 ? world.random().nextInt(1, 4) : 0;
     try (Cluster cluster = new Cluster(world, mix, gateways)) {
@@ -116,10 +115,10 @@ public final class Simulation {
       Consumers consumers =
           feeds && mix.oldReleases() == 0 && gateways == 0 ? new Consumers(cluster) : null;
       HistoryKeeper keeper =
-          (keepsHistory || feeds) && mix.oldReleases() == 0
+          (extras.contains(Extra.HISTORY) || feeds) && mix.oldReleases() == 0
               ? new HistoryKeeper(cluster, consumers)
               : null;
-      boolean hasTimers = setsTimers && mix.oldReleases() == 0 && gateways == 0;
+      boolean hasTimers = extras.contains(Extra.TIMERS) && mix.oldReleases() == 0 && gateways == 0;
       TimerPlayers timers = new TimerPlayers(cluster);
       if (hasTimers) {
         timers.play();
@@ -209,7 +208,7 @@ public final class Simulation {
     cluster.network.setWeather(Network.Weather.CALM);
     cluster.memberMachines().forEach(machine -> machine.stallInClock(0, 0));
     cluster.services.forEach(Service::stopThrowing);
-    if (rebuilds != null) {
+    if (rebuilds != null && rebuilds.hasRebuilt()) {
       world.runFor(RECOVERY_NANOS);
       rebuilds.rebuildIfSuperseded();
       world.runFor(RECOVERY_NANOS);

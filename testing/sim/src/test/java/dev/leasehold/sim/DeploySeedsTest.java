@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
  * shown a value in part, since that would outdate its class for all members and seeds of this JVM.
  */
 class DeploySeedsTest {
-  private static final int SEEDS = Integer.getInteger("deploys.seeds", 100);
+  private static final int SEEDS = Integer.getInteger("deploys.seeds", 300);
   private static final int MEMBERS = 6;
   private static final int STEPS = 150;
   private static final int KEYS = 3;

@@ -34,6 +34,12 @@ class SimulationTest {
   }
 
   @Test
+  void everyPromiseHoldsBesideTheLastReleases() throws ReflectiveOperationException {
+    assertThat(Main.run("--seeds", "300", "--rolling")).isZero();
+    assertThat(Main.run("--seeds", "80", "--rolling", "--feed", "--timers")).isZero();
+  }
+
+  @Test
   void noOutcomeLiesWhereverATurnThrows() throws ReflectiveOperationException {
     assertThat(Main.run("--seeds", "500", "--fault", "THROW")).isZero();
   }

@@ -19,6 +19,9 @@ public final class Fences {
   /** The generation that served when each commit was first sent. It may be prepared by the next. */
   private final Map<List<Long>, Integer> servingAtSend = new HashMap<>();
 
+  /** The highest generation that each shard has said that it serves. */
+  private final Map<Integer, Integer> confirmed = new HashMap<>();
+
   private int serving;
 
   public Fences(World world) {
@@ -40,6 +43,18 @@ public final class Fences {
 
   public void claimed(Key key, long epoch) {
     require(key, epoch, serving);
+  }
+
+  public void confirmed(int shard, int generation) {
+    confirmed.merge(shard, generation, Math::max);
+  }
+
+  /** A shard that holds keys must have been fenced before a rebuilt coordinator admits anyone. */
+  public void requireFenced(int shard) {
+    world.require(
+        serving <= Math.max(Generation.FIRST, confirmed.getOrDefault(shard, 0)),
+        "fence",
+        () -> "generation " + serving + " serves, and has not fenced shard " + shard);
   }
 
   public void sent(Commit commit) {

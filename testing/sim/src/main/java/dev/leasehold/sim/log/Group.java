@@ -10,6 +10,7 @@ import dev.leasehold.sim.world.Network;
 import dev.leasehold.sim.world.World;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -32,7 +33,7 @@ public final class Group<T> {
   /** When the group began, which names its history. */
   final long history;
 
-  /** Rises once all replicas are up at the new level, and never falls. */
+  /** Rises once all replicas are up at a higher level, and never falls. */
   Level level = Level.OLDEST;
 
   /** The committed entries. Each term starts with one that roles never see. */
@@ -290,8 +291,7 @@ public final class Group<T> {
   }
 
   void started() {
-    if (replicas.stream().allMatch(Replica::isUpgraded)) {
-      level = Level.CURRENT;
-    }
+    Level common = Collections.min(replicas.stream().map(Replica::ownLevel).toList());
+    level = level.has(common) ? level : common;
   }
 }

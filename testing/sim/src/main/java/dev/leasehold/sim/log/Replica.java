@@ -82,8 +82,9 @@ public final class Replica<T> {
     }
   }
 
-  boolean isUpgraded() {
-    return life != null && life.node.ownLevel() == Level.CURRENT;
+  /** One that is down vouches for no level above the oldest. */
+  Level ownLevel() {
+    return life == null ? Level.OLDEST : life.node.ownLevel();
   }
 
   boolean running() {
