@@ -344,6 +344,19 @@ class RpcTest implements Env, Clock {
     assertThat(replies).isOne();
   }
 
+  /** An open bug of the known issues. It says what should hold, and is expected to fail. */
+  @Test
+  void anAnswerThatALinkNeedsOverTenSecondsFor() {
+    backedUp = true;
+    a.replyMillis = 15_000;
+    call();
+    run(16_000);
+    assertThat(replies).isOne();
+    assertThat(a.requests)
+        .as("This now holds, so take it off the known issues: the link carries it once")
+        .isGreaterThan(1);
+  }
+
   @Test
   void aBusyLeaderIsAskedLessAndLessOften() {
     a.busy = true;

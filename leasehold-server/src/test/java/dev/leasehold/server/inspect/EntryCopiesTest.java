@@ -73,6 +73,38 @@ class EntryCopiesTest {
     }
   }
 
+  /** An open bug of the known issues. It says what should hold, and is expected to fail. */
+  @Test
+  void aLaterEntryThatOnlyRetiredAField(@TempDir Path root) throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 1, file -> file)) {
+      member(cluster).table("players", Codecs.json(Player.class));
+      cluster.closeMembers();
+      member(cluster).table("players", Codecs.json(Canary.class)).put("ada", new Canary(1, 7));
+      Table<String> before = entries(cluster);
+      String older = before.get("players");
+      String saved = root.resolve("fame.jsonl").toString();
+      assertThat(cluster.run("schema", "players", "--retire", "$.fame", "--save", saved).status())
+          .isZero();
+      TestCluster.until(() -> COPIES.stream().allMatch(copy -> hasRetired(before, copy)));
+      cluster.closeMembers();
+      Table<String> after = entries(cluster);
+      after.put("players", older);
+
+      member(cluster).table("players", Codecs.json(RankedCanary.class));
+
+      assertThat(after.get("players")).contains("rank");
+      assertThat(hasRetired(after, "players"))
+          .as("This now holds, so take it off the known issues: the retirement comes back")
+          .isFalse();
+    }
+  }
+
+  record RankedCanary(long gold, long fame, long rank) {}
+
+  private static boolean hasRetired(Table<String> entries, String name) {
+    return String.valueOf(entries.get(name)).contains("retirements");
+  }
+
   private static boolean hasFame(Table<String> entries, String name) {
     return String.valueOf(entries.get(name)).contains("fame");
   }

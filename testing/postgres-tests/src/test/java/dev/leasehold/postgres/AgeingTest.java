@@ -5,11 +5,16 @@ import static dev.leasehold.postgres.TestHistory.trading;
 import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.History;
+import dev.leasehold.RequestId;
+import dev.leasehold.store.Attachment;
+import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.HistorySetting;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +72,32 @@ class AgeingTest {
     assertThat(timeMovesWithAClockThatIsBehindBy(DAY_SECONDS))
         .as("This now holds, so take it off the known issues: the clean-up goes on")
         .isFalse();
+  }
+
+  /** An open bug of the known issues, which is expected to show. */
+  @Test
+  void aRecordThatItsWriterDatedAhead() throws Exception {
+    HistoryRecord ahead =
+        new HistoryRecord(
+            new History.Id(++version, 0),
+            System.currentTimeMillis() + DAY_SECONDS * 1000,
+            History.Kind.PUT,
+            RequestId.of("order-10", Instant.ofEpochMilli(1400)),
+            "",
+            0,
+            History.ArgumentStatus.KEPT,
+            new byte[0],
+            List.of(),
+            new byte[] {0, 1});
+    var put = write("ada", 1, version, "shield").with(new Attachment.Records(List.of(ahead)));
+    assertThat(member.commit(emitting(put)).get()).isTrue();
+    writeAgain();
+
+    pass(15);
+
+    assertThat(recordsAndEntries())
+        .as("This now holds, so take it off the known issues: it and the next leave in a minute")
+        .containsExactly("2", "0");
   }
 
   private static boolean timeMovesWithAClockThatIsBehindBy(long seconds) throws SQLException {

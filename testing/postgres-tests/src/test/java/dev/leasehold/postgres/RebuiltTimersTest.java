@@ -59,7 +59,6 @@ class RebuiltTimersTest {
 
   @Test
   void aMemberOf080MakesWayForTheTimersThatAnotherFinds(@TempDir Path folder) throws Exception {
-    String classPath = Releases.classPath("0.8.0") + File.pathSeparator + "target/test-classes";
     try (TestGateways servers = new TestGateways(folder, TestServer.RETENTION)) {
       servers.gateway(PostgresStore.at(SERVER.postgres.url()));
       try (Leasehold game = servers.start(servers.builder().register(INVEST))) {
@@ -68,16 +67,7 @@ class RebuiltTimersTest {
       servers.rebuildCoordinator();
       SERVER.sql("call leasehold.adopt(2)");
       Path log = folder.resolve("old.log");
-      Process old =
-          new ProcessBuilder(
-                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                  "-cp",
-                  classPath,
-                  Forgotten.class.getName(),
-                  servers.cluster.coordinators().get(0).toString())
-              .redirectErrorStream(true)
-              .redirectOutput(log.toFile())
-              .start();
+      Process old = startForgotten(servers, log);
       try {
         TestServer.await(() -> Files.readString(log).contains("has joined"));
 
@@ -91,5 +81,41 @@ class RebuiltTimersTest {
         old.destroyForcibly().onExit().join();
       }
     }
+  }
+
+  /** An open bug of the known issues, which is expected to show. */
+  @Test
+  void aMemberOf080InAClusterWithHistoryAndNoTimers(@TempDir Path folder) throws Exception {
+    try (TestGateways servers = new TestGateways(folder, TestServer.RETENTION)) {
+      servers.gateway(PostgresStore.at(SERVER.postgres.url()));
+      try (Leasehold game = servers.start(servers.builder())) {
+        game.table("gold", Codecs.int64()).history().keepFor(Duration.ofDays(1));
+      }
+      servers.rebuildCoordinator();
+      SERVER.sql("call leasehold.adopt(2)");
+      Path log = folder.resolve("old.log");
+      Process old = startForgotten(servers, log);
+      try {
+        TestServer.await(() -> !old.isAlive() || Files.readString(log).contains("has joined"));
+
+        assertThat(Files.readString(log))
+            .as("This now holds, so take it off the known issues: no older member is admitted")
+            .contains("has joined");
+      } finally {
+        old.destroyForcibly().onExit().join();
+      }
+    }
+  }
+
+  private static Process startForgotten(TestGateways servers, Path log) throws Exception {
+    return new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp",
+            Releases.classPath("0.8.0") + File.pathSeparator + "target/test-classes",
+            Forgotten.class.getName(),
+            servers.cluster.coordinators().get(0).toString())
+        .redirectErrorStream(true)
+        .redirectOutput(log.toFile())
+        .start();
   }
 }
