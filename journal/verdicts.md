@@ -30,14 +30,14 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J25 | Hung calls stop a function until a restart | Open: `KnownIssuesTest`. A JVM cannot end a hung thread, so any further try may cost one more for good; `isLive()` and `problems()` report it |
 | J26 | A restart during `replace` or `grow` stops a group | Open, and not tried, since it follows from trusting no restarted disk: `KnownStopsTest`. The case of `grow` has no test |
 | J27 | `trust-disk` refuses a second run | Fixed: `TrustDiskRefusesSecondRun` |
-| J28 | A snapshot's copy starts again | Open, and not tried. `SnapshotStoreTest` requires that of a newer snapshot. A leader puts its next one off while it is copied |
+| J28 | A snapshot's copy starts again | Open, and not tried. `SnapshotStoreTest` requires that of a newer snapshot. A leader puts its next one off while it is copied. The manual states it as a cost |
 | J29 | A first `send` fails beside a gateway of 0.8.0 | No bug, by reading only: it is the documented wait for every server to run 0.9.0 |
 | J30, J32, J34, J2 | Rights for each certificate; the anchor's price; a test that failed by chance; bugs of earlier releases | No bug to fix: a feature, an accepted cost, fixed before, and already released |
 | J31 | Calls end after their deadline in new JVMs on a busy machine | Open, and not tried anew. By reading, a blocking call's own thread ends it on time, so that thread had no CPU. `BusyMemberLosesLease` shows that kind |
 | J33 | One shard's outage stops JSON tables at new members, `erase` and sends | Open for the first two: `SpreadingOutageTest`. A send is no bug: it is stored at its receiver's shard, in its sender's commit |
 | J35, J84 | Scenarios pass by their seeds | One hid a bug, which is fixed: `StaleFollowerTest`. [The others](scenario-seeds.md) miss their set-up, or fail for speed only |
-| J38 | A stale swap succeeds | Fixed, but for [a narrow case](../docs/known-issues.md#with-no-program): `StaleSwapLosesItem` |
-| J39 | A returned field is dropped | Fixed, unless members of 0.10.0 or 0.9.1 take part: `ReturnedFieldIsDropped` |
+| J38 | A stale swap succeeds | Fixed, but for [a narrow case](../docs/known-issues.md#lost-data-and-wrong-answers): `StaleSwapLosesItem`. `KnownValueIssuesTest` shows that case |
+| J39 | A returned field is dropped | Fixed, unless members of 0.10.0 or 0.9.1 take part: `ReturnedFieldIsDropped`. `ReturnedFieldTest` shows the loss with 0.9.1 |
 | J40 | An asynchronous replica vouches for the standby | No loss: `CascadedReplicaVouchesForStandby2`. The runbook is corrected |
 | J41 | An old build's start shortens a retention | Fixed for builds on 0.10.0: `OldBuildsStartCutsHistory` |
 | J42 | A damaged follower is not found | [Fixed](bugs/damaged-follower-not-found.md), unless most replicas have the damage: `ReplicaComparisonTest` |
@@ -58,7 +58,7 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J58 | A member that knows no coordinator's address stays out | Open, and not tried: `KnownStopsTest`. The shards could name them |
 | J59 | Large writes on a slow link cost an election | Not tried. No test is expected to fail |
 | J60 | A store that is suddenly slow fails calls | No longer shows: no call fails in seeds 1 to 30. By reading, 442144c8 ended it, which leaves an unwanted key lent. `SlowStoreTest` now allows no failure |
-| J61 | A default that differs between JVMs refuses a build | Fixed, but for [two cases](../docs/known-issues.md#with-no-program): `DefaultOfOneProcessRefusesRestart`, its only test |
+| J61 | A default that differs between JVMs refuses a build | Fixed, but for two cases: `DefaultOfOneProcessRefusesRestart`. `DrawnDefaultTest` shows an empty first default; a class that Jackson writes has no test |
 | J62 | Expired keys outgrow the sweeper | [The fixed pace is gone](bugs/sweeper-pace.md): `SweeperPaceTest`. One member's speed is still the limit: `ExpiredKeysOutgrowSweeper` |
 | J63 | Names that do not resolve | Not tried. No test is expected to fail |
 | J64 | A large call waits at the gate; a first burst of transactions times out | The burst is open: `KnownOverloadsTest`. No fix was tried. The 134 ms were not tried; by reading they arise only while that shard's small calls stand in line |
@@ -68,7 +68,7 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J69 | A hot key's backlog narrows no window | Tried in the simulation, and not shown: `FullMachineTest.oneKeyThatIsOfferedTooMuchGoesOnServingAndRecovers`. Callers' retries were not tried |
 | J70 | A race in SOFAJRaft stalls a `replace` | Not tried. The race has never been reproduced |
 | J72 | Strangers delay connections and health checks | Open, and not tried: `StrangersTest`. A share for each address would stop only a single host. The HTTP port has no test |
-| J73 | Erased data stays, or reaches a handler | Open, with [an argument](unseen-by-repairs.md): `ErasureAndReadAheadTest`, and `KnownIdIssuesTest` for other keys' events. Logs and backups have no test |
+| J73 | Erased data stays, or reaches a handler | Open, with [an argument](unseen-by-repairs.md): `ErasureAndReadAheadTest`, and `KnownIdIssuesTest` for other keys' events. `ErasedBytesTest` shows the servers' files. Backups and PostgreSQL's files have no test |
 | J74 | `erase` misses arguments, and samples in `pg_stats` | [Fixed](bugs/life-by-one-clock.md) for a member's wrong clock. Open for the coordinators' clocks and for the samples: `ErasureAfterLossTest`, `ReportsTest` |
 | J75 | The promises gained an assumption on operators | It stands while J3, J5, J17 and J47 are open. P1 and P2 now name it |
 | J76 | The assumption on ids was weakened | Both exceptions have left the promises |
@@ -80,3 +80,5 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J85 | Tests of retries were weakened | `ArgumentsTest` requires a retry or another request again, but for three cases that cannot be proven, and hear "unverified": a stored getter that the retry's class lacks, another request against a receipt of 0.8.0 or earlier, and an old build against a set added field. Not restored: a retry against a receipt of 0.6.0 after two classes gained fields |
 | J89 | Four programs on lost fields end at a refusal | Run once with the hold allowed, and a refused opening counted as a refusal, they reach all 13 cases and lose nothing. `CopyAndOriginalBothServe` was not run |
 | J90 | Tests of deploys were loosened | No bug. Refused awards are the documented hold, and the old build starts first in J89's runs, `AddedFieldTest` and `DeploySeedsTest` |
+| J94 | 0.9.1's last commits had no check on real processes, and the check left faults out | A gap in checks, and no bug. [Three later tests](testers-0.10.0.md) ran on the released 0.9.1, with power cuts and TLS, and had 22 finds. Programs on wrong clocks, changed classes and gaps in feeds have been added since. Not tried, as far as this journal says: a recorded check through a rebuilt coordinator, or with TLS and gateways |
+| J95 | The test of identity missed two fixes' exact cases, and some kinds of repair | A gap in checks, and no bug. The two cases are in `ReshapeTest`, in the simulation only, and `OutgoingServerTest`. A second `trust-disk` and `after_restore` had bugs, which are fixed: `TrustDiskRefusesSecondRun`, `RestoreRepeatsFeedOrder`. Not tried: that test again with groups of five and six, cut links and transactions |
