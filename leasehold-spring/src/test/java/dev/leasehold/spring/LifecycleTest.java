@@ -16,6 +16,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -126,9 +127,15 @@ class LifecycleTest {
     service.arrived.await();
 
     CompletableFuture<Void> closed = CompletableFuture.runAsync(app::close);
+    // A request that arrives just as the server stops listening is neither answered nor refused.
     await()
         .atMost(PATIENCE)
-        .until(() -> status(app, "/").handle((status, refused) -> refused != null).get());
+        .until(
+            () ->
+                status(app, "/")
+                    .handle((status, refused) -> refused != null)
+                    .completeOnTimeout(false, 1, TimeUnit.SECONDS)
+                    .get());
     service.proceed.countDown();
 
     assertThat(slow.get()).isEqualTo(200);
