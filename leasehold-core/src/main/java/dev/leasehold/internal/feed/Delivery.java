@@ -21,7 +21,6 @@ final class Delivery {
   private static final int PAGE_ENTRIES = 250;
 
   private static final int BATCH_ENTRIES = 500;
-  private static final int MOST_PAGES_AHEAD = 16;
   private static final long MOST_BYTES_AHEAD = 16 << 20;
 
   /** A handler that reads a key must not find it older than the change that it was given. */
@@ -158,8 +157,12 @@ final class Delivery {
   /** Does all that can be done now. */
   void advance() {
     long nowNanos = calls.clock().nanos();
+    boolean isIdle = !busy && isLeased();
     long bytes = 0;
     for (RangeReader reader : readers) {
+      if (isIdle && !reader.rereads && !reader.awaitsSave && reader.isStale(nowNanos)) {
+        reader.reread(nowNanos);
+      }
       for (Waiting page : reader.pages) {
         bytes += page.bytes();
       }
@@ -167,7 +170,8 @@ final class Delivery {
     for (RangeReader reader : readers) {
       boolean hasRoom =
           reader.pages.isEmpty()
-              || (reader.pages.size() < MOST_PAGES_AHEAD && bytes < MOST_BYTES_AHEAD);
+              || reader.rereads
+              || (reader.hasRoom() && bytes < MOST_BYTES_AHEAD);
       PageRead asked = reader.asked;
       if (asked != null && nowNanos - reader.askedNanos > FeedCalls.PATIENCE_NANOS) {
         reader.askedNanos = nowNanos;
@@ -188,7 +192,7 @@ final class Delivery {
 
   @SuppressWarnings("ReferenceEquality") // A question after a failure may equal the stale one.
   private void ask(RangeReader reader, long nowNanos) {
-    FeedQuery query = reader.read.query(feed, PAGE_ENTRIES);
+    FeedQuery query = reader.next().query(feed, PAGE_ENTRIES);
     long askedMillis = calls.clock().historyMillis();
     Consumer<FeedQuery.Page> reply =
         page -> {
@@ -206,15 +210,22 @@ final class Delivery {
 
   private void heard(RangeReader reader, FeedQuery.Page page, long askedMillis) {
     off = !page.setting().isOn();
+    long heardMillis = calls.clock().historyMillis();
+    if (off
+        || (reader.rereads
+            && !reader.yieldsTo(
+                reader.handled.step(page, askedMillis, heardMillis), calls.clock().nanos()))) {
+      return;
+    }
     boolean isNarrower = page.to() < reader.read.to();
     // The pages that wait are of the whole range, so it is split only after them.
-    if (off || (isNarrower && !reader.pages.isEmpty())) {
+    if (isNarrower && !reader.pages.isEmpty()) {
       return;
     }
     if (isNarrower) {
       readers.add(reader.splitAt(page.to()));
     }
-    Cursor.Step step = reader.read.step(page, askedMillis, calls.clock().historyMillis());
+    Cursor.Step step = reader.read.step(page, askedMillis, heardMillis);
     reader.add(step, calls.clock().nanos() + HOLD_BACK_NANOS);
   }
 
@@ -226,6 +237,10 @@ final class Delivery {
       // One that has failed goes alone, so that a bad item holds up no other range.
       boolean alone = reader.pauseNanos > 0 || reader.suspect;
       if (reader.leaving || reader.awaitsSave || (alone && !from.isEmpty())) {
+        continue;
+      } else if (from.isEmpty() && reader.keepsTurn(nowNanos)) {
+        return;
+      } else if (reader.rereads) {
         continue;
       }
       for (Waiting page : reader.pages) {
@@ -260,7 +275,7 @@ final class Delivery {
       recipient.take(
           missedMillis == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(missedMillis),
           entries,
-          new Batch(from));
+          new Batch(from, missedMillis != Long.MAX_VALUE));
     }
   }
 
@@ -272,8 +287,14 @@ final class Delivery {
     /** Counts the entries of its pages that cursors have passed. */
     private int passed;
 
-    Batch(List<RangeReader> from) {
+    /**
+     * Such a batch is not stopped for its age, or its recipient would catch up before each call.
+     */
+    private final boolean hasGap;
+
+    Batch(List<RangeReader> from, boolean hasGap) {
       this.from = from;
+      this.hasGap = hasGap;
     }
 
     @Override
@@ -290,6 +311,7 @@ final class Delivery {
         from.remove(0);
       }
       return isLeased()
+          && (hasGap || from.stream().noneMatch(reader -> reader.isStale(nowNanos)))
           && from.stream().allMatch(reader -> !reader.leaving && readers.contains(reader));
     }
 

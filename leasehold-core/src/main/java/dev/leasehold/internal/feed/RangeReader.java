@@ -13,6 +13,13 @@ final class RangeReader {
   private static final long FIRST_PAUSE_NANOS = 100 * Timing.MILLISECOND_NANOS;
   private static final long LONGEST_PAUSE_NANOS = 10 * Timing.SECOND_NANOS;
 
+  /**
+   * A page that has waited for longer is read again, since one of its keys may have been erased.
+   */
+  private static final long FRESH_NANOS = Timing.SECOND_NANOS;
+
+  private static final int MOST_PAGES_AHEAD = 16;
+
   /** A page that waits for the handler, which may have it from {@code readyNanos} on. */
   record Waiting(Cursor.Step step, long bytes, long readyNanos) {}
 
@@ -54,6 +61,18 @@ final class RangeReader {
   long pauseNanos;
 
   long resumeNanos = Long.MIN_VALUE;
+
+  /** Whether its pages are being read again, and may not be handled meanwhile. */
+  boolean rereads;
+
+  /** Until when it keeps its turn for pages that are read again. */
+  private long turnEndNanos = Long.MIN_VALUE;
+
+  /** When the store last said that it cannot give its pages again. */
+  private long keptNanos = Long.MIN_VALUE;
+
+  /** It grows with each page that is handled, so little is read in vain for a slow handler. */
+  private int pagesAhead = MOST_PAGES_AHEAD;
 
   RangeReader(Cursor start) {
     handled = start;
@@ -100,6 +119,7 @@ final class RangeReader {
    */
   int finish(int entries, int items) {
     pauseNanos = 0;
+    turnEndNanos = Long.MIN_VALUE;
     int passed = 0;
     for (; taken > 0; taken--) {
       List<FeedQuery.Entry> page = pages.element().step().entries();
@@ -108,6 +128,7 @@ final class RangeReader {
         break;
       }
       passed += page.size();
+      pagesAhead = Math.min(MOST_PAGES_AHEAD, pagesAhead + 1);
       handled = pages.remove().step().next();
       pin();
     }
@@ -117,6 +138,56 @@ final class RangeReader {
   /** Whether its next page should be asked for. */
   boolean isDue(long nowNanos) {
     return more && !leaving && nowNanos >= resumeNanos;
+  }
+
+  boolean hasRoom() {
+    return pages.size() < pagesAhead;
+  }
+
+  /** Returns where its next question starts. */
+  Cursor next() {
+    return rereads ? handled : read;
+  }
+
+  boolean isStale(long nowNanos) {
+    return !pages.isEmpty()
+        && nowNanos > Math.max(pages.element().readyNanos(), keptNanos) + FRESH_NANOS;
+  }
+
+  void reread(long nowNanos) {
+    rereads = true;
+    asked = null;
+    more = true;
+    turnEndNanos = nowNanos + FeedCalls.PATIENCE_NANOS;
+  }
+
+  /**
+   * Whether later ranges must wait for it. Otherwise, under a slow handler, a range whose answers
+   * come later than others' would be stale at each of its turns.
+   */
+  boolean keepsTurn(long nowNanos) {
+    return nowNanos < turnEndNanos
+        && (rereads || (!pages.isEmpty() && pages.element().readyNanos() > nowNanos));
+  }
+
+  /**
+   * Takes the answer to {@link #reread}, and returns whether that replaces its pages. If entries
+   * have left the store for their age, these pages may be their last copy, and so they stay.
+   */
+  boolean yieldsTo(Cursor.Step again, long nowNanos) {
+    rereads = false;
+    if (again.missed() && again.next().era() == handled.era()) {
+      keptNanos = nowNanos;
+      return false;
+    }
+    pagesAhead = 1;
+    dropPages();
+    return true;
+  }
+
+  private void dropPages() {
+    pages.clear();
+    read = handled;
   }
 
   private void pin() {
@@ -133,8 +204,7 @@ final class RangeReader {
   /** Its pages are read anew after a pause, so that they take no room and show no erased key. */
   void failed(long nowNanos) {
     taken = 0;
-    pages.clear();
-    read = handled;
+    dropPages();
     asked = null;
     more = true;
     pauseNanos = Math.min(LONGEST_PAUSE_NANOS, Math.max(FIRST_PAUSE_NANOS, 2 * pauseNanos));

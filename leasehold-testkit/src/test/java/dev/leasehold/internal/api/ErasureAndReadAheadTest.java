@@ -13,7 +13,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** An open bug of the known issues. It says what should hold, and is expected to fail. */
 @Timeout(120)
 class ErasureAndReadAheadTest {
   @Test
@@ -48,9 +47,7 @@ class ErasureAndReadAheadTest {
       erased.complete(true);
       ended.join();
 
-      assertThat(later)
-          .as("This now holds, so take it off the known issues: no later batch has erased items")
-          .anyMatch(item -> "secret".equals(item.value()));
+      assertThat(later).noneMatch(item -> "secret".equals(item.value()));
     }
   }
 }

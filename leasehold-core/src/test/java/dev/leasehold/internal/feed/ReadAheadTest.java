@@ -1,0 +1,114 @@
+package dev.leasehold.internal.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.feed.ScriptedFeed.Member;
+import dev.leasehold.store.Feeds;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReadAheadTest {
+  private static final String NOW_HOLDS =
+      "This now holds, so take it off the known issues: no later call has erased items";
+
+  private final ScriptedFeed feed = new ScriptedFeed();
+  private final Member member = feed.start(1);
+
+  /** Has the handler begin its first call, and stay in it. */
+  private void block(int entries, int seconds) {
+    member.hangs = true;
+    feed.publish(entries);
+    feed.runSeconds(seconds);
+  }
+
+  private void eraseAllAndGoOn() {
+    feed.erased.addAll(feed.entries);
+    member.hangs = false;
+    member.finish.run();
+    feed.runSeconds(2);
+  }
+
+  @Test
+  void pagesThatHaveWaitedAreReadAgain() {
+    block(5000, 2);
+    eraseAllAndGoOn();
+    assertThat(member.calls).isEqualTo(1);
+    assertThat(member.worker.lagMillis()).isLessThan(500);
+  }
+
+  @Test
+  void soIsTheRestOfABatch() {
+    feed.itemsPerEntry = 1234;
+    block(1, 2);
+    eraseAllAndGoOn();
+    assertThat(member.calls).isEqualTo(1);
+  }
+
+  @Test
+  void aSlowHandlerGetsEachItemOnceAndLittleIsReadInVain() {
+    feed.itemsPerEntry = 3;
+    block(20_000, 2);
+    int readAtFirst = member.read;
+    while (member.count < 60_000) {
+      int countBefore = member.count;
+      member.finish.run();
+      feed.runSeconds(2);
+      assertThat(member.count).isGreaterThan(countBefore);
+    }
+    assertThat(member.count).isEqualTo(60_000);
+    assertThat(feed.handled.stream().distinct()).hasSize(20_000);
+    assertThat(member.calls).isLessThan(150);
+    assertThat(member.read - readAtFirst).isLessThan(member.calls * (Feeds.PARTS + 2) * 250);
+  }
+
+  @Test
+  void aRangeWhoseAnswersComeLateKeepsItsTurn() {
+    block(20_000, 2);
+    member.latePages = new ArrayDeque<>();
+    member.finish.run();
+    Runnable earlier = member.finish;
+    Runnable ofFirstRange = member.latePages.remove();
+    List<Runnable> others = new ArrayList<>(member.latePages);
+    member.latePages = null;
+    others.forEach(Runnable::run);
+    feed.runSeconds(3);
+    assertThat(member.finish).isSameAs(earlier);
+
+    ofFirstRange.run();
+    feed.runSeconds(1);
+    assertThat(member.finish).isNotSameAs(earlier);
+  }
+
+  @Test
+  void rangesThatGetNoAnswerHoldUpAnotherOnlyForAWhile() {
+    block(20_000, 2);
+    member.latePages = new ArrayDeque<>();
+    member.finish.run();
+    Runnable earlier = member.finish;
+    Runnable ofLastRange = new ArrayDeque<>(member.latePages).removeLast();
+    feed.runSeconds(5);
+
+    ofLastRange.run();
+    feed.runSeconds(1);
+    assertThat(member.finish).isNotSameAs(earlier);
+  }
+
+  /** An open bug, which is expected to fail. */
+  @Test
+  void anErasureJustAfterAPageWasRead() {
+    block(5000, 1);
+    eraseAllAndGoOn();
+    assertThat(member.calls).as(NOW_HOLDS).isGreaterThan(1);
+  }
+
+  /** An open bug, which is expected to fail. The store cannot tell why these entries have gone. */
+  @Test
+  void anErasureOfItemsThatHaveAlsoLeftForTheirAge() {
+    block(5000, 2);
+    feed.dropped = 5000;
+    eraseAllAndGoOn();
+    assertThat(feed.handled).as(NOW_HOLDS).hasSize(5000);
+  }
+}
