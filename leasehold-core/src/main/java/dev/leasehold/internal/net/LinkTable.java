@@ -39,6 +39,9 @@ final class LinkTable {
   /** More than a dial has to connect and its link has to greet, together. */
   static final int DIAL_SWEEPS = 12;
 
+  /** A sound dial takes two turns to begin, and each of them may have a sweep. */
+  private static final int IDLE_DIAL_SWEEPS = 2;
+
   private static final Logger LOG = Logs.of(Node.class);
   private static final long FIRST_REDIAL_NANOS = 25 * Timing.MILLISECOND_NANOS;
   private static final int MOST_DOUBLINGS = 3;
@@ -206,28 +209,31 @@ final class LinkTable {
   private void dial(Peer peer) {
     peer.dialling = true;
     peer.dialSweeps = 0;
+    peer.idleDialSweeps = 0;
+    peer.dialProgress = null;
     peer.dialledNanos = Clock.SYSTEM.nanos();
     long pauseNanos =
         peer.recentFailures == 0
             ? 0
             : FIRST_REDIAL_NANOS << Math.min(peer.recentFailures - 1, MOST_DOUBLINGS);
-    sockets.dial(
-        peer.address,
-        peer.failedNanos + pauseNanos - Clock.SYSTEM.nanos(),
-        peer.failures,
-        new Dial.Outcome() {
-          @Override
-          public void connected(SocketChannel channel) {
-            adopt(channel, peer.address, null, new byte[0]);
-          }
+    peer.dialProgress =
+        sockets.dial(
+            peer.address,
+            peer.failedNanos + pauseNanos - Clock.SYSTEM.nanos(),
+            peer.failures,
+            new Dial.Outcome() {
+              @Override
+              public void connected(SocketChannel channel) {
+                adopt(channel, peer.address, null, new byte[0]);
+              }
 
-          @Override
-          public void failed(Throwable cause) {
-            note("to " + peer.address, cause);
-            peer.dialling = false;
-            LinkTable.this.failed(peer);
-          }
-        });
+              @Override
+              public void failed(Throwable cause) {
+                note("to " + peer.address, cause);
+                peer.dialling = false;
+                LinkTable.this.failed(peer);
+              }
+            });
   }
 
   /**
@@ -235,7 +241,11 @@ final class LinkTable {
    * the next one for good.
    */
   private void forgetOverdueDial(Peer peer) {
-    if (peer.dialling && ++peer.dialSweeps > DIAL_SWEEPS) {
+    if (!peer.dialling) {
+      return;
+    }
+    peer.idleDialSweeps = peer.dialWaits() ? 0 : peer.idleDialSweeps + 1;
+    if (++peer.dialSweeps > DIAL_SWEEPS || peer.idleDialSweeps > IDLE_DIAL_SWEEPS) {
       peer.dialling = false;
       flushSoon(peer);
     }

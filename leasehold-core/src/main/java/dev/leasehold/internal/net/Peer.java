@@ -23,6 +23,10 @@ final class Peer {
 
   long dialledNanos;
   int dialSweeps;
+  @Nullable DialProgress dialProgress;
+
+  /** For how many sweeps in a row its dial has waited for nothing. */
+  int idleDialSweeps;
 
   /** The connection of the last dial, until it is in use. */
   @Nullable Link opening;
@@ -54,6 +58,12 @@ final class Peer {
     return opening == null || opening.connection.isClosed()
         ? dialledNanos
         : Math.max(dialledNanos, opening.connection.ownStepNanos(nowNanos));
+  }
+
+  /** Whether its dial waits for a resolver, a host or a greeting. */
+  boolean dialWaits() {
+    return (dialProgress != null && dialProgress.waits())
+        || (opening != null && !opening.connection.isClosed());
   }
 
   long unsentBytes() {

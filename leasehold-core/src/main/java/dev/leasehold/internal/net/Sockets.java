@@ -179,25 +179,31 @@ final class Sockets {
    * @param failures how many dials have failed, each of which moves on to another of a name's
    *     addresses, since one may accept connections and be of no use
    */
-  void dial(Address to, long pauseNanos, int failures, Dial.Outcome outcome) {
+  DialProgress dial(Address to, long pauseNanos, int failures, Dial.Outcome outcome) {
+    DialProgress progress = new DialProgress();
     poller.after(
         Math.max(0, pauseNanos),
         () -> {
           if (to.port() == 0) {
             outcome.failed(new IOException("it does not listen, and its connection is gone"));
           } else {
-            findAndConnect(to, failures, outcome);
+            findAndConnect(to, failures, outcome, progress);
           }
         });
+    return progress;
   }
 
   /** A known address is dialled at once. Only after it has failed is a look-up worth a wait. */
-  private void findAndConnect(Address to, int failures, Dial.Outcome outcome) {
+  private void findAndConnect(
+      Address to, int failures, Dial.Outcome outcome, DialProgress progress) {
     CompletableFuture<List<InetAddress>> fresh = KnownHosts.SHARED.lookUp(to.machine());
     List<InetAddress> known = KnownHosts.SHARED.of(to.machine());
+    CompletableFuture<List<InetAddress>> addresses =
+        failures == 0 && !known.isEmpty() ? CompletableFuture.completedFuture(known) : fresh;
+    progress.lookUp = addresses;
     var unused =
-        (failures == 0 && !known.isEmpty() ? CompletableFuture.completedFuture(known) : fresh)
-            .thenAcceptAsync(found -> connect(to, found, failures, outcome), poller)
+        addresses
+            .thenAcceptAsync(found -> connect(to, found, failures, outcome, progress), poller)
             .exceptionallyAsync(
                 failure -> {
                   outcome.failed(failure);
@@ -206,7 +212,12 @@ final class Sockets {
                 poller);
   }
 
-  private void connect(Address to, List<InetAddress> found, int failures, Dial.Outcome outcome) {
+  private void connect(
+      Address to,
+      List<InetAddress> found,
+      int failures,
+      Dial.Outcome outcome,
+      DialProgress progress) {
     List<InetSocketAddress> allowed = new ArrayList<>();
     for (InetAddress address : found) {
       if (settings.security.allows(address)) {
@@ -219,10 +230,11 @@ final class Sockets {
       outcome.failed(new RefusedConnection(to + NEEDS_SECURITY));
     } else {
       Collections.rotate(allowed, -failures);
-      Dial.start(
-          poller,
-          allowed,
-          to.name().isEmpty() ? outcome : SharedPort.introducing(to.name(), outcome));
+      progress.connecting =
+          Dial.start(
+              poller,
+              allowed,
+              to.name().isEmpty() ? outcome : SharedPort.introducing(to.name(), outcome));
     }
   }
 

@@ -44,10 +44,16 @@ public final class Dial {
   }
 
   /** Tries the addresses, of which there is one at least, in their order. */
-  public static void start(Poller poller, List<InetSocketAddress> addresses, Outcome outcome) {
+  public static Dial start(Poller poller, List<InetSocketAddress> addresses, Outcome outcome) {
     Dial dial = new Dial(poller, addresses, outcome);
     dial.tryNext();
     poller.after(PATIENCE_NANOS, () -> dial.fail(new IOException("it did not answer in time")));
+    return dial;
+  }
+
+  /** Whether it waits for a host's answer. */
+  public boolean isConnecting() {
+    return trying.stream().anyMatch(SocketChannel::isConnectionPending);
   }
 
   /** Whether a host is an IP address, and not a name. */

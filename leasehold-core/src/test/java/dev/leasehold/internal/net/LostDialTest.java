@@ -14,18 +14,22 @@ import org.junit.jupiter.api.Test;
 class LostDialTest {
   @Test
   void aDialThatNeverReportsIsMadeAgain() throws Exception {
-    assertThat(dialsAgainAfter(LinkTable.DIAL_SWEEPS + 1, 20_000)).isTrue();
+    assertThat(dialsAgainAfter(LinkTable.DIAL_SWEEPS + 1, 2, 20_000)).isTrue();
   }
 
-  /** An open bug, which is expected to fail. A sweep takes a second. */
+  /** A sweep takes a second. */
   @Test
-  void aDialThatNeverReportsKeepsItsMemberOutForLongerThanALease() throws Exception {
-    assertThat(dialsAgainAfter(4, 500))
-        .as("This now holds, so take it off the known issues: it is made again within a lease")
-        .isFalse();
+  void oneThatWaitsForNothingIsMadeAgainWithinALease() throws Exception {
+    assertThat(dialsAgainAfter(3, 0, 20_000)).isTrue();
   }
 
-  private static boolean dialsAgainAfter(int sweeps, int patienceMillis) throws Exception {
+  @Test
+  void oneThatWaitsForItsHostIsNot() throws Exception {
+    assertThat(dialsAgainAfter(5, 2, 500)).isFalse();
+  }
+
+  private static boolean dialsAgainAfter(int sweeps, int rounds, int patienceMillis)
+      throws Exception {
     NodeSettings settings = Station.client();
     ActorLoop loop = new ActorLoop(settings);
     Poller poller = loop.poller;
@@ -35,8 +39,12 @@ class LostDialTest {
     try (ServerSocket server = new ServerSocket(0, 50, host)) {
       server.setSoTimeout(20_000);
       table.send(new Address(host.getHostAddress(), server.getLocalPort()), new Note(1));
+      table.flush(0);
+      for (int round = 0; round < rounds; round++) {
+        poller.handle(Clock.SYSTEM.nanos());
+      }
       // Nobody serves the poller meanwhile, so the first dial has no outcome.
-      for (int sweep = 0; sweep <= sweeps; sweep++) {
+      for (int sweep = 1; sweep <= sweeps; sweep++) {
         table.flush(sweep * settings.sweepNanos);
       }
       // The first round finds the host, and the second connects.
