@@ -2,6 +2,7 @@ package dev.leasehold.internal.member;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.member.SideThread.Begun;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,11 +14,17 @@ import org.jspecify.annotations.Nullable;
  * which further runs must not begin until one of them returns.
  */
 final class LeftBehind {
-  /** The most threads that one function may keep, and the number that makes a member not live. */
+  /** A function that keeps so many threads is barred, and so many in all make a member not live. */
   static final int MOST_THREADS = 8;
 
   /** A timer that has hung before is tried only while its command has lost fewer than this. */
   private static final int MOST_FOR_HUNG_TIMERS = 2;
+
+  /**
+   * For how long after its latest hang such a function is barred, since the cause may pass. It
+   * doubles with each further thread, so a cause that stays costs about 20 more in a year.
+   */
+  private static final long FIRST_BAR_NANOS = 30 * Timing.SECOND_NANOS;
 
   final List<Begun> runs = new ArrayList<>();
 
@@ -44,7 +51,15 @@ final class LeftBehind {
         }
       }
     }
-    return same.size() >= (next.hasHung() ? MOST_FOR_HUNG_TIMERS : MOST_THREADS);
+    return next.hasHung()
+        ? same.size() >= MOST_FOR_HUNG_TIMERS
+        : same.size() >= MOST_THREADS && hasHungOfLate(next, same.size() - MOST_THREADS);
+  }
+
+  private boolean hasHungOfLate(Invocation next, int doublings) {
+    return runs.stream()
+        .filter(begun -> next.hasFunctionOf(begun.run.invocation()))
+        .anyMatch(begun -> begun.seenNanos >> doublings < FIRST_BAR_NANOS);
   }
 
   /**

@@ -150,6 +150,21 @@ class SideThreadTest {
     assertThat(outcomeOn("ada")).containsExactly(Receipt.Outcome.APPLIED);
   }
 
+  @Test
+  void itRunsAgainAfterAPauseThatDoublesWithEachFurtherHang() {
+    for (int i = 0; i < 8; i++) {
+      stall(payment("from" + i, "to" + i, 1));
+    }
+    for (int seconds = 30; seconds <= 120; seconds *= 2) {
+      passTime((seconds - 2) * Timing.SECOND_NANOS);
+      assertThat(sideThread.bars(payment("ada", "bob", 2))).isTrue();
+      passTime(2 * Timing.SECOND_NANOS);
+      assertThat(sideThread.bars(payment("ada", "bob", 2))).isFalse();
+      stall(payment("from" + seconds, "to" + seconds, 1));
+    }
+    assertThat(sideThread.isExhausted()).isTrue();
+  }
+
   private Invocation payment(String from, String to, int gold) {
     return new Invocation(
         "pay",

@@ -65,9 +65,19 @@ class KnownIssuesTest extends Stage {
     }
   }
 
-  /** A call under an id of this age may be a retry, and so runs beside the engine. */
+  /** This one is fixed, and is the control of the next. */
   @Test
-  void aFunctionThatHasHungEightTimes() {
+  void aFunctionThatHasHungOnEightKeysRunsAgainOnAnother() {
+    assertThat(runsAMinuteAfterHangsOn(List.of(0, 1, 2, 3, 4, 5, 6, 7), 8)).isTrue();
+  }
+
+  @Test
+  void aFunctionThatHasHungTwiceOnOneKey() {
+    expectedToFail("it runs again on that key", runsAMinuteAfterHangsOn(List.of(0, 0), 0));
+  }
+
+  /** A call under an id of this age may be a retry, and so runs beside the engine. */
+  private static boolean runsAMinuteAfterHangsOn(List<Integer> keys, int key) {
     World own = new World(1, null);
     try (Cluster fleet = new Cluster(own, Mix.plain(1, 30, MovePolicy.NEVER_MOVE, true))) {
       Service member = fleet.services.get(0);
@@ -75,17 +85,17 @@ class KnownIssuesTest extends Stage {
       // Every third key is in the same table.
       int tables = 3;
       member.slowSideThread(3600 * SECOND);
-      for (int i = 0; i < 8; i++) {
-        Request hanging = fleet.request(Kind.COMMAND, Temper.WILLING, i * tables);
+      for (int i = 0; i < keys.size(); i++) {
+        Request hanging = fleet.request(Kind.COMMAND, Temper.WILLING, keys.get(i) * tables);
         assertThat(fleet.await(member, hanging, RequestId.of("r" + i, issued)).settled()).isFalse();
       }
       member.slowSideThread(0);
       own.runFor(60 * SECOND);
 
       Answer sound =
-          fleet.await(member, fleet.request(Kind.COMMAND, Temper.WILLING, 8 * tables), null);
+          fleet.await(member, fleet.request(Kind.COMMAND, Temper.WILLING, key * tables), null);
 
-      expectedToFail("it runs again on another key", sound.settled());
+      return sound.settled();
     }
   }
 
