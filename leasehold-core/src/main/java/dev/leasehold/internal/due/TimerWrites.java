@@ -3,6 +3,7 @@ package dev.leasehold.internal.due;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Command;
+import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.Procedure;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
@@ -40,6 +41,9 @@ final class TimerWrites {
   /** As the writes of one thread, a key's timers keep the order in which they were started. */
   private static final long THREAD = -1;
 
+  /** A second try must not wait for the first one's copy at a silent owner to expire. */
+  private static final long SECOND_TRY_THREAD = -2;
+
   private static final long FIRST_PAUSE_MILLIS = 1000;
   private static final long LONGEST_PAUSE_MILLIS = 300_000;
 
@@ -71,7 +75,7 @@ final class TimerWrites {
 
   /** Has the command run, at the key's owner if that has it too, and then runs {@code ended}. */
   void run(Timer timer, TimerBody body, Command<?, ?, ?> command, Runnable ended) {
-    run(timer, body, command, null, ended);
+    run(timer, body, command, null, true, ended);
   }
 
   /** With {@code dropping}, it runs here, and that judges its argument's unknown fields. */
@@ -80,6 +84,7 @@ final class TimerWrites {
       TimerBody body,
       Command<?, ?, ?> command,
       @Nullable Source dropping,
+      boolean isFirst,
       Runnable ended) {
     OpenSchemas schemas = tableOf(timer).schemas;
     WrittenTables table = new WrittenTables(List.of(tableOf(timer)));
@@ -103,6 +108,7 @@ final class TimerWrites {
     long startNanos = context.now();
     write(
         change,
+        isFirst ? THREAD : SECOND_TRY_THREAD,
         failure -> {
           if (failure == null || failure instanceof RefusedException) {
             context.count(Counters.Counter.TIMERS_RUN);
@@ -112,7 +118,10 @@ final class TimerWrites {
               && schemas.hasGivenUpAny()) {
             var unused = schemas.refresh(Source.NO_TABLE, context.now());
             Source source = droppingRetired(schemas, startNanos);
-            awaitEntries(schemas, startNanos, () -> run(timer, body, command, source, ended));
+            awaitEntries(
+                schemas, startNanos, () -> run(timer, body, command, source, isFirst, ended));
+          } else if (isFirst && !timer.isFailing() && wasGivenUp(failure, startNanos)) {
+            run(timer, body, command, dropping, false, ended);
           } else if (failure instanceof UpdateFailedException
               || context.now() - startNanos > Tuning.TIMER_RUN_NANOS / 2) {
             postpone(timer, body, problemOf(body, failure), ended);
@@ -120,6 +129,17 @@ final class TimerWrites {
             ended.run();
           }
         });
+  }
+
+  /**
+   * Whether a run has waited for its owner to give the key up. The next owner may do better at
+   * once. If it does not, a pause lets the key's other writes by.
+   */
+  private boolean wasGivenUp(RuntimeException failure, long startNanos) {
+    long tookNanos = context.now() - startNanos;
+    return failure instanceof OutcomeUnknownException
+        && tookNanos > Tuning.TIMER_RUN_NANOS / 2
+        && tookNanos < Tuning.TIMER_RUN_NANOS;
   }
 
   /** A retirement does not reach the arguments of waiting timers, so they lose the field here. */
@@ -173,7 +193,7 @@ final class TimerWrites {
       nextWarningNanos = context.now() + Tuning.LOG_GAP_NANOS;
       LOG.warn("The timer '{}' of {} will be tried again: {}", timer.name(), timer.key(), problem);
     }
-    write(Change.intending(timer.key(), stamp(timer, body), later), unused -> ended.run());
+    write(Change.intending(timer.key(), stamp(timer, body), later), THREAD, unused -> ended.run());
   }
 
   private Stamp stamp(Timer timer, TimerBody body) {
@@ -191,11 +211,11 @@ final class TimerWrites {
     member = id;
   }
 
-  private void write(Change change, Ending ending) {
+  private void write(Change change, long orderedThread, Ending ending) {
     long nowNanos = context.now();
     Stamp.DueTimer timer = change.stamp().timer();
     // One that has hung may wait for a thread, and its key's other timers must not wait with it.
-    long thread = timer != null && timer.hasHung() ? THREAD - context.nextNumber() : THREAD;
+    long thread = timer != null && timer.hasHung() ? THREAD - context.nextNumber() : orderedThread;
     router.admit(
         new WriteCall(router, change, thread, ending), nowNanos, nowNanos + Tuning.TIMER_RUN_NANOS);
   }

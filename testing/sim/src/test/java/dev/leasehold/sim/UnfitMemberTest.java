@@ -355,7 +355,6 @@ class UnfitMemberTest {
     assertThat(timersRun()).isEqualTo(NAMES.size());
   }
 
-  /** An open bug. A run that is in doubt after 2 s counts as failed, and its timer is postponed. */
   @Test
   void aTimerWhoseRunWaitedForItsKeyToLeaveAMemberWithNoStore() {
     start(Cut.DROPS, 2);
@@ -369,12 +368,11 @@ class UnfitMemberTest {
     cutFromStore(List.of(a.machine()), FAULT_NANOS);
 
     world.runFor(3200 * MILLISECOND);
-    long inTime = timersRun();
-    assertThat(b.leasehold().stats().timersFailed()).isPositive();
+    assertThat(timersRun()).isEqualTo(NAMES.size());
     world.runFor(3 * SECOND);
 
     assertThat(timersRun()).isEqualTo(NAMES.size());
-    KnownIssuesTest.expectedToFail("it runs about 3 s late at most", inTime == NAMES.size());
+    assertThat(b.leasehold().stats().timersFailed()).isZero();
   }
 
   @Test
