@@ -13,3 +13,12 @@
 **Cost.** Such a member is out for up to 13 s. A name's first look-up that hangs for longer gets one more dial every 13 s.
 
 **Test.** `LostDialTest`, which fails without the fix. With it, 11 of 11 members recovered from a full heap. Whether any of them had lost a dial was not recorded.
+
+## From 13 s to 3
+
+The sweep could not tell a lost dial from a slow one, so it had to outwait the slowest. But a sound dial always waits for something that can be looked at: a look-up that is not done, a socket that is connecting, or a link that has yet to greet (`DialProgress`).
+One that shows none of those at three sweeps in a row is made again, whichever step lost it. A shorter limit for all dials would have doubled those to a host that is slow or overrun.
+
+The limit of 12 sweeps stays, for a step that is lost while it still shows as waiting, such as a look-up that never completes.
+
+**Test.** `LostDialTest.oneThatWaitsForNothingIsMadeAgainWithinALease`, and `oneThatWaitsForItsHostIsNot`. The loss has still not been traced on a real process.

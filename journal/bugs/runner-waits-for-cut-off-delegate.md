@@ -13,5 +13,14 @@ On PostgreSQL 3 timers were then late in 12 cuts, and no other rule was broken. 
 
 **Cost.** A timer and an entry in a set for each delegated run.
 
-**Left open.** Those 3 were due in a cut's first 0.2 s, and ran after 3.9 to 5.2 s. In the simulation such a run waits 2 s for its key to move, ends in doubt, and is postponed as one that has failed.
-That pause also keeps a commit that is always given up after 2 s from holding its key without a break, so it was not simply dropped. `aTimerWhoseRunWaitedForItsKeyToLeaveAMemberWithNoStore` shows it.
+## The timers that were still late
+
+Those 3 were due in a cut's first 0.2 s, and ran after 3.9 to 5.2 s. In the simulation such a run waits 2 s for its key to move, ends in doubt, and was postponed as one that has failed.
+That pause also keeps a commit that is always given up after 2 s from holding its key without a break, so it could not simply go.
+
+**Fix.** A first run that ends in doubt after 2 s, but before its timeout, gets one more try at once. The timer's token keeps it from taking effect twice.
+That alone left 13 of 80 late: as the next write of its thread, the second try waited until the first one's 4 s were over. Second tries are now a thread of their own.
+
+**Cost.** A commit that is always given up can hold its key for two tries before its first pause.
+
+**Test.** `aTimerWhoseRunWaitedForItsKeyToLeaveAMemberWithNoStore`, which expected the failure. It was not run again on real processes.
