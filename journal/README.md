@@ -29,6 +29,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [Outcomes: never telling a caller what is not so](outcomes.md)
 - [Showing that a process cannot work](problems.md)
 - [One account of what a member can reach](reach.md)
+- [Three stalls that stay](stalls-that-stay.md)
 - [Copies of keys that everyone reads](read-copies.md)
 - [Receipts: where a write's outcome is kept](receipts.md)
 - [Shared loans: two hot keys, and many keys at once](shared-loans.md)

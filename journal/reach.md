@@ -56,6 +56,6 @@ That was not built. [A starved fleet](starved-fleet.md) lost 11 to 81 of 250 mem
 
 **A member that is cut off from most owners** gets none of their keys, and its writes to them fail. A recall for it would take each key from all the others, who could not reach it in turn. Passing calls on through a third process would mend that.
 
-`KnownIssuesTest` shows both.
+`KnownIssuesTest` shows both, and [a later entry](stalls-that-stay.md) weighs more options.
 
 Under load the hand-over was often late, for [seven reasons](bugs/late-hand-over-under-load.md).

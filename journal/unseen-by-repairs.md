@@ -10,7 +10,7 @@ Several open bugs have one shape: two runs look the same to whoever must decide,
 | Old coordinators renew leases through a rebuild (J17) | To the new ones, the old are stopped or cut off. To the old, the store is down or has a successor | Leases need the store's word. Owners would then stop reading within 3 s of each outage of the store, and the promises say that they go on | `UnseenServersTest` |
 | A paused member outlives `trust-disk` (J47) | It is stopped, or paused | None for the command. The member could end itself on meeting a new history, but its successor reads the same loss, which the operator accepted | `PausedMemberOutlivesTrustDisk` |
 | A healthy shard loses a transfer's part (J6) | [The home had committed, or had refused](lost-home.md) | Two more rounds for each such commit, to save half of a transfer | `KnownRepairIssuesTest` |
-| A handler gets erased items (J73) | The key was erased just after a page was read, or not at all | `erase` waits for every consumer, or for its lease. Reading each page again would narrow the gap, and not close it | `ErasureAndReadAheadTest` |
+| A handler gets erased items (J73) | The key was erased just after a page was read, or not at all | `erase` waits for every consumer, or for its lease. Reading old pages again has since [narrowed the gap](bugs/erased-items-were-read-ahead.md) | `ReadAheadTest` |
 
 ## A second reading
 

@@ -26,15 +26,15 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J21 | Calls missed the availability table on a busy machine | Not tried |
 | J22 | With TLS, a leader steps down while a zone returns | Not tried. No test is expected to fail |
 | J23 | A zone's loss and return fail calls for long | Not tried. `KnownOverloadsTest` has the mass death, which is still open |
-| J24 | A member is out for 13 s after a full heap | Open: `LostDialTest`. No fix was tried; the step that loses the dial is not known |
-| J25 | Hung calls stop a function until a restart | Open: `KnownIssuesTest`. A JVM cannot end a hung thread, so any further try may cost one more for good; `isLive()` and `problems()` report it |
+| J24 | A member is out for 13 s after a full heap | [Fixed](bugs/full-heap-loses-dial.md) for a dial that is left waiting for nothing: `LostDialTest`. The step that loses it on real processes is still not known |
+| J25 | Hung calls stop a function until a restart | [Fixed](bugs/hung-function-barred-for-good.md) for eight hangs. Open for two on one key, which further tries would spread to all keys: `KnownIssuesTest` |
 | J26 | A restart during `replace` or `grow` stops a group | Open, and not tried, since it follows from trusting no restarted disk: `KnownStopsTest`. The case of `grow` has no test |
 | J27 | `trust-disk` refuses a second run | Fixed: `TrustDiskRefusesSecondRun` |
 | J28 | A snapshot's copy starts again | Open, and not tried. `SnapshotStoreTest` requires that of a newer snapshot. A leader puts its next one off while it is copied. The manual states it as a cost |
 | J29 | A first `send` fails beside a gateway of 0.8.0 | No bug, by reading only: it is the documented wait for every server to run 0.9.0 |
 | J30, J32, J34, J2 | Rights for each certificate; the anchor's price; a test that failed by chance; bugs of earlier releases | No bug to fix: a feature, an accepted cost, fixed before, and already released |
 | J31 | Calls end after their deadline in new JVMs on a busy machine | Open, and not tried anew. By reading, a blocking call's own thread ends it on time, so that thread had no CPU. `BusyMemberLosesLease` shows that kind |
-| J33 | One shard's outage stops JSON tables at new members, `erase` and sends | Open for the first two: `SpreadingOutageTest`. A send is no bug: it is stored at its receiver's shard, in its sender's commit |
+| J33 | One shard's outage stops JSON tables at new members, `erase` and sends | Open for the first two: `SpreadingOutageTest`. An entry's copy [may be behind](stalls-that-stay.md), so it cannot admit a build. A send is no bug: it is stored at its receiver's shard, in its sender's commit |
 | J35, J84 | Scenarios pass by their seeds | One hid a bug, which is fixed: `StaleFollowerTest`. [The others](scenario-seeds.md) miss their set-up, or fail for speed only |
 | J38 | A stale swap succeeds | Fixed, but for [a narrow case](../docs/known-issues.md#lost-data-and-wrong-answers): `StaleSwapLosesItem`. `KnownValueIssuesTest` shows that case |
 | J39 | A returned field is dropped | Fixed, unless members of 0.10.0 or 0.9.1 take part: `ReturnedFieldIsDropped`. `ReturnedFieldTest` shows the loss with 0.9.1 |
@@ -68,7 +68,7 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J69 | A hot key's backlog narrows no window | Tried in the simulation, and not shown: `FullMachineTest.oneKeyThatIsOfferedTooMuchGoesOnServingAndRecovers`. Callers' retries were not tried |
 | J70 | A race in SOFAJRaft stalls a `replace` | Not tried. The race has never been reproduced |
 | J72 | Strangers delay connections and health checks | Open, and not tried: `StrangersTest`. A share for each address would stop only a single host. The HTTP port has no test |
-| J73 | Erased data stays, or reaches a handler | Open, with [an argument](unseen-by-repairs.md): `ErasureAndReadAheadTest`, and `KnownIdIssuesTest` for other keys' events. `ErasedBytesTest` shows the servers' files. Backups and PostgreSQL's files have no test |
+| J73 | Erased data stays, or reaches a handler | Fixed for pages that are over a second old, but for consumers beyond their feed's time. The rest is open, with [an argument](bugs/erased-items-were-read-ahead.md): `ReadAheadTest`, and `KnownIdIssuesTest` for other keys' events. `ErasedBytesTest` shows the servers' files. Backups and PostgreSQL's files have no test |
 | J74 | `erase` misses arguments, and samples in `pg_stats` | [Fixed](bugs/life-by-one-clock.md) for a member's wrong clock. Open for the coordinators' clocks and for the samples: `ErasureAfterLossTest`, `ReportsTest` |
 | J75 | The promises gained an assumption on operators | It stands while J3, J5, J17 and J47 are open. P1 and P2 now name it |
 | J76 | The assumption on ids was weakened | Both exceptions have left the promises |
@@ -76,7 +76,7 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J78 | P8 has exceptions under the known limits | They stand while group 6's bugs are open, each with its program |
 | J79 | 0.9.0 refuses a build after a rollback of the library | Open: `KnownRollbackIssuesTest`. The refusal is in the released 0.9.0, which no change reaches |
 | J80 | Two more false gaps in a feed | Fixed: `ShardFeedTest` |
-| J81 | Writes stall for over a lease across a cut link | Open: `KnownIssuesTest`. The 40 dead owners were not tried |
+| J81 | Writes stall for over a lease across a cut link | Open: `KnownIssuesTest`. [Options were weighed](stalls-that-stay.md), and none was built. The 40 dead owners were not tried |
 | J85 | Tests of retries were weakened | `ArgumentsTest` requires a retry or another request again, but for three cases that cannot be proven, and hear "unverified": a stored getter that the retry's class lacks, another request against a receipt of 0.8.0 or earlier, and an old build against a set added field. Not restored: a retry against a receipt of 0.6.0 after two classes gained fields |
 | J89 | Four programs on lost fields end at a refusal | Run once with the hold allowed, and a refused opening counted as a refusal, they reach all 13 cases and lose nothing. `CopyAndOriginalBothServe` was not run |
 | J90 | Tests of deploys were loosened | No bug. Refused awards are the documented hold, and the old build starts first in J89's runs, `AddedFieldTest` and `DeploySeedsTest` |
