@@ -284,6 +284,18 @@ class StoredFormatTest {
     assertThat(summary.toBytes()).isEqualTo(stored);
   }
 
+  /** Release 0.10.0 had a place for it. No release has set it. */
+  @Test
+  void aFormerHorizonInASummaryIsPassedOver() {
+    HexFormat hex = HexFormat.of();
+    String start = "02" + "00".repeat(46) + "01" + "00".repeat(19);
+    String erasedTimers = "010174016b07";
+
+    Summary summary = Summary.of(hex.parseHex(start + "00000000000003e8" + erasedTimers));
+
+    assertThat(hex.formatHex(summary.toBytes())).isEqualTo(start + "00".repeat(8) + erasedTimers);
+  }
+
   @Test
   void aBackup() throws IOException {
     restore(SAMPLES.resolve("backup"));

@@ -1,0 +1,68 @@
+# A second reading of the tests that 0.11.0 changed
+
+The reader is a model, and wrote none of these changes. Verdicts are by reading, unless a row says that something was run.
+
+## What was read
+
+| Range | |
+|---|---|
+| 0.10.0 (c272dcfb) to 5f4986ec, and from there to 3a013118 | Each hunk that removes a line from an existing test, checker or program. In the first part also all additions to the simulation's own code. No program left the lists, or went from `always` to `timing` |
+| 0.9.1 to 0.10.0 | The same hunks |
+| eaa68b0d to a1cc4aab, and a6761c60 to c7e377cf, which earlier readings skipped (J86) | The same hunks, as one difference for each range, and not commit by commit |
+
+Not read: hunks that only add lines, though an added `return` could loosen a test; new files, but for `OverrunShardTest`; a test that was both added and loosened inside one range;
+the test kit's contracts, which are under `src/main`; and all after 3a013118. The new search in `Serializer` was only skimmed, since `Replay` checks each order that it finds. The lab's changes were skimmed.
+
+## Made strict again
+
+Each passes. Nobody else has read these changes.
+
+| Test | What had gone | Now |
+|---|---|---|
+| `DeploySeedsTest` | 200 of its 300 seeds, before it first landed | 300 |
+| `StoredFormatTest` | The summary with a former horizon. No release sets one, and the field is gone | Those bytes must still open, with all else unchanged |
+| `StandbysTest`'s lost connection | 7 s of commits | They are back, before the new member's read |
+| `ConnectionSharesTest` | Deleted for a case with 16 connections alone | Back, with 4, 8 and 32 |
+| The simulation's recovery | Any seed that might rebuild got 20 s more | Only one that has rebuilt |
+| The simulation's "does not return" | Excused for every request of a seed with a hang | Only for one that was made before a hang began. That is still wider than the request that hung |
+
+## Weaker, and left so
+
+| Test | What is weaker | Why it stays |
+|---|---|---|
+| `HotKeyTest.theHottestKeyOfASlowFleet…` | Its limit on lambdas was changed after it failed. Seed 1 has 0.25, which failed 0.3 and now passes | [The old test judged its seed](scenario-seeds.md). By those figures the new one catches a fall of the mean from 0.5 to 0.3 more often, and the other three limits hold on eight seeds. It would miss one seed's fall to 0.11. The reader did not repeat the 20 seeds |
+| `ArgumentsTest`, against receipts of 0.9.0 to 0.10.0 | A cart or tally behind a cipher was "another request", and an added default that is not null "a retry". Both now hear "unverified" | The product tells less than it did, until those receipts expire. The answer claims nothing false, and the test pins it |
+| `ArgumentsTest.noChangeToItsClass…` | A field that only the retry has set no longer passes as a retry. `Cost.note` was renamed | The first was a bug (J12). With one name, null against a text is rightly another request |
+| `WorkerTest`'s slow handler | It keeps its part only once it is known to be slow | That is the fix for hung handlers |
+| `RetryTest`, two cases | They retry through a view with the first call's time to live | Another time to live is now another request |
+| `RetryTest`, `OrderScenarioTest`, `ReleasedReceiptsTest`, the simulation's `Answer`, `PermanentPutUnderUsedIdExpires` | "Unverified" takes the place of "already applied", and the program takes it for "reused" too | It claims no success. The simulation still requires such a request to have been applied |
+| `BeginningTest` | `trust-disk` gets `--accept-lost-settings` | The command now needs it there |
+| `MovesTest` | Two more seconds, since 0.8.0 | [The test was wrong](bugs/moves-test-passed-by-its-seed.md) |
+| Copies in `UnknownFieldsTest`, `TwoBuildsTest`, `ProtobufCodecTest` and `RebuiltCopyLosesNewField`, 0.8.0 | The refused value is a rebuilt one, and no longer the one that was read | The refusal of a rebuilt copy is the harder case. That of the very object has no assertion there |
+| `Records`, 0.9.0 | A missing twin is excused by its request's start, not by its commit | Only writes that start later are promised a record. It also lost an excuse for erasures |
+| `HistorySettingTest`, 0.9.0 | It counts three records, where it listed their positions | Their order is checked beside it |
+| `TermsTest` and `StoredStateTest`, 0.9.0 | Three cases were deleted | They tested code that is gone. `OldCallersTest` and `ArgumentsTest` have such cases, which were not compared one by one |
+| `Simulation`, 0.9.0 | Seeds with `--feed` or `--timers` skip the check for leaks | Their members are never silent. No other check takes its place |
+
+## As strict, or stricter
+
+- `TrustDiskInUpgradeStopsRecording`, `SlowStoreTest`, `PurgedKeyTest`, `SchemaEntryTest`, `TlsTrustTest`, `ImportOnceTest`, `RestoredStore` and `Consumers` require more. `RestoredStore` has its exact version back, which 0.10.0 had made a least one.
+- `KnownRepairIssuesTest` lost a case whose bug is fixed. `LegendTest` and `FieldEncodingsTest` expect added facts.
+- `OverrunShardTest` counts answers in its window, whenever their calls began. That is what a rate of answers means. Its first draft is not in the history.
+- `FullMachineTest` excused lost leases in 0.9.0, and no longer does. A search for an order that gives up has failed its seed since 0.9.0.
+- The rest follow a signature, a version or a helper.
+
+## Programs that were deleted, or kept only as a patch
+
+Each ran once, unchanged, on 4dfd487d, with four cores of its own. CI runs none of them.
+
+| Program | Result |
+|---|---|
+| `LostLeaderHoldsWrites` | Passes: the longest writes took 719, 721 and 737 ms, of 1,000 allowed |
+| `LargeWritesCostElection` | Passes: 11 transactions and no election |
+| `PooledSourcesStallFailover` | Passes: 49 ms after a reset, and 1.9 s after a promotion |
+| `WideTransactionsWedgeHistory` | Passes: all 1,000 of the burst, and the next writes |
+| `FrozenPrimaryBehindPoolers` | Passes, with every acknowledged write in the history. But writes stopped for 135 s; see below |
+| `ChangedDatePatternSwapsDayAndMonth`, `ChangedTimeZoneShiftsInstant`, `DefaultBehindSerializerChanges` | Pass: the build is refused |
+| `RetryAfterRenamedConstantSaysReused`, `RetryUndoesRetirement`, `EraseMissesArgumentsAfterTrustDisk`, `LostOwnerHoldsUpLivingOne` | Pass |
+| `OldGatewayDeniesHistory` | Passes: the call times out, and gets no wrong answer |
