@@ -189,6 +189,8 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [The last check of 0.9.0](final-check-0.9.0.md)
 - [The requirements on identity and zones, checked](requirements-37-39.md)
 - [A second reading of the tests that 0.9.1 changed](second-reading-0.9.1.md)
+- [A second reading of the tests that 0.11.0 changed](second-reading-0.11.0.md)
+- [Mistakes that were planted to try the tests](planted-mistakes.md)
 - [Trying to break the five rules of identity](identity-test-0.9.1.md)
 - [Is 0.9.1 slower than 0.9.0?](figures-0.9.1.md)
 - [The last check of 0.9.1](final-check-0.9.1.md)

@@ -25,7 +25,7 @@ So 13 mistakes were put in, one at a time, and run under the seeds that CI runs.
 ## What was added
 
 **`--rolling`.** An old member or shard always spoke as 0.7.2, and its seeds kept no history, feed or timer. So no seed ran the code for 0.9.0 and 0.10.0, from which clusters now upgrade.
-With this option each draws a level from 0.9 on. CI runs 380 such seeds, in 53 s. Drawing those levels in all seeds would have cost no time, but would have thinned the seeds of today's level.
+With this option each draws a level from 0.9 on. CI runs 380 such seeds, in 53 s. Another 2,300 passed, most with `--expiry`. Drawing those levels in all seeds would have cost no time, but would have thinned the seeds of today's level.
 At first most seeds failed to start. That was the simulation's fault: a group's level was either the oldest or the newest.
 
 **A late fence.** A coordinator also waits for the old leases to end, and no fault held a fence back for that long while the shard answered all else. One rebuild in five now does.
@@ -33,7 +33,7 @@ The harm needs more still, so the check is on the step: a founding shard takes a
 
 ## What the simulation still lacks
 
-- **Storage that lags.** RocksDB drops expired ranges late, scans without recent writes, and reads on other threads. `MemoryStorage` does all at once. @LAG@
+- **Storage that lags.** RocksDB drops expired ranges late, scans without recent writes, and reads on other threads. `MemoryStorage` does all at once. In one trial it dropped ranges only at every 16th call, and 300 seeds with `--expiry` and 120 with `--feed --timers` passed. That was not kept, and the other two were not tried.
 - **JSON tables.** Random seeds use bytes, numbers and text. Only `DeploySeedsTest` draws builds, of one class, with no feed or timer. Its old builds never read a value in part, since that guard is global to the JVM.
 - **Old code.** An older level changes only what is sent and logged. Coordinators are always of this release.
 - **Feeds and timers behind gateways**, and the public API's handlers, which have threads.

@@ -6,12 +6,12 @@ The reader is a model, and wrote none of these changes. Verdicts are by reading,
 
 | Range | |
 |---|---|
-| 0.10.0 (c272dcfb) to 5f4986ec, and from there to 3a013118 | Each hunk that removes a line from an existing test, checker or program. In the first part also all additions to the simulation's own code. No program left the lists, or went from `always` to `timing` |
+| 0.10.0 (c272dcfb) to 5f4986ec, and from there to 3a013118 and to 3346de07 | Each hunk that removes a line from an existing test, checker or program. In the first part also all additions to the simulation's own code. No program left the lists, or went from `always` to `timing` |
 | 0.9.1 to 0.10.0 | The same hunks |
 | eaa68b0d to a1cc4aab, and a6761c60 to c7e377cf, which earlier readings skipped (J86) | The same hunks, as one difference for each range, and not commit by commit |
 
 Not read: hunks that only add lines, though an added `return` could loosen a test; new files, but for `OverrunShardTest`; a test that was both added and loosened inside one range;
-the test kit's contracts, which are under `src/main`; and all after 3a013118. The new search in `Serializer` was only skimmed, since `Replay` checks each order that it finds. The lab's changes were skimmed.
+the test kit's contracts, which are under `src/main`; and all after 3346de07. The new search in `Serializer` was only skimmed, since `Replay` checks each order that it finds. The lab's changes were skimmed.
 
 ## Made strict again
 
@@ -38,7 +38,7 @@ Each passes. Nobody else has read these changes.
 | `RetryTest`, `OrderScenarioTest`, `ReleasedReceiptsTest`, the simulation's `Answer`, `PermanentPutUnderUsedIdExpires` | "Unverified" takes the place of "already applied", and the program takes it for "reused" too | It claims no success. The simulation still requires such a request to have been applied |
 | `BeginningTest` | `trust-disk` gets `--accept-lost-settings` | The command now needs it there |
 | `MovesTest` | Two more seconds, since 0.8.0 | [The test was wrong](bugs/moves-test-passed-by-its-seed.md) |
-| Copies in `UnknownFieldsTest`, `TwoBuildsTest`, `ProtobufCodecTest` and `RebuiltCopyLosesNewField`, 0.8.0 | The refused value is a rebuilt one, and no longer the one that was read | The refusal of a rebuilt copy is the harder case. That of the very object has no assertion there |
+| Copies in `UnknownFieldsTest`, `TwoBuildsTest`, `ProtobufCodecTest` and `RebuiltCopyLosesNewField`, 0.8.0 | The refused value is a rebuilt one, and no longer the one that was read | The refusal of a rebuilt copy is the harder case. These cases no longer assert that of the very object |
 | `Records`, 0.9.0 | A missing twin is excused by its request's start, not by its commit | Only writes that start later are promised a record. It also lost an excuse for erasures |
 | `HistorySettingTest`, 0.9.0 | It counts three records, where it listed their positions | Their order is checked beside it |
 | `TermsTest` and `StoredStateTest`, 0.9.0 | Three cases were deleted | They tested code that is gone. `OldCallersTest` and `ArgumentsTest` have such cases, which were not compared one by one |
@@ -47,6 +47,8 @@ Each passes. Nobody else has read these changes.
 ## As strict, or stricter
 
 - `TrustDiskInUpgradeStopsRecording`, `SlowStoreTest`, `PurgedKeyTest`, `SchemaEntryTest`, `TlsTrustTest`, `ImportOnceTest`, `RestoredStore` and `Consumers` require more. `RestoredStore` has its exact version back, which 0.10.0 had made a least one.
+- `LostDialTest`, `ErasureAndReadAheadTest`, `KnownIssuesTest`'s hung function and `UnfitMemberTest`'s late timer turn expected failures into assertions, with limits as tight or tighter. `LostDialTest`'s old case now lets its dial connect first.
+- Spring's `LifecycleTest` asks again when a poll has no answer in a second. It still needs a refusal, within the same time.
 - `KnownRepairIssuesTest` lost a case whose bug is fixed. `LegendTest` and `FieldEncodingsTest` expect added facts.
 - `OverrunShardTest` counts answers in its window, whenever their calls began. That is what a rate of answers means. Its first draft is not in the history.
 - `FullMachineTest` excused lost leases in 0.9.0, and no longer does. A search for an order that gives up has failed its seed since 0.9.0.
@@ -54,7 +56,7 @@ Each passes. Nobody else has read these changes.
 
 ## Programs that were deleted, or kept only as a patch
 
-Each ran once, unchanged, on 4dfd487d, with four cores of its own. CI runs none of them.
+Each ran once, unchanged, on 4dfd487d, on four cores. CI runs none of them.
 
 | Program | Result |
 |---|---|
@@ -66,3 +68,13 @@ Each ran once, unchanged, on 4dfd487d, with four cores of its own. CI runs none 
 | `ChangedDatePatternSwapsDayAndMonth`, `ChangedTimeZoneShiftsInstant`, `DefaultBehindSerializerChanges` | Pass: the build is refused |
 | `RetryAfterRenamedConstantSaysReused`, `RetryUndoesRetirement`, `EraseMissesArgumentsAfterTrustDisk`, `LostOwnerHoldsUpLivingOne` | Pass |
 | `OldGatewayDeniesHistory` | Passes: the call times out, and gets no wrong answer |
+| `LateClaimAfterSameRebuild`, `RemountedCoordinatorsReviveOwner`, `CutOffMemberStaysWithRetired2`, of [0.8.0's patch](fixed-fault-programs-0.8.0.patch) | Pass, side by side on four cores. Its other programs were not run |
+
+The first two are in e643a041's parent, and were not brought back. Both judge by time, and the second [has failed](requirements-37-39.md) beside a build, so on a full machine they would fail by chance.
+So no test that CI runs limits the link between a shard's servers under large writes, or times a real write after a leader's death.
+
+### The stop behind PgBouncer
+
+Writes did not go on after the frozen standby had woken. The first guess was a pool full of commits that waited for it. Seven runs of that step alone, with more logging, stopped once more.
+The standby's PgBouncer 1.18.0 had exited as it passed on a cancel request: `FATAL … disconnect_client(): bad client state: 0`. Its changelog has that as a bug of 1.18.0, fixed in 1.19.1, which was not tried.
+With nobody to restart it, no standby could be asked, so Leasehold rightly answered nothing. The first run kept no log of the pooler, so its cause is inferred. The manual now names the versions.

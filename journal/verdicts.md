@@ -1,6 +1,6 @@
 # Verdicts on the suspects of 0.9.1
 
-A model's reading of the code, the manual and this journal listed 95 suspects, J1 to J95. These have a verdict as of 0.11.0. The rest have none yet.
+A model's reading of the code, the manual and this journal listed 95 suspects, J1 to J95. These are their verdicts as of 0.11.0.
 
 | Id | Suspect | Verdict |
 |---|---|---|
@@ -36,6 +36,8 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J31 | Calls end after their deadline in new JVMs on a busy machine | Open, and not tried anew. By reading, a blocking call's own thread ends it on time, so that thread had no CPU. `BusyMemberLosesLease` shows that kind |
 | J33 | One shard's outage stops JSON tables at new members, `erase` and sends | Open for the first two: `SpreadingOutageTest`. An entry's copy [may be behind](stalls-that-stay.md), so it cannot admit a build. A send is no bug: it is stored at its receiver's shard, in its sender's commit |
 | J35, J84 | Scenarios pass by their seeds | One hid a bug, which is fixed: `StaleFollowerTest`. [The others](scenario-seeds.md) miss their set-up, or fail for speed only |
+| J36 | The simulation excuses more | Two excuses are [narrower](second-reading-0.11.0.md). Late calls beside a hung function or on shared cores are still excused, as documented limits. `MovesTest` stays |
+| J37 | Two programs have no test as strict | Open, and no bug showed: [both pass](second-reading-0.11.0.md), but they judge by time, so CI cannot run them. Most programs that 0.9.0 deleted were still not compared with their successors |
 | J38 | A stale swap succeeds | Fixed, but for [a narrow case](../docs/known-issues.md#lost-data-and-wrong-answers): `StaleSwapLosesItem`. `KnownValueIssuesTest` shows that case |
 | J39 | A returned field is dropped | Fixed, unless members of 0.10.0 or 0.9.1 take part: `ReturnedFieldIsDropped`. `ReturnedFieldTest` shows the loss with 0.9.1 |
 | J40 | An asynchronous replica vouches for the standby | No loss: `CascadedReplicaVouchesForStandby2`. The runbook is corrected |
@@ -67,6 +69,7 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J67, J68 | Single stalls and timeouts of earlier releases | Not tried. None has a program or a seed |
 | J69 | A hot key's backlog narrows no window | Tried in the simulation, and not shown: `FullMachineTest.oneKeyThatIsOfferedTooMuchGoesOnServingAndRecovers`. Callers' retries were not tried |
 | J70 | A race in SOFAJRaft stalls a `replace` | Not tried. The race has never been reproduced |
+| J71 | Three programs have no result | No bug: [all pass](second-reading-0.11.0.md). In one, PgBouncer 1.18.0 itself can exit, which stops writes. The manual says so |
 | J72 | Strangers delay connections and health checks | Open, and not tried: `StrangersTest`. A share for each address would stop only a single host. The HTTP port has no test |
 | J73 | Erased data stays, or reaches a handler | Fixed for pages that are over a second old, but for consumers beyond their feed's time. The rest is open, with [an argument](bugs/erased-items-were-read-ahead.md): `ReadAheadTest`, and `KnownIdIssuesTest` for other keys' events. `ErasedBytesTest` shows the servers' files. Backups and PostgreSQL's files have no test |
 | J74 | `erase` misses arguments, and samples in `pg_stats` | [Fixed](bugs/life-by-one-clock.md) for a member's wrong clock. Open for the coordinators' clocks and for the samples: `ErasureAfterLossTest`, `ReportsTest` |
@@ -77,8 +80,15 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J79 | 0.9.0 refuses a build after a rollback of the library | Open: `KnownRollbackIssuesTest`. The refusal is in the released 0.9.0, which no change reaches |
 | J80 | Two more false gaps in a feed | Fixed: `ShardFeedTest` |
 | J81 | Writes stall for over a lease across a cut link | Open: `KnownIssuesTest`. [Options were weighed](stalls-that-stay.md), and none was built. The 40 dead owners were not tried |
+| J83 | Tests of a copy wait for a late heartbeat | No bug in the tests, by reading: they wait only once the product has waited a heartbeat's period, and fail if it has not. So they do not cover a member that is silent for over 1.5 s. Only the clean-up between tests is retried |
 | J85 | Tests of retries were weakened | `ArgumentsTest` requires a retry or another request again, but for three cases that cannot be proven, and hear "unverified": a stored getter that the retry's class lacks, another request against a receipt of 0.8.0 or earlier, and an old build against a set added field. Not restored: a retry against a receipt of 0.6.0 after two classes gained fields |
+| J86 | Commits had no second reader | [Their changes to existing tests were read](second-reading-0.11.0.md), and one deleted test is back |
+| J87 | Seeds were ended by changing the simulation | No bug, by reading: each change has now had a second reader, and follows the promise or mends the model. No old seed was run again |
+| J88 | A shorter test of standbys; no gateway upgraded first; programs in a patch | The first is mended. The manual upgrades coordinators first. Three of the patch's programs were run and pass, and CI still runs none |
 | J89 | Four programs on lost fields end at a refusal | Run once with the hold allowed, and a refused opening counted as a refusal, they reach all 13 cases and lose nothing. `CopyAndOriginalBothServe` was not run |
 | J90 | Tests of deploys were loosened | No bug. Refused awards are the documented hold, and the old build starts first in J89's runs, `AddedFieldTest` and `DeploySeedsTest` |
+| J91 | Seeds miss broken rules | Mended: [each of 13 planted mistakes](planted-mistakes.md) fails a test, and 12 fail a seed. That page lists what the simulation still lacks |
+| J92 | Tests that failed by chance | No bug left, by reading: `MaintenanceTest`'s two were the product's and are fixed, and `TableTest` checks the value against either ending. The auction's and `SlowStoreTest`'s mends were not looked at |
+| J93 | Checks that are skipped | Not changed. `LastLookTest` always requires the refusal, and skips only its reason. The Valkey cases test a backend that the lab compares with. Programs marked `timing` show open bugs, and each fixed one must pass |
 | J94 | 0.9.1's last commits had no check on real processes, and the check left faults out | A gap in checks, and no bug. [Three later tests](testers-0.10.0.md) ran on the released 0.9.1, with power cuts and TLS, and had 22 finds. Programs on wrong clocks, changed classes and gaps in feeds have been added since. Not tried, as far as this journal says: a recorded check through a rebuilt coordinator, or with TLS and gateways |
 | J95 | The test of identity missed two fixes' exact cases, and some kinds of repair | A gap in checks, and no bug. The two cases are in `ReshapeTest`, in the simulation only, and `OutgoingServerTest`. A second `trust-disk` and `after_restore` had bugs, which are fixed: `TrustDiskRefusesSecondRun`, `RestoreRepeatsFeedOrder`. Not tried: that test again with groups of five and six, cut links and transactions |
