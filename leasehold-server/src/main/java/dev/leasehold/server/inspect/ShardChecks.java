@@ -57,7 +57,7 @@ final class ShardChecks {
       }
       if (horizonMillis >= now.toEpochMilli()) {
         problems.add(
-            "By this machine's clock, shard-%d refuses new requests until %s, at least for new keys: its servers' clocks are, or have long been, ahead."
+            "By this machine's clock, shard-%d refuses new requests until %s: its servers' clocks are, or have long been, ahead."
                 .formatted(shard, Instant.ofEpochMilli(horizonMillis)));
       }
     }

@@ -90,8 +90,7 @@ public final class Backups {
       long rows = 0;
       for (int shard : cut.map().owners()) {
         floors.versionFloor = Math.max(floors.versionFloor, cut.summary(shard).versionFloor);
-        floors.horizonMillis =
-            Math.max(floors.horizonMillis, cut.summary(shard).wholeHorizonMillis());
+        floors.horizonMillis = Math.max(floors.horizonMillis, cut.summary(shard).horizonMillis);
         floors.purgedRequestMillis =
             Math.max(floors.purgedRequestMillis, cut.summary(shard).purgedRequestMillis);
         floors.history.merge(cut.summary(shard).history);

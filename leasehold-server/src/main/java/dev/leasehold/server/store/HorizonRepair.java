@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Brings back a horizon that is ahead of the clocks, and so refuses every request. It goes no
- * further back than the latest request in any row, since that one's receipt may be gone. So no
- * request can run twice, even if it is the clocks that are wrong now.
+ * further back than the latest request in any row or to any purged key, since that one's receipt
+ * may be gone. So no request can run twice, even if it is the clocks that are wrong now.
  */
 final class HorizonRepair {
   private static final Logger LOG = LoggerFactory.getLogger(HorizonRepair.class);
@@ -46,7 +46,7 @@ final class HorizonRepair {
    */
   void begin(long leastMillis, LongSupplier mostMillis) {
     if (env.clock().nanos() >= nextNanos
-        && foundMillis <= mostMillis.getAsLong()
+        && Math.max(foundMillis, state.summary.purgedRequestMillis) <= mostMillis.getAsLong()
         && !state.summary.loading) {
       nextNanos = Long.MAX_VALUE;
       proposals.propose(new WatchDates(), outcome -> search(Records.KEYS, leastMillis, mostMillis));
@@ -62,7 +62,8 @@ final class HorizonRepair {
             return;
           }
           if (page.isEmpty()) {
-            foundMillis = soFarMillis;
+            // This also covers the keys that were purged before the search came to them.
+            foundMillis = Math.max(soFarMillis, state.summary.purgedRequestMillis);
             nextNanos = env.clock().nanos() + GAP_NANOS;
             if (foundMillis <= mostMillis.getAsLong()) {
               lowerTo(foundMillis);
@@ -98,10 +99,9 @@ final class HorizonRepair {
         outcome -> {
           nextNanos = env.clock().nanos() + GAP_NANOS;
           LOG.warn(
-              "This shard's horizon, {}, was ahead of the clocks. It takes requests that are dated after {}, and for new keys after {}",
+              "This shard's horizon, {}, was ahead of the clocks. It takes requests that are dated after {}",
               Instant.ofEpochMilli(beforeMillis),
-              Instant.ofEpochMilli(state.summary.horizonMillis),
-              Instant.ofEpochMilli(state.summary.wholeHorizonMillis()));
+              Instant.ofEpochMilli(state.summary.horizonMillis));
         });
   }
 }

@@ -89,28 +89,13 @@ final class Rows {
   Store.Claim claimed(Key key, long epoch, long horizonMillis) {
     if (summary.fence.bars(epoch)) {
       // Told the key's epoch, the claimer would have its own directory grant one above the fence.
-      return new Store.Claim(null, epoch, horizonOf(key, horizonMillis));
+      return new Store.Claim(null, epoch, horizonMillis);
     }
     Head head = head(key);
     return new Store.Claim(
         head != null && head.epoch() == epoch ? rowOf(key, head, stored(head)) : null,
         head == null ? summary.epochFloor : head.epoch(),
-        horizonOf(key, horizonMillis));
-  }
-
-  /**
-   * Returns a key's horizon, given the shard's. One that was lowered may be before requests to
-   * purged keys. It then holds only for a key whose row was there at the time, which shows in the
-   * row's date: a key that has come since took no request from before the purged ones.
-   */
-  private long horizonOf(Key key, long horizonMillis) {
-    long purgedMillis = summary.purgedRequestMillis;
-    if (purgedMillis <= horizonMillis) {
-      return horizonMillis;
-    }
-    RowRecord last = stored(head(key));
-    long newestMillis = last == null ? 0 : last.row().newestRequestMillis();
-    return newestMillis == 0 || newestMillis > purgedMillis ? purgedMillis : horizonMillis;
+        horizonMillis);
   }
 
   /** Returns the heads of a commit's keys if all are at its epochs and versions, or else null. */
@@ -199,12 +184,12 @@ final class Rows {
           Timing.surelyWithin(clock.nanos() - Math.max(head.landedNanos(), adoptedNanos));
       waitNanos = Math.max(0, last.showOldMillis() * Timing.MILLISECOND_NANOS - ageNanos);
     }
-    return new Store.Reading(rowOf(key, head, last), waitNanos, horizonOf(key, horizonMillis));
+    return new Store.Reading(rowOf(key, head, last), waitNanos, horizonMillis);
   }
 
   Store.Lookup findReceipt(Key key, RequestId id, long horizonMillis) {
     // Replicas drop expired receipts at different times, and all give the same answer.
-    return new Store.Lookup(archive.find(key, id, horizonMillis), horizonOf(key, horizonMillis));
+    return new Store.Lookup(archive.find(key, id, horizonMillis), horizonMillis);
   }
 
   /** Removes a key that is at this version, has no value, and was last used before the horizon. */

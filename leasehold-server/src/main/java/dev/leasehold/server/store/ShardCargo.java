@@ -54,7 +54,7 @@ final class ShardCargo implements Cargo {
     raise(floors, state.summary);
     floors.history.setArrivals(state.summary.history.arrivals());
     floors.timeMillis = state.summary.timeMillis;
-    floors.horizonMillis = state.summary.wholeHorizonMillis();
+    floors.horizonMillis = state.summary.horizonMillis;
     floors.fence.adopt(state.summary.fence);
     return floors.toBytes();
   }

@@ -381,6 +381,8 @@ final class ShardState {
       storage.deleteRange(Records.RECEIPTS, Records.receiptsFrom(summary.horizonMillis + 1));
       storage.deleteRange(Records.NAMES, Records.namesFrom(summary.horizonMillis + 1));
       summary.horizonMillis = horizonMillis;
+      // The leader's bound was no later, and may have been closer than this replica's.
+      summary.purgedRequestMillis = Math.min(summary.purgedRequestMillis, horizonMillis);
     }
   }
 

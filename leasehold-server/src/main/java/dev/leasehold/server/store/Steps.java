@@ -144,7 +144,7 @@ final class Steps {
 
   /**
    * Lowers the horizon to this, or to the latest date that has been noted since {@link WatchDates}.
-   * No row had a later one at that step.
+   * No row had a later one at that step, and no purged key.
    */
   @Tag(226)
   record LowerHorizon(long horizonMillis) implements Message {}

@@ -93,8 +93,8 @@ class HorizonRepairTest {
     assertThat(cluster.findReceipt(key, id).join().receipt()).isNotNull();
   }
 
-  /** Restarts the replicas on a snapshot whose summary ends where an earlier release's does. */
-  private void upgrade() throws IOException {
+  /** Restarts the follower on a snapshot whose summary ends where an earlier release's does. */
+  private void loadAnEarlierReleasesSnapshot() throws IOException {
     TestShards.Shard shard = cluster.shards.get(0);
     Summary old = shard.summary();
     old.isCompared = false;
@@ -104,7 +104,6 @@ class HorizonRepairTest {
     storage.put(Records.SUMMARY, old.toBytes());
     storage.snapshot().writeTo(folder);
     shard.roles.get(1).restore(folder);
-    shard.changeLeader(false);
   }
 
   private void restoreABackup() throws IOException {
@@ -219,16 +218,13 @@ class HorizonRepairTest {
     cluster.pass(4 * RETENTION_MILLIS);
     cluster.wallSkewMillis = 0;
     cluster.pass(2000);
-    assertThat(wouldRun(kept, idIn(0))).isFalse();
-    cluster.pass(2000);
-    RequestId since = run(kept, idIn(0), new byte[1]);
 
     new HistoryCluster(cluster).move(0, 1);
-    cluster.pass(4000);
-    assertThat(wouldRun(kept, since)).isFalse();
-    cluster.pass(2000);
 
-    assertThat(wouldRun(kept, since)).isFalse();
+    while (trueMillis() < ahead.issuedAtMillis() + 2000) {
+      assertThat(wouldRun(deleted, ahead)).isFalse();
+      cluster.pass(1000);
+    }
     assertThat(wouldRun(deleted, ahead)).isFalse();
     assertTakesANewRequestOnce(kept);
   }
@@ -242,24 +238,44 @@ class HorizonRepairTest {
     assertThat(wouldRun(ADA, idIn(0))).isFalse();
   }
 
+  @Test
+  void aKeyThatHasComeBackLetsNoRetryRunAtALeaderWithAnotherBound() throws IOException {
+    RequestId purged = runOnAKeyThatIsPurged(4 * RETENTION_MILLIS);
+    TestShards.Shard shard = cluster.shards.get(0);
+    loadAnEarlierReleasesSnapshot();
+    cluster.wallSkewMillis = 0;
+    cluster.pass(2000);
+    while (!wouldRun(DELETED, idIn(0))) {
+      assertThat(trueMillis()).isLessThan(purged.issuedAtMillis() + RETENTION_MILLIS);
+      cluster.pass(1000);
+    }
+    run(DELETED, idIn(0), new byte[1]);
+
+    shard.changeLeader(false);
+
+    assertThat(wouldRun(DELETED, purged)).isFalse();
+    assertTakesANewRequestOnce(NEW);
+  }
+
+  /** Its last check is an open bug of the known issues, which is expected to show. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void afterAnEarlierReleasesPurgesItServesTheKeysThatItHas(boolean restored) throws IOException {
+  void afterAnEarlierReleasesPurgesItLetsNoRetryRun(boolean restored) throws IOException {
     RequestId purged = runOnAKeyThatIsPurged(10 * RETENTION_MILLIS);
-    upgrade();
+    loadAnEarlierReleasesSnapshot();
+    cluster.shards.get(0).changeLeader(false);
     correctTheClocks();
     if (restored) {
       restoreABackup();
     }
     cluster.shards.get(0).changeLeaderBySnapshot(Files.createDirectory(folder.resolve("later")));
 
-    assertTakesANewRequestOnce(ADA);
     assertThat(wouldRun(DELETED, purged)).isFalse();
     run(DELETED, idIn(2 * YEAR_MILLIS), new byte[1]);
     assertThat(wouldRun(DELETED, purged)).isFalse();
 
-    assertThat(wouldRun(NEW, idIn(0)))
-        .as("This now holds, so take it off the known issues: new keys can be written too")
+    assertThat(wouldRun(ADA, idIn(0)) || wouldRun(NEW, idIn(0)))
+        .as("This now holds, so take it off the known issues: the shard serves again")
         .isFalse();
   }
 }
