@@ -15,7 +15,7 @@ the test kit's contracts, which are under `src/main`; and all after 3346de07. Th
 
 ## Made strict again
 
-Each passes. Nobody else has read these changes.
+Each passes. [Another model has read them](#a-reading-of-those-changes).
 
 | Test | What had gone | Now |
 |---|---|---|
@@ -25,6 +25,21 @@ Each passes. Nobody else has read these changes.
 | `ConnectionSharesTest` | Deleted for a case with 16 connections alone | Back, with 4, 8 and 32 |
 | The simulation's recovery | Any seed that might rebuild got 20 s more | Only one that has rebuilt |
 | The simulation's "does not return" | Excused for every request of a seed with a hang | Only for one that was made before a hang began. That is still wider than the request that hung |
+
+### A reading of those changes
+
+Another model compared 4dfd487d and f9050710 with the tests as they stood before, and before they were loosened. It ran none. **None is weaker than it was just before.**
+
+| Test | Verdict |
+|---|---|
+| `DeploySeedsTest` | Stricter. Only the count of seeds changed, which undoes b119afe5 |
+| `StoredFormatTest` | Stricter. The new case has 0.10.0's very bytes, and pins all that is written back. It cannot assert the former horizon itself, as 0.10.0's did, since that field is gone. 0.10.0 gives its one step that could set it `Long.MAX_VALUE`, so it is always 0 |
+| `StandbysTest` | Stricter. The first commit and the read are unchanged, and 7 s of commits come between them, as in 5438a031. That version also gave each commit a minute, where now only the whole test has a limit, of three |
+| `ConnectionSharesTest` | The same bytes as the file that 57f761c4 deleted. The case that replaced it stays |
+| The simulation's recovery | Stricter. The old condition still applies, with one more. A seed that has rebuilt keeps its extra time |
+| The simulation's "does not return" | Stricter. The mark is set by the same hangs that were counted, and excuses only requests from before the last of them |
+
+The same commit draws further random numbers in each rebuild, so those seeds take another course than before. That loosens no check.
 
 ## Weaker, and left so
 

@@ -11,7 +11,7 @@
 
 **Fix.** The stamp keeps the mark, and the owner is told. `Stamp.hasOwnId` replaces `generated()` wherever one request for an id was assumed.
 If one of its keys has the recorded write's receipt, the call's is filed beside it, under an id with one more bit. The same commit archives the first, so that no settling can hide the way to the second.
-Among a transaction's keys, its own receipt decides. That has no fingerprint, or says in its last byte that a retry left it; the first fix missed the second kind, and called the bonus reused.
+Among a transaction's keys, its own receipt decides. That has no fingerprint, or says in its last byte that a retry left it; the first fix missed the second kind, and called the bonus reused (`RetriedSaleStopsBonus`).
 
 | Other option | Why not |
 |---|---|
