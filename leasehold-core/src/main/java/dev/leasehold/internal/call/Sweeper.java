@@ -107,6 +107,10 @@ final class Sweeper extends Timer {
     /** Each of the page's removals may report a failure. */
     @Override
     public boolean fail(RuntimeException failure) {
+      if (Objects.equals(out, this)) {
+        // It may have had more removals than fit in a page's time.
+        mostDue = ScanCall.MOST_DUE;
+      }
       if (Objects.equals(out, this) && asideUntilNanos == 0) {
         // One such time ends its turn, and every other member offers within the next.
         asideUntilNanos = context.now() + 2 * Tuning.SWEEP_OFFER_NANOS + Tuning.SWEEP_NANOS;

@@ -16,6 +16,7 @@ final class Overrun {
   private double limit = Window.MOST;
   private long cutNanos = Long.MIN_VALUE;
   private long queueNanos;
+  private long drainedNanos;
   private long untilNanos = Long.MIN_VALUE;
 
   int limit() {
@@ -36,6 +37,7 @@ final class Overrun {
       return;
     }
     queueNanos = queuedNanos;
+    drainedNanos = nowNanos + queuedNanos;
     untilNanos = nowNanos + REMEMBERED_NANOS + 2 * queuedNanos;
     if (nowNanos - queuedNanos > cutNanos) {
       cutNanos = nowNanos;
@@ -48,6 +50,16 @@ final class Overrun {
   void answeredWithin(long nanos) {
     if (nanos < NO_QUEUE_NANOS) {
       end();
+    }
+  }
+
+  /**
+   * Hears that no request is out. A queue that has had time to pass then explains no later silence,
+   * which may be that of a leader that has failed.
+   */
+  void idle(long nowNanos) {
+    if (nowNanos > drainedNanos) {
+      untilNanos = Long.MIN_VALUE;
     }
   }
 

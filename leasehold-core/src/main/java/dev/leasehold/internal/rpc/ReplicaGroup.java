@@ -210,6 +210,9 @@ public final class ReplicaGroup {
   private Call start(Kind kind, CallList list, Message body, Consumer<Message> reply) {
     long now = rpc.now();
     leaveReplacedLeader();
+    if (!awaitsReply()) {
+      window.idle(now);
+    }
     if (!replyOwed && (kind == Kind.LEADER || (kind == Kind.PARKED && parked.size == 0))) {
       progressNanos = now;
       replyOwed = kind == Kind.LEADER;

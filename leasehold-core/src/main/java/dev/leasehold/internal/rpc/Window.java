@@ -50,6 +50,13 @@ final class Window {
     }
   }
 
+  /** Hears that no call waits for the leader. */
+  void idle(long nowNanos) {
+    if (abandoned == 0) {
+      overrun.idle(nowNanos);
+    }
+  }
+
   void answeredLate() {
     abandoned = Math.max(0, abandoned - 1);
   }

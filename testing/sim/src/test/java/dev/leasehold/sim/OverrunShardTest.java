@@ -49,6 +49,21 @@ class OverrunShardTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aLeaderThatFreezesSoonAfterwardsIsLeftInTime(long seed) {
+    try (Fleet fleet = new Fleet(seed, AsyncTable::get)) {
+      fleet.offer(600, 4);
+      fleet.world.runFor(25 * SECOND);
+
+      fleet.cluster.servers.shardGroups.get(0).leader().machine().pause(60 * SECOND);
+      List<CompletableFuture<?>> calls = fleet.offer(20, 2);
+      fleet.world.runFor(3 * SECOND);
+
+      assertThat(calls).allMatch(each -> each.isDone() && !each.isCompletedExceptionally());
+    }
+  }
+
   private static final class Fleet implements AutoCloseable {
     private final World world;
     private final Cluster cluster;
