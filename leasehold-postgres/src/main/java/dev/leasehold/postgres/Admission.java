@@ -72,6 +72,12 @@ final class Admission implements AutoCloseable {
     return pass != null ? pass : admit(session, null);
   }
 
+  /** Whether the process has since been admitted to another server, or another run of it. */
+  boolean hasLeft(Server server) {
+    Pass pass = admitted.get();
+    return pass != null && !pass.server.name().equals(server.name());
+  }
+
   /** Returns only if an answer may be passed on. */
   void confirm(Pass pass, Session.Answer<?> answer) throws SQLException {
     // The standby comes first. Once promoted, it would be refused for lacking a recorded call.

@@ -4,7 +4,6 @@ import dev.leasehold.internal.log.Logs;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.postgresql.PGConnection;
 import org.slf4j.Logger;
@@ -19,14 +18,6 @@ import org.slf4j.Logger;
 final class Cancellation {
   private static final Logger LOG = Logs.of(Cancellation.class);
   private static final long EARLY_MILLIS = 500;
-  private static final ScheduledThreadPoolExecutor TIMER =
-      new ScheduledThreadPoolExecutor(1, Link::helperThread);
-
-  static {
-    TIMER.setRemoveOnCancelPolicy(true);
-    TIMER.setKeepAliveTime(Link.PATIENCE_SECONDS, TimeUnit.SECONDS);
-    TIMER.allowCoreThreadTimeOut(true);
-  }
 
   private Cancellation() {}
 
@@ -35,7 +26,7 @@ final class Cancellation {
    * still reading a large statement ignores the request.
    */
   static Future<?> schedule(Connection connection, int patienceSeconds) {
-    return TIMER.scheduleWithFixedDelay(
+    return Link.TIMER.scheduleWithFixedDelay(
         () -> Link.HELPERS.execute(() -> cancel(connection)),
         patienceSeconds * 1000L - EARLY_MILLIS,
         Link.PATIENCE_SECONDS * 1000L - EARLY_MILLIS,

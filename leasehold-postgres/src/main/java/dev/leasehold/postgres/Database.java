@@ -16,6 +16,7 @@ final class Database {
 
   final boolean preparesStatements;
   final Progress progress = new Progress();
+  final Lookout lookout = new Lookout(this);
   final RowAges ages = new RowAges(System::nanoTime);
 
   private volatile @Nullable Admission admission;

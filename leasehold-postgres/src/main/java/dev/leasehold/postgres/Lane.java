@@ -47,9 +47,6 @@ final class Lane<R extends Request> {
    */
   private static final Set<String> CONTENT_ERRORS = Set.of("21", "22", "23", "54", "P0", "XX");
 
-  private static final String CANCELLED = "57014";
-  private static final int MOST_PATIENCE_SECONDS = 80;
-
   final Kind kind;
 
   /** That of the request whose reply is running, or 0. Only the thread of replies uses it. */
@@ -57,6 +54,7 @@ final class Lane<R extends Request> {
 
   private final Work<R> work;
   private final Executor replies;
+  private final Patience patience;
   private final List<R> unflushed = new ArrayList<>();
   private final ArrayDeque<R> queue = new ArrayDeque<>();
 
@@ -125,6 +123,7 @@ final class Lane<R extends Request> {
     this.work = work;
     this.replies = replies;
     this.kind = kind;
+    patience = new Patience(kind == Kind.COMMITS || kind == Kind.ERASURES);
   }
 
   /** Only one thread adds and flushes. */
@@ -258,32 +257,16 @@ final class Lane<R extends Request> {
     queuedNanos = 0;
   }
 
-  /**
-   * A batch that the server was still working on when it was cancelled gets twice the time with its
-   * next try. A server that says nothing at all earns none, since it may be gone.
-   */
   private void sendPatiently(Session session, List<R> batch) throws SQLException {
-    int seconds = Link.PATIENCE_SECONDS;
-    for (R request : batch) {
-      seconds = Math.max(seconds, request.patienceSeconds);
-    }
-    boolean isLonger = seconds > Link.PATIENCE_SECONDS;
-    if (isLonger) {
-      session.allow(seconds);
-    }
+    int seconds = patience.secondsFor(batch, System.nanoTime());
+    Runnable ended = seconds > Link.PATIENCE_SECONDS ? session.allowLonger(seconds) : () -> {};
     try {
       sendOrSplit(session, batch);
     } catch (SQLException e) {
-      if (CANCELLED.equals(e.getSQLState())) {
-        for (R request : batch) {
-          request.patienceSeconds = Math.min(2 * request.patienceSeconds, MOST_PATIENCE_SECONDS);
-        }
-      }
+      patience.failed(batch, seconds, e, System.nanoTime());
       throw e;
     } finally {
-      if (isLonger) {
-        session.allow(Link.PATIENCE_SECONDS);
-      }
+      ended.run();
     }
   }
 

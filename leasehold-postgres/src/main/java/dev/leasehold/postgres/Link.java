@@ -9,10 +9,12 @@ import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,16 @@ class Link implements AutoCloseable {
   /** Runs what may block for as long as the system keeps a dead connection. */
   static final ExecutorService HELPERS = Executors.newCachedThreadPool(Link::helperThread);
 
+  /** Runs what never blocks. */
+  static final ScheduledThreadPoolExecutor TIMER =
+      new ScheduledThreadPoolExecutor(1, Link::helperThread);
+
+  static {
+    TIMER.setRemoveOnCancelPolicy(true);
+    TIMER.setKeepAliveTime(PATIENCE_SECONDS, TimeUnit.SECONDS);
+    TIMER.allowCoreThreadTimeOut(true);
+  }
+
   /** A firewall may drop an idle connection without a word, so such a one is tried before use. */
   private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -56,6 +68,7 @@ class Link implements AutoCloseable {
   private final boolean preparesStatements;
 
   private volatile @Nullable Connection connection;
+  private volatile @Nullable Future<?> largeStatement;
   private int patienceSeconds = PATIENCE_SECONDS;
   private boolean waitedLonger;
   private long usedNanos;
@@ -81,18 +94,21 @@ class Link implements AutoCloseable {
     // The driver's timeout covers only reading. A write to a server that has vanished would block
     // until the system gives up, which takes a quarter of an hour.
     Future<Object> result = HELPERS.submit(() -> run(open, sql, arguments));
+    largeStatement = result;
     try {
       long seconds = PATIENCE_SECONDS + patienceSeconds + bytes / SLOWEST_BYTES_PER_SECOND;
       return answer.cast(result.get(seconds, TimeUnit.SECONDS));
     } catch (ExecutionException e) {
       throw e.getCause() instanceof SQLException cause ? cause : new SQLException(e.getCause());
-    } catch (TimeoutException | InterruptedException e) {
+    } catch (TimeoutException | CancellationException | InterruptedException e) {
       if (e instanceof InterruptedException) {
         Thread.currentThread().interrupt();
       }
       connection = null;
       HELPERS.execute(() -> discard(open));
       throw new SQLException("The server did not take a batch in time.", e);
+    } finally {
+      largeStatement = null;
     }
   }
 
@@ -277,6 +293,10 @@ class Link implements AutoCloseable {
     Connection open = connection;
     if (open != null) {
       HELPERS.execute(() -> abort(open));
+    }
+    Future<?> large = largeStatement;
+    if (large != null) {
+      large.cancel(false);
     }
   }
 

@@ -4,8 +4,10 @@ import dev.leasehold.internal.protocol.Anchor;
 import dev.leasehold.internal.protocol.AnchorKeeper.Coordinator;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -74,8 +76,23 @@ final class Session extends Link {
     return accept(answer);
   }
 
+  /**
+   * Lets the server work on each statement for longer than usual, unless it is replaced meanwhile.
+   * Returns what the caller must run when they have ended.
+   */
+  Runnable allowLonger(int seconds) throws SQLException {
+    Admission admission = Objects.requireNonNull(database.admission());
+    Future<?> watch = database.lookout.watch(this, admission.require(this).server(), admission);
+    allow(seconds);
+    return () -> {
+      allow(PATIENCE_SECONDS);
+      watch.cancel(false);
+    };
+  }
+
   private <T> T accept(Answer<T> answer) {
     answeredNanos = System.nanoTime();
+    database.lookout.heard(answeredNanos);
     database.progress.advance(answer.found, answer.call);
     return answer.value;
   }
