@@ -9,4 +9,6 @@ A time that grows with the batch's size would have slowed every such failover, a
 
 **Test.** `TimeoutsTest.aCommitThatTakesLongerThanTheUsualPatienceLands`. The program now pays all 50 in 11 s.
 
-**Cost.** The cancelled tries are wasted. If the server vanishes during a longer try, that one connection waits it out.
+**Cost.** The cancelled tries are wasted.
+
+This fix caused [a long wait after a failover](slow-primary-failover.md), and missed [commits that are withdrawn](slow-commit-withdrawn.md). Since those were mended, a silent server earns more time too.

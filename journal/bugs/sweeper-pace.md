@@ -11,3 +11,5 @@
 **What is left.** One member still sweeps a table, so many writers can outrun it, and so can a few on a full machine. The program therefore stays among the open ones.
 
 **Cost.** A mass expiry takes more of its sweeper's CPU and of the store's. Its effect on other calls was not measured again.
+
+A later reading found that a page which failed kept its size, up to 1,024 removals, however often it failed. A failure now sets it back to 128. No run has shown harm from that, and it has no test of its own.
