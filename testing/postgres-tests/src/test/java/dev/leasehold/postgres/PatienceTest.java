@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PatienceTest {
   @RegisterExtension static final TestServer SERVER = new TestServer(1);
 
-  private static final SQLException CANCELLED = new SQLException("cancelled", "57014");
+  private final SQLException cancelled = new SQLException("cancelled", "57014");
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
@@ -63,9 +63,9 @@ class PatienceTest {
     List<Request> withdrawn = batch();
     withdrawn.get(0).cancel();
 
-    patience.failed(withdrawn, 5, CANCELLED, now);
+    patience.failed(withdrawn, 5, cancelled, now);
     assertThat(patience.secondsFor(batch(), now)).isEqualTo(10);
-    patience.failed(withdrawn, 10, CANCELLED, now);
+    patience.failed(withdrawn, 10, cancelled, now);
     assertThat(patience.secondsFor(batch(), now)).isEqualTo(20);
     assertThat(patience.secondsFor(batch(), now + TimeUnit.MINUTES.toNanos(1))).isEqualTo(5);
   }
