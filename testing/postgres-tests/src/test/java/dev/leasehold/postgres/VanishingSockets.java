@@ -48,7 +48,7 @@ public final class VanishingSockets extends SocketFactory {
       }
 
       @Override
-      public void close() throws IOException {
+      public synchronized void close() throws IOException {
         super.close();
         closed.complete(true);
       }
