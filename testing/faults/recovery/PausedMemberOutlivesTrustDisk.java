@@ -5,7 +5,8 @@
  *
  * <p>Promise: P2, but for the assumption about operators.
  *
- * <p>Cause: nothing tells a paused process from a stopped one; see journal/unseen-by-repairs.md.
+ * <p>Cause: nothing tells the command that the process is only paused, and the member took answers
+ * from its shard's new history.
  */
 public class PausedMemberOutlivesTrustDisk {
   public static void main(String[] args) {
@@ -25,7 +26,10 @@ public class PausedMemberOutlivesTrustDisk {
             return new Camp.Verdict(false, expected, "a refusal");
           }
           Rig.sh("kill -CONT " + game.process.pid());
-          String read = game.must("get ada");
+          String read = game.retry(15, "get ada");
+          if (!read.equals("null")) {
+            Camp.need(read.contains("trust-disk"), "a refusal that names the repair: " + read);
+          }
           return new Camp.Verdict(read.equals("null"), expected, read);
         });
   }

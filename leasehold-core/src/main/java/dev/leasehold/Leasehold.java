@@ -139,8 +139,9 @@ public interface Leasehold extends AutoCloseable {
 
   /**
    * Whether this member can do its work without a restart. It cannot while its engine has stood
-   * still for seconds, or while eight functions have not returned; the log names each of those.
-   * Suits a liveness probe: an outage of the servers does not make it false.
+   * still for seconds, or while eight functions have not returned; the log names each of those. Nor
+   * can it once it finds that {@code trust-disk} has run while it was paused or cut off. Suits a
+   * liveness probe: an outage of the servers does not make it false.
    */
   boolean isLive();
 

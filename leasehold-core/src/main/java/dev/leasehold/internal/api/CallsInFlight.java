@@ -42,6 +42,7 @@ public final class CallsInFlight implements Callers {
   private final AtomicLong closingNanos = new AtomicLong(Long.MIN_VALUE);
   private volatile boolean open = true;
   private volatile boolean stopped;
+  private volatile String whyShut = "This member is closed";
 
   /** Those that came while room was limited, and that the engine has yet to see. */
   final AtomicInteger onTheirWay = new AtomicInteger();
@@ -75,7 +76,7 @@ public final class CallsInFlight implements Callers {
     if (refusal == null) {
       // A member that closes now either sees this call, or is seen by it.
       unanswered.add(call);
-      refusal = admits(inBulk) || !unanswered.remove(call) ? null : "This member is closed";
+      refusal = admits(inBulk) || !unanswered.remove(call) ? null : whyShut;
     }
     if (refusal == null && !open) {
       closingNanos.accumulateAndGet(call.deadlineNanos, Math::max);
@@ -189,6 +190,13 @@ public final class CallsInFlight implements Callers {
     open = false;
     closingNanos.accumulateAndGet(nanos, Math::max);
     unanswered.forEach(call -> closingNanos.accumulateAndGet(call.deadlineNanos, Math::max));
+  }
+
+  /** Refuses further calls, and tells their callers why. */
+  public void refuseAll(String reason) {
+    whyShut = reason;
+    open = false;
+    stopped = true;
   }
 
   /** Returns until when a closing member waits for its calls. Each part of a bulk call moves it. */

@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.LeaseMessages.ExpiryInUse;
+import dev.leasehold.internal.lease.LeaseMessages.HistoriesAre;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;
@@ -98,6 +99,7 @@ public final class LeaseKeeper implements Actor {
     this.followed = new FollowedCoordinator(env, rpc);
     this.coordinators = groupAt(coordinators);
     rpc.book().sightings().keep();
+    rpc.book().histories().watch(() -> env.execute(this::endIfRepaired));
   }
 
   private ReplicaGroup groupAt(List<Address> replicas) {
@@ -129,6 +131,7 @@ public final class LeaseKeeper implements Actor {
 
   @Override
   public void receive(Address from, Message message) {
+    endIfRepaired();
     beginStep();
     if (message instanceof TimeIs time) {
       times.put(from, new TimeBetween(time.millis(), time.millis()));
@@ -154,6 +157,8 @@ public final class LeaseKeeper implements Actor {
       followed.accepts(from, coordinator);
     } else if (message instanceof HaveSeen histories) {
       rpc.book().sightings().take(histories);
+    } else if (message instanceof HistoriesAre told) {
+      told.shards().forEach(each -> rpc.book().histories().meet(each.group(), each.mark().term()));
     } else if (message instanceof TimeBetween disputed) {
       times.put(from, disputed);
     } else {
@@ -197,6 +202,7 @@ public final class LeaseKeeper implements Actor {
 
   @Override
   public long endTurn() {
+    endIfRepaired();
     beginStep();
     long now = env.clock().nanos();
     if (now >= dueNanos) {
@@ -336,6 +342,17 @@ public final class LeaseKeeper implements Actor {
     timersInUse = false;
     eventsInUse = false;
     membership.expired(lease);
+  }
+
+  private void endIfRepaired() {
+    GroupId shard = rpc.book().histories().repaired();
+    if (shard != null && !leaving) {
+      startLeaving(() -> {});
+      membership.ended(
+          "trust-disk has accepted a loss at "
+              + shard
+              + " while this process was paused or cut off. Restart it");
+    }
   }
 
   private void startLeaving(Runnable done) {

@@ -4,13 +4,16 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.rpc.ServerMessages.Sighting;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Fixed;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.internal.wire.Wire;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What members say to the lease group, and its answers. */
@@ -106,6 +109,15 @@ public final class LeaseMessages {
       if (millis <= 0) {
         throw new MalformedException("a retention of " + millis + " ms");
       }
+    }
+  }
+
+  /** Comes just before a member's admission, with a term of each shard that has had keys. */
+  @Tag(160)
+  public record HistoriesAre(List<Sighting> shards) implements Message {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_11) ? this : null;
     }
   }
 

@@ -25,6 +25,9 @@ public interface Membership {
   /** The coordinator has expired the lease, which has been ended. The keeper joins again. */
   void expired(Lease lease);
 
+  /** The process may never be a member again. Any lease has been ended, and the keeper has left. */
+  default void ended(String reason) {}
+
   /** Whether the engine has run in the last few seconds. One that has not is not renewed. */
   boolean working();
 

@@ -36,6 +36,7 @@ public final class AddressBook {
   private final Map<GroupId, List<Address>> heard = new ConcurrentHashMap<>();
   private final List<Address> listedCoordinators;
   private final Sightings sightings = new Sightings();
+  private final ShardHistories histories = new ShardHistories();
   private volatile long stamp;
   private volatile boolean bound;
 
@@ -93,6 +94,10 @@ public final class AddressBook {
   /** Returns what the process has seen of the groups' logs. */
   public Sightings sightings() {
     return sightings;
+  }
+
+  public ShardHistories histories() {
+    return histories;
   }
 
   public List<Address> coordinators() {

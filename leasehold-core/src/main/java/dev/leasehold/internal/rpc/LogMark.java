@@ -9,6 +9,13 @@ import dev.leasehold.internal.wire.Wire;
  * @param nonce tells that leader from any other of its term, which a rollback can bring about
  */
 public record LogMark(long term, long nonce, long index) {
+  /** A term's low bits count elections. The others name the group's history. */
+  public static final int ELECTION_BITS = 22;
+
+  public static long historyOf(long term) {
+    return term >>> ELECTION_BITS;
+  }
+
   static void put(Buffer out, LogMark mark) {
     Wire.putNumber(out.writeLong(mark.term).writeLong(mark.nonce), mark.index);
   }

@@ -150,7 +150,13 @@ public final class Rpc implements Actor {
     }
     WaitingCall call = waiting.get(answer.call());
     if (call != null) {
-      call.group.answered(call, from, answer);
+      boolean followsLoss =
+          answer instanceof Reply reply
+              && reply.mark() != null
+              && !book.histories().meet(call.request.group(), reply.mark().term());
+      if (!followsLoss) {
+        call.group.answered(call, from, answer);
+      }
       return;
     }
     for (ReplicaGroup group : groups) {

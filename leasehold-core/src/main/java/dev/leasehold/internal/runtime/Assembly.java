@@ -65,6 +65,7 @@ public final class Assembly {
   private final CompletableFuture<Layout> admitted = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile @Nullable Lease lease;
+  private volatile @Nullable String whyEnded;
   private boolean reportedHang;
 
   /**
@@ -237,11 +238,14 @@ public final class Assembly {
 
     @Override
     public boolean isLive() {
-      return supervisor.hang() == null && !supervisor.hasLostTooManyThreads();
+      return whyEnded == null && supervisor.hang() == null && !supervisor.hasLostTooManyThreads();
     }
 
     @Override
     public List<String> problems() {
+      if (whyEnded != null) {
+        return List.of("It is not live: " + whyEnded + ".");
+      }
       return Stream.concat(problems.sentences().stream(), subscriptions.problems().stream())
           .toList();
     }
@@ -295,6 +299,22 @@ public final class Assembly {
       counters.add(Counters.Counter.EXPIRIES, 1);
       keys.schemas.lostLease();
       supervisor.leaseChanged();
+    }
+
+    @Override
+    public void ended(String reason) {
+      String refusal = "This member has ended: " + reason;
+      whyEnded = reason;
+      calls.refuseAll(refusal);
+      supervisor.leaseChanged();
+      LOG.error(refusal);
+      // A callback may close the member, and so wait for the keeper.
+      spareThread.execute(
+          () -> {
+            subscriptions.abort();
+            watches.close();
+            calls.stop(refusal);
+          });
     }
 
     @Override

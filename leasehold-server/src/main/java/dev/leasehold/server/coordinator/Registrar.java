@@ -2,6 +2,7 @@ package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.LeaseMessages.HistoriesAre;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.Rpc;
@@ -27,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -111,17 +113,28 @@ public final class Registrar implements LeasePart {
     return known == null || !known.isUnborn();
   }
 
-  /** Has each of the member's calls name the history, where an earlier one may still run. */
+  /**
+   * Has each of the member's calls name the history, where an earlier one may still run. A shard
+   * that has never had a key may begin again while members run, so they do not compare its
+   * histories.
+   */
   @Override
   public void welcome(Address member) {
-    List<Sighting> histories =
-        registry.all().stream()
-            .filter(each -> each.origin() == Registration.Origin.TRUSTED)
-            .map(each -> new Sighting(each.group(), each.mark()))
-            .toList();
-    if (!histories.isEmpty()) {
-      env.send(member, new HaveSeen(false, histories));
+    List<Sighting> trusted = histories(each -> each.origin() == Registration.Origin.TRUSTED);
+    if (!trusted.isEmpty()) {
+      env.send(member, new HaveSeen(false, trusted));
     }
+    List<Sighting> used = histories(each -> !each.isUnborn() && wasEverInMap(each.group()));
+    if (!used.isEmpty()) {
+      env.send(member, new HistoriesAre(used));
+    }
+  }
+
+  private List<Sighting> histories(Predicate<Registration> wanted) {
+    return registry.all().stream()
+        .filter(wanted)
+        .map(each -> new Sighting(each.group(), each.mark()))
+        .toList();
   }
 
   @Override

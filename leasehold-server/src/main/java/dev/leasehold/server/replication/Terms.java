@@ -1,5 +1,6 @@
 package dev.leasehold.server.replication;
 
+import dev.leasehold.internal.rpc.LogMark;
 import java.time.Instant;
 
 /**
@@ -9,7 +10,7 @@ import java.time.Instant;
  * and a replica can tell from a peer's term alone that following it would destroy data.
  */
 final class Terms {
-  private static final int ELECTION_BITS = 22;
+  private static final int ELECTION_BITS = LogMark.ELECTION_BITS;
   private static final long ORIGIN_MILLIS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
 
   /** 52 years. The rest of the range is left for what follows a clock that was far ahead. */
@@ -19,7 +20,7 @@ final class Terms {
 
   /** Returns 0 for a group that has had no election, or that a release before 0.4.0 began. */
   static long history(long term) {
-    return term >>> ELECTION_BITS;
+    return LogMark.historyOf(term);
   }
 
   static long elections(long term) {

@@ -20,10 +20,10 @@ import java.util.function.Function;
 final class Summary {
   /**
    * The version of all of a shard's {@link Records}. 1 has no patches, 2 no erasures, 3 no history,
-   * feeds or timers, 4 nothing that follows a trust-disk, and 5 no purged request past the horizon.
-   * A shard writes the lowest that will do, from 2.
+   * feeds or timers, and 4 nothing that follows a trust-disk. A shard writes the lowest that will
+   * do, from 2.
    */
-  private static final int VERSION = 6;
+  private static final int VERSION = 5;
 
   /** Whether a key has been erased. Until then the records are of version 2. */
   boolean hasErased;
@@ -34,8 +34,8 @@ final class Summary {
   long horizonMillis;
 
   /**
-   * No request to a purged key is dated after this. Replicas may have different bounds, so no step
-   * depends on it.
+   * No request to a purged key is dated after this, which is never past the horizon. Replicas may
+   * have different bounds, so no step depends on it.
    */
   long purgedRequestMillis;
 
@@ -125,15 +125,7 @@ final class Summary {
     return !leastVersions.isEmpty() || history.hasLosses();
   }
 
-  /** Returns the horizon that holds for every key, purged or not. */
-  long wholeHorizonMillis() {
-    return Math.max(horizonMillis, purgedRequestMillis);
-  }
-
   private int version() {
-    if (purgedRequestMillis > horizonMillis) {
-      return 6;
-    }
     if (hasLosses() || resumedHistory != 0) {
       return 5;
     }

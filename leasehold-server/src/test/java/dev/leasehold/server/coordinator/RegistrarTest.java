@@ -3,6 +3,7 @@ package dev.leasehold.server.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.lease.LeaseMessages.HistoriesAre;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.rpc.GroupId;
@@ -167,6 +168,23 @@ class RegistrarTest {
 
     role.mandate().confirmed(env.clock().nanos());
     assertThat(beginsAgain(added)).isTrue();
+  }
+
+  @Test
+  void aMemberIsToldTheHistoriesOfOnlyThoseShardsThatHaveHadKeys() {
+    role.apply(1, new LeaseEntry(0, List.of(new LeaseEntry.Admit(1, 1, MEMBER))).toBytes(), null);
+    lead();
+    register(PARTITION, TERM, FIRST);
+    register(SHARD, TERM, FIRST);
+    GroupId added = GroupId.shard(1);
+    call(new AnnounceReplicas(added, SECOND));
+    register(added, TERM, SECOND);
+    assertThat(registrar.isRegistered(added)).isTrue();
+
+    registrar.welcome(MEMBER);
+
+    assertThat(env.sent)
+        .contains(new HistoriesAre(List.of(new Sighting(SHARD, new LogMark(TERM, 0, 0)))));
   }
 
   private boolean beginsAgain(GroupId shard) {

@@ -206,20 +206,6 @@ class StoredFormatTest {
     assertThat(new HistoryCluster(cluster).page(ADA).horizonMillis()).isEqualTo(startMillis + 5000);
   }
 
-  @Test
-  void aSummaryWhoseHorizonWasLoweredPastPurgedKeys() {
-    String stored =
-        "0600000000000000000000000000000000000000000000000000000000000000000000000003e800"
-            + "00000000000000000000000000000300000000000000000000000000000100000000000000000000"
-            + "00000000000000000000000000000000000000000000000023287fffffffffffffff";
-
-    Summary summary = Summary.of(HexFormat.of().parseHex(stored));
-
-    assertThat(summary.horizonMillis).isEqualTo(1000);
-    assertThat(summary.wholeHorizonMillis()).isEqualTo(9000);
-    assertThat(summary.toBytes()).startsWith(6);
-  }
-
   /** Consumers store them. */
   @ParameterizedTest
   @CsvSource({
