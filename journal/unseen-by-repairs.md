@@ -8,7 +8,7 @@ Several open bugs have one shape: two runs look the same to whoever must decide,
 | A second order begins an empty cluster (J3) | A first start. Or every folder is lost, and the ticket is put back or the option given again | A record outside the cluster, which can be lost or put back in turn | `KnownOperatorIssuesTest` |
 | A false `--gone` splits a group (J5) | To the command, the replicas are dead or cut off. To them, the coordinator is down or has given them up | Shards serve only under a lease from the coordinator. Every write and read would then stop while that is down, and the promises say that they go on | `UnseenServersTest` |
 | Old coordinators renew leases through a rebuild (J17) | To the new ones, the old are stopped or cut off. To the old, the store is down or has a successor | Leases need the store's word. Owners would then stop reading within 3 s of each outage of the store, and the promises say that they go on | `UnseenServersTest` |
-| A paused member outlives `trust-disk` (J47) | It is stopped, or paused | None for the command. The member could end itself on meeting a new history, but its successor reads the same loss, which the operator accepted | `PausedMemberOutlivesTrustDisk` |
+| A paused member outlives `trust-disk` (J47) | It is stopped, or paused | None for the command. The member now [ends itself](bugs/paused-member-outlives-repair.md) once it meets the new history | None for the time before that |
 | A healthy shard loses a transfer's part (J6) | [The home had committed, or had refused](lost-home.md) | Two more rounds for each such commit, to save half of a transfer | `KnownRepairIssuesTest` |
 | A handler gets erased items (J73) | The key was erased just after a page was read, or not at all | `erase` waits for every consumer, or for its lease. Reading old pages again has since [narrowed the gap](bugs/erased-items-were-read-ahead.md) | `ReadAheadTest` |
 
@@ -21,7 +21,7 @@ Another model read the arguments for J3, J5, J6, J17 and J47 against their tests
 | J3 | It holds where nothing is left. With only direct members the database is left, but `begin` has no URL for it; the database then refuses the coordinator, so no answer is wrong (`BeginAgainTest`). A database that is adopted by mistake is the same case as the right one (`OneCoordinatorTest`) |
 | J5, J17 | They hold. The side that is left behind hears nothing, so only a lease could stop it, and each lease would end a promised row of the availability table |
 | J6 | It holds. The one cure keeps half of a transfer whose other half is lost |
-| J47 | The command cannot tell. But this one is a choice, not a proof: the coordinator could refuse for good a process that had joined before the repair. That needs a new word in `Join`, and a state in which a member has ended itself. The write is gone either way, and the next process reads the same absence. Not tried |
+| J47 | The command cannot tell. But this one is a choice, not a proof: the coordinator could refuse for good a process that had joined before the repair. That needs a new word in `Join`, and a state in which a member has ended itself. The write is gone either way, and the next process reads the same absence. It was [built later](bugs/paused-member-outlives-repair.md), in another way |
 
 ## A growth that three replicas lose (J4)
 

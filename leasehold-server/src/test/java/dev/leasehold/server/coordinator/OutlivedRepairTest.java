@@ -3,7 +3,6 @@ package dev.leasehold.server.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.lease.LeaseMessages.HistoriesAre;
@@ -21,8 +20,6 @@ import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.rpc.ServerMessages.Sighting;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.FakeEnv;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,10 +32,15 @@ class OutlivedRepairTest implements Membership {
   private static final long TERM = 5L << LogMark.ELECTION_BITS;
   private static final long REPAIRED = 6L << LogMark.ELECTION_BITS;
 
-  private final FakeEnv env = new FakeEnv(Script.CLIENT);
   private final List<Runnable> tasks = new ArrayList<>();
-  private final LeaseKeeper keeper =
-      new LeaseKeeper(withTasks(), List.of(SERVER), Script.CLIENT, this);
+  private final FakeEnv env =
+      new FakeEnv(Script.CLIENT) {
+        @Override
+        public void execute(Runnable task) {
+          tasks.add(task);
+        }
+      };
+  private final LeaseKeeper keeper = new LeaseKeeper(env, List.of(SERVER), Script.CLIENT, this);
   private final List<Lease> leases = new ArrayList<>();
   private final List<String> endings = new ArrayList<>();
 
@@ -81,16 +83,6 @@ class OutlivedRepairTest implements Membership {
     assertThat(leases).hasSize(1);
     assertThat(endings).hasSize(1);
     assertThat(env.sent).noneMatch(sent -> sent instanceof Request r && r.body() instanceof Join);
-  }
-
-  private Env withTasks() {
-    InvocationHandler handler =
-        (proxy, method, arguments) ->
-            method.getName().equals("execute")
-                ? tasks.add((Runnable) arguments[0])
-                : method.invoke(env, arguments);
-    return (Env)
-        Proxy.newProxyInstance(Env.class.getClassLoader(), new Class<?>[] {Env.class}, handler);
   }
 
   private void admit(long member, long term) {
