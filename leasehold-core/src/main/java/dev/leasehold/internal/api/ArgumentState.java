@@ -29,11 +29,17 @@ final class ArgumentState {
   /** Stands for the digest of arguments with a part that cannot be read, or that need none. */
   static final long UNKNOWN = 0;
 
+  /** How far {@link #digestOfAllFields} goes, for any arguments and for each of their bytes. */
+  private static final long FREE_STEPS = 100_000;
+
+  private static final long STEPS_PER_BYTE = 16;
+
   private static final PerClass<Long> SHAPES = new PerClass<>(ArgumentState::shapeOf);
 
   private final Codec<?> codec;
   private final List<@Nullable Object> objects = new ArrayList<>();
   private final Function<Class<?>, Field[]> stored;
+  private long mostSteps = FREE_STEPS;
 
   private ArgumentState(Codec<?> codec) {
     this.codec = codec;
@@ -45,9 +51,11 @@ final class ArgumentState {
     if (!arguments.form().equals(ArgumentForm.FIXED)) {
       try {
         // A shared decoding may have filled caches since.
-        arguments
-            .values()
-            .forEach(each -> state.objects.add(Value.of(each.bytes()).decode(state.codec)));
+        for (Value each : arguments.values()) {
+          byte[] bytes = each.bytes();
+          state.objects.add(Value.of(bytes).decode(state.codec));
+          state.mostSteps += bytes == null ? 0 : STEPS_PER_BYTE * bytes.length;
+        }
       } catch (CodecException unreadable) {
         // Whoever needs the argument reports that.
         state.objects.clear();
@@ -67,9 +75,8 @@ final class ArgumentState {
 
   /** Returns a digest that covers {@code transient} fields too, or {@link #UNKNOWN}. */
   long digestOfAllFields() {
-    Function<Class<?>, Field[]> all = type -> Structure.of(type).declared().toArray(Field[]::new);
     try {
-      return Digest.ofState(objects, all, false, field -> false).orElse(UNKNOWN);
+      return Digest.ofAllFields(objects, mostSteps).orElse(UNKNOWN);
     } catch (ConcurrentModificationException reachesSharedObjects) {
       return UNKNOWN;
     }

@@ -28,18 +28,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A 64-bit digest of an object's contents that is the same in every JVM, in whatever order its sets
- * and maps iterate.
+ * and maps iterate. A large part that many paths lead to is digested once for each depth.
  */
 public final class Digest {
   private static final int MAX_DEPTH = 200;
   private static final int NANOS_PER_MILLI = 1_000_000;
 
+  /** A part that takes fewer steps is digested again whenever it is met. */
+  private static final int STEPS_WORTH_KEEPING = 256;
+
   private final Function<Class<?>, Field[]> kept;
   private final int levels;
 
-  /** The digests of the containers met so far, if it keeps them. */
+  /** The digests of the large parts met so far. */
   private final List<Map<Object, Long>> byDepth = new ArrayList<>(0);
 
+  /** How many objects, elements and characters it has met. */
+  private long steps;
+
+  private long mostSteps = Long.MAX_VALUE;
+  private boolean takesAddedFields;
   private boolean whole = true;
   private boolean unordered;
   private boolean skipsUnset;
@@ -102,6 +110,19 @@ public final class Digest {
     return digest.inUse(value, declared, true);
   }
 
+  /**
+   * As {@link #ofState}, with {@code transient} fields and those that a collection adds. They may
+   * lead to half the program, so it returns nothing past so many objects, elements and characters.
+   */
+  public static OptionalLong ofAllFields(@Nullable Object value, long mostSteps) {
+    Digest digest =
+        new Digest(type -> Structure.of(type).declared().toArray(Field[]::new), MAX_DEPTH);
+    digest.takesFractionsByBits = true;
+    digest.takesAddedFields = true;
+    digest.mostSteps = mostSteps;
+    return digest.inUse(value, false, true);
+  }
+
   /** Digests the top levels of a value, leaving out what cannot be read. */
   static long ofLevels(@Nullable Object value, int levels, Function<Class<?>, Field[]> kept) {
     return new Digest(kept, levels).of(value, 0);
@@ -114,7 +135,6 @@ public final class Digest {
   static ToLongFunction<@Nullable Object> ofLevelsOfMany(
       int levels, Function<Class<?>, Field[]> kept) {
     Digest digest = new Digest(kept, levels);
-    IntStream.rangeClosed(0, levels).forEach(depth -> digest.byDepth.add(new IdentityHashMap<>(2)));
     return value -> digest.of(value, 0);
   }
 
@@ -133,13 +153,44 @@ public final class Digest {
     return mix(digest, 0);
   }
 
-  @SuppressWarnings("JavaUtilDate") // Applications' values may hold one.
   private long of(@Nullable Object value, int depth) {
     whole &= depth <= levels;
     if (value == null || depth > levels || (levels == MAX_DEPTH && !whole)) {
       return 0;
     }
     Structure structure = Structure.of(value.getClass());
+    boolean isScalar = structure.kind == Structure.Kind.SCALAR;
+    Long known = isScalar || depth >= byDepth.size() ? null : byDepth.get(depth).get(value);
+    if (known != null) {
+      return known;
+    }
+    long before = steps;
+    steps += 1 + lengthOf(value, structure);
+    if (steps > mostSteps) {
+      whole = false;
+      return 0;
+    }
+    long digest = ofUnknown(value, structure, depth);
+    if (!isScalar && steps - before >= STEPS_WORTH_KEEPING) {
+      while (byDepth.size() <= depth) {
+        byDepth.add(new IdentityHashMap<>(2));
+      }
+      byDepth.get(depth).put(value, digest);
+    }
+    return digest;
+  }
+
+  private static long lengthOf(Object value, Structure structure) {
+    return switch (structure.kind) {
+      case SCALAR -> value instanceof String text ? text.length() : 0;
+      case OBJECT -> structure.fields.length;
+      case OPAQUE, HOLDER -> value.getClass().isArray() ? Array.getLength(value) : 0;
+      case SEQUENCE, SET, MAP -> Snapshots.sizeOf(value);
+    };
+  }
+
+  @SuppressWarnings("JavaUtilDate") // Applications' values may hold one.
+  private long ofUnknown(Object value, Structure structure, int depth) {
     if (structure.kind == Structure.Kind.SCALAR) {
       if (value instanceof Enum<?> constant) {
         // A constant's body is a class whose full name is a number that the compiler gives it.
@@ -161,18 +212,14 @@ public final class Digest {
     if (structure.kind == Structure.Kind.OBJECT) {
       whole &= structure.open && structure.serialized.length == 0;
       whole &= skipsUnset || Arrays.stream(structure.compared).noneMatch(Field::isSynthetic);
-      long sum = ofText(nameOf(value.getClass()));
-      for (Field field : kept.apply(value.getClass())) {
-        Object part = Structure.read(field, value);
-        if (!skipsUnset || !isUnset(field, part) || countsIfUnset.test(field)) {
-          sum += mix(ofText(field.getName()), of(part, depth + 1));
-        }
-      }
-      return sum;
+      return ofFields(value, depth);
     }
     if (structure.kind != Structure.Kind.OPAQUE) {
       whole &= structure.compared.length == 0 || structure.ownClass == null;
-      return ofContainer(value, depth);
+      long parts = ofParts(value, Structure.parts(value), depth + 1);
+      return takesAddedFields && structure.addsFieldsToCollection
+          ? mix(parts, ofFields(value, depth))
+          : parts;
     }
     if (takesFractionsByBits && (value instanceof double[] || value instanceof float[])) {
       return IntStream.range(0, Array.getLength(value))
@@ -200,14 +247,15 @@ public final class Digest {
     return 0;
   }
 
-  private long ofContainer(Object value, int depth) {
-    Map<Object, Long> met = byDepth.isEmpty() ? null : byDepth.get(depth);
-    Long known = met == null ? null : met.get(value);
-    long digest = known != null ? known : ofParts(value, Structure.parts(value), depth + 1);
-    if (met != null) {
-      met.put(value, digest);
+  private long ofFields(Object value, int depth) {
+    long sum = ofText(nameOf(value.getClass()));
+    for (Field field : kept.apply(value.getClass())) {
+      Object part = Structure.read(field, value);
+      if (!skipsUnset || !isUnset(field, part) || countsIfUnset.test(field)) {
+        sum += mix(ofText(field.getName()), of(part, depth + 1));
+      }
     }
-    return digest;
+    return sum;
   }
 
   /** The JDK's other objects show their state only so, as they do to {@link HiddenState}. */

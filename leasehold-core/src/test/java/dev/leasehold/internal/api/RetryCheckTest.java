@@ -23,6 +23,7 @@ import dev.leasehold.store.Receipt;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Date;
 import java.util.EventObject;
 import java.util.HexFormat;
@@ -34,7 +35,9 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /**
  * No request passes for another, and no retry is called one, whether or not its argument is kept.
@@ -523,6 +526,74 @@ class RetryCheckTest {
     Function<String, Arguments> party = text -> ArgumentsTest.of(codec, new Party(text));
     requireBothWays(RETRY, party.apply("ada,bo," + LARGE), party.apply("ada," + LARGE + ",bo"));
     requireBothWays(UNCOMPARED, party.apply("ada,bo," + LARGE), party.apply("cy,bo," + LARGE));
+  }
+
+  @SuppressWarnings("serial")
+  static final class Bag extends ArrayList<String> {
+    final transient String gold;
+
+    Bag(String text) {
+      gold = text.substring(0, 3);
+      add(text.substring(3));
+    }
+  }
+
+  @Test
+  void aFieldThatALargeListAddsLetsNoOtherRequestPass() {
+    Codec<Bag> codec = new Text<>(bag -> bag.gold + bag.get(0), Bag::new);
+    Function<String, Arguments> bag = gold -> ArgumentsTest.of(codec, new Bag(gold + LARGE));
+    requireBothWays(RETRY, bag.apply("100"), bag.apply("100"));
+    requireBothWays(UNCOMPARED, bag.apply("100"), bag.apply("500"));
+  }
+
+  static final class Tech {
+    /** Each doubles the number of paths. */
+    static final List<Tech> TREE =
+        Stream.iterate(new Tech(0, null), below -> new Tech(below.id + 1, below))
+            .limit(90)
+            .toList();
+
+    final int id;
+    final Tech left;
+    final Tech right;
+
+    Tech(int id, Tech below) {
+      this.id = id;
+      left = below;
+      right = below;
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void anArgumentWhosePartsShareTheirsIsCompared() {
+    Codec<Tech> codec =
+        new Text<>(tech -> tech.id + LARGE, id -> Tech.TREE.get(Integer.parseInt(id, 0, 2, 10)));
+    Arguments first = ArgumentsTest.of(codec, Tech.TREE.get(89));
+    requireBothWays(RETRY, first, ArgumentsTest.of(codec, Tech.TREE.get(89)));
+    requireBothWays(OTHER, first, ArgumentsTest.of(codec, Tech.TREE.get(88)));
+  }
+
+  static final class Purse {
+    static final List<String> CATALOGUE = Collections.nCopies(1000, LARGE);
+
+    final String pad = LARGE;
+    final transient List<String> catalogue = CATALOGUE;
+    final transient String gold;
+
+    Purse(String text) {
+      gold = text.substring(0, 3);
+    }
+  }
+
+  @Test
+  void transientFieldsThatLeadTooFarProveNothing() {
+    Codec<Purse> codec = new Text<>(purse -> purse.gold + purse.pad, Purse::new);
+    Function<String, Arguments> purse = gold -> ArgumentsTest.of(codec, new Purse(gold));
+    assertThat(ArgumentState.of(purse.apply("100")).digestOfAllFields())
+        .isEqualTo(ArgumentState.UNKNOWN);
+    requireBothWays(RETRY, purse.apply("100"), purse.apply("100"));
+    requireBothWays(UNCOMPARED, purse.apply("100"), purse.apply("500"));
   }
 
   /** Its code and its fields are the same for every class, as with Java's serialization. */
