@@ -73,4 +73,4 @@ A model that had not written these arguments read them with their programs and t
 | `CipherHidesDroppedPart` | No | Yes. A shorter text would be a hint, but padding and compression give sound ciphers that too |
 | `OverlappingViewsReadBackApart` | Refusing any overlap, which refused ordinary trimming | Not quite. Putting an equal twin into one view and looking for it in the other would tell, for numbers and texts. That writes into a list which other threads may use, and could undo their write, so it was not built |
 | `LegendsOutgrowRun` | The limit was raised | Yes. One fact that all left-out fields are null would fit, but would stop consumers at any added default, where now the write is refused with nothing changed |
-| A codec that wraps JSON, and `put` | Yes | **No.** Both had a fix for the common case: [the first](bugs/wrapped-json-read-in-new-sense.md), [the second](bugs/put-passes-what-constructor-refuses.md) |
+| A codec that wraps JSON, and `put` | Yes | **Not for `put`,** which had [a fix for the common case](bugs/put-passes-what-constructor-refuses.md). [The wrapper's](bugs/wrapped-json-read-in-new-sense.md) refused sound builds, and was taken out |

@@ -1,17 +1,21 @@
-# Behind a codec that wraps JSON, a sword read as a dagger
+# Behind a codec that wraps JSON, a sword reads as a dagger
 
-**Found by** a model's reading of the manual, and shown by `WrappedJsonReadsInNewSense`.
+**Found by** a model's reading of the manual, and shown by `WrappedJsonReadsInNewSense`. **It is open.**
 
-**Cause.** Only a table that was opened with `Codecs.json` itself had an entry. We had argued that `table(...)` sees only two functions of bytes. But it has the codec's object, and a wrapper nearly always holds the inner codec in a field.
+**Cause.** Only a table that is opened with `Codecs.json` itself has an entry.
 
-**Fix.** If a codec holds exactly one of the library's in its fields, also through further wrappers, that one is compared with earlier builds' under the key `leasehold.wrapped.TABLE`. A wrapped codec of Protocol Buffers gets its encodings compared.
-The entry only refuses builds. It holds no field, and no command goes by it, since the stored bytes may be anything.
+**The first attempt** had [`encode` itself add a legend](../legends-in-encode.patch). That changed the bytes of a public method, and 133 of the codec's 627 tests failed.
 
-[The earlier attempt](../legends-in-encode.patch) had `encode` itself add a legend. That changed the bytes of a public method, and 133 of the codec's 627 tests failed.
+**The second** [looked into the wrapper's fields](../entry-of-wrapped-codec.patch). If they held exactly one of the library's codecs, that one got an entry which only refused builds. It passed the program, and was taken out before any release.
+A model-run test of deploys had found services that work on 0.10.0, and no longer did:
 
-**Left.** A wrapper that holds several codecs, which is how one converts older values, or that fetches its codec from elsewhere. Wrapped arguments, results and events have no legend.
+| Service | What happened | Could it be mended? |
+|---|---|---|
+| A deserializer publishes a Spring event | `table(...)` overflowed the stack | [Yes](survey-went-in-circles.md) |
+| A deserializer asks Spring's `Environment` | A pod with another profile was refused | Probably, by an entry with no forms. Not built |
+| The wrapper's class has a constant for another table (`WrappersConstantHidesChange`) | The table went unchecked, or got the constant's entry and refused a sound build | Not soundly. A constant may as well be the wrapper's only codec, or the one that reads its older values |
+| A wrapper holds the old codec, then both, then the new one (from the code) | The first one's entry refuses the last | Not wholly. The second could delete the entry, but a late restart of the first brings it back |
 
-**Test.** `WrappedCodecTest`, which failed before.
+Fields do not show what a wrapper does with its codecs. A sound fix needs the wrapper to say so, which is a new method of `Codec`.
 
-**Cost.** Opening such a table reads one key, and waits for the member's timeout while that key's shard is down. The entry's false refusals now reach these tables too.
-A wrapper that edits old JSON before its one codec reads it must list the changed fields in `@Retired`.
+`FrameworkDeserializerTest` holds that the first two open.

@@ -6,7 +6,6 @@ import dev.leasehold.Codecs;
 import dev.leasehold.LeaseholdException;
 import dev.leasehold.Table;
 import dev.leasehold.internal.codec.Schema;
-import dev.leasehold.internal.codec.WrappedCodecs;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.OwnedTable;
@@ -15,13 +14,11 @@ import dev.leasehold.internal.schema.Encodings;
 import dev.leasehold.internal.schema.OpenSchemas;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.schema.TableSchema;
-import dev.leasehold.internal.schema.WrappedEntry;
 import dev.leasehold.internal.value.UserCode;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 
 /** Opens a member's tables, and checks each JSON codec against its table's entry first. */
@@ -43,8 +40,8 @@ final class OpenTables {
    */
   OwnedTable open(Gate gate, String name, Codec<?> codec) {
     OwnedTable table = owned.table(name);
-    if (table.codec() == null && !(codec instanceof JsonCodec) && mayWait(gate)) {
-      WrappedCodecs.onlySchemaIn(codec).ifPresent(schema -> compareWithEarlier(gate, name, schema));
+    if (table.codec() == null && codec instanceof Schema<?> schema && mayWait(gate)) {
+      addEncodings(gate, name, schema.encodings());
     }
     if (table.codec() != null || !(codec instanceof JsonCodec<?> json)) {
       return owned.open(name, codec);
@@ -69,26 +66,19 @@ final class OpenTables {
     return table;
   }
 
-  private void compareWithEarlier(Gate gate, String table, Schema<?> schema) {
-    Map<String, String> encodings = schema.encodings();
-    if (schema instanceof JsonCodec<?> json) {
-      WrappedEntry own = new WrappedEntry(table, json);
-      grow(gate, table, own.key, own::addedTo);
-    } else if (!encodings.isEmpty()) {
-      grow(
-          gate, table, Encodings.keyOf(table), entry -> Encodings.addedTo(entry, table, encodings));
+  /** A table of messages needs nothing from its entry, so it opens unchecked while that is away. */
+  private void addEncodings(Gate gate, String table, Map<String, String> encodings) {
+    if (encodings.isEmpty()) {
+      return;
     }
-  }
-
-  /** Such a table needs nothing from its entry, so it opens unchecked while that is away. */
-  private void grow(Gate gate, String table, String key, UnaryOperator<SchemaEntry> adding) {
     Table<byte[]> entries = new BlockingTable<>(gate, entries(gate, owned));
+    String key = Encodings.keyOf(table);
     try {
       boolean isAdded;
       do {
         byte[] stored = entries.get(key);
         SchemaEntry entry = SchemaEntry.of(stored);
-        SchemaEntry grown = adding.apply(entry);
+        SchemaEntry grown = Encodings.addedTo(entry, table, encodings);
         isAdded = grown.equals(entry) || entries.compareAndSet(key, stored, grown.toBytes());
       } while (!isAdded);
     } catch (CodecException e) {

@@ -14,7 +14,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
 import dev.leasehold.internal.codec.Source;
-import dev.leasehold.internal.codec.WrappedCodecs;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.Sameness;
 import dev.leasehold.internal.value.Value;
@@ -191,13 +190,12 @@ class KnownValueIssuesTest {
   }
 
   @Test
-  void aWrappedPayloadAndAWrapperThatFetchesItsCodec() {
+  void aWrappedPayload() {
     Codec<Inserted> next = new Fetching<>(() -> Codecs.json(Inserted.class));
     assertThat(
             readByTimer(next, written(new Fetching<>(() -> Codecs.json(Kind.class)), Kind.SWORD)))
         .as(NOW_HOLDS + "a moved ordinal is refused")
         .isEqualTo(Inserted.DAGGER);
-    assertThat(WrappedCodecs.onlySchemaIn(next)).as(NOW_HOLDS + "its table has an entry").isEmpty();
   }
 
   record Player(long gold) {}
