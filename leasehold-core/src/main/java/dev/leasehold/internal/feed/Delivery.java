@@ -36,7 +36,7 @@ final class Delivery {
   private final FeedCalls calls;
   private final Recipient recipient;
 
-  /** The one that has waited longest for the recipient comes first. */
+  /** In the order of their turns. A turn lasts until a page has been handled, or has failed. */
   private final List<RangeReader> readers = new ArrayList<>();
 
   /** The member under whose lease the parts are held. */
@@ -46,6 +46,7 @@ final class Delivery {
   private boolean interrupted;
   private long busySinceNanos;
   private long patienceNanos = HUNG_NANOS;
+  private long lastCallNanos;
   private boolean off;
   private long batches;
 
@@ -157,12 +158,12 @@ final class Delivery {
   /** Does all that can be done now. */
   void advance() {
     long nowNanos = calls.clock().nanos();
-    boolean isIdle = !busy && isLeased();
+    if (!busy && isLeased()) {
+      rereadStale(nowNanos);
+    }
+    boolean readsAhead = lastCallNanos <= RangeReader.FRESH_NANOS;
     long bytes = 0;
     for (RangeReader reader : readers) {
-      if (isIdle && !reader.rereads && !reader.awaitsSave && reader.isStale(nowNanos)) {
-        reader.reread(nowNanos);
-      }
       for (Waiting page : reader.pages) {
         bytes += page.bytes();
       }
@@ -171,7 +172,7 @@ final class Delivery {
       boolean hasRoom =
           reader.pages.isEmpty()
               || reader.rereads
-              || (reader.hasRoom() && bytes < MOST_BYTES_AHEAD);
+              || (readsAhead && reader.hasRoom() && bytes < MOST_BYTES_AHEAD);
       PageRead asked = reader.asked;
       if (asked != null && nowNanos - reader.askedNanos > FeedCalls.PATIENCE_NANOS) {
         reader.askedNanos = nowNanos;
@@ -182,6 +183,29 @@ final class Delivery {
     }
     if (!busy && isLeased()) {
       deliver(nowNanos);
+    }
+  }
+
+  /** Reads only so many stale pages again as the recipient will reach while they are fresh. */
+  private void rereadStale(long nowNanos) {
+    long wanted = BATCH_ENTRIES * Math.max(1, RangeReader.FRESH_NANOS / Math.max(1, lastCallNanos));
+    for (RangeReader reader : readers) {
+      if (wanted <= 0 || reader.leaving || reader.awaitsSave || reader.pages.isEmpty()) {
+        continue;
+      }
+      if (!reader.rereads && reader.isStale(nowNanos)) {
+        reader.reread(nowNanos);
+      } else if (reader.rereads && !reader.keepsTurn(nowNanos)) {
+        // Its shard is silent. Others may be too, and are not to be waited for one by one.
+        wanted = Long.MAX_VALUE;
+      }
+      wanted -= reader.pages.element().step().entries().size();
+    }
+  }
+
+  private void endTurn(RangeReader reader) {
+    if (readers.remove(reader)) {
+      readers.add(reader);
     }
   }
 
@@ -240,7 +264,7 @@ final class Delivery {
         continue;
       } else if (from.isEmpty() && reader.keepsTurn(nowNanos)) {
         return;
-      } else if (reader.rereads) {
+      } else if (reader.rereads || reader.isStale(nowNanos)) {
         continue;
       }
       for (Waiting page : reader.pages) {
@@ -270,8 +294,6 @@ final class Delivery {
       busy = true;
       interrupted = false;
       busySinceNanos = nowNanos;
-      readers.removeAll(from);
-      readers.addAll(from);
       recipient.take(
           missedMillis == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(missedMillis),
           entries,
@@ -301,11 +323,17 @@ final class Delivery {
     public boolean reached(int entries, int items) {
       long nowNanos = calls.clock().nanos();
       batches++;
-      patienceNanos = Math.max(patienceNanos, TIMES_THE_LONGEST * (nowNanos - busySinceNanos));
+      lastCallNanos = nowNanos - busySinceNanos;
+      patienceNanos = Math.max(patienceNanos, TIMES_THE_LONGEST * lastCallNanos);
       busySinceNanos = nowNanos;
       while (!from.isEmpty()) {
-        passed += from.get(0).finish(entries - passed, items);
-        if (from.get(0).taken > 0) {
+        RangeReader reader = from.get(0);
+        int taken = reader.taken;
+        passed += reader.finish(entries - passed, items);
+        if (reader.taken < taken) {
+          endTurn(reader);
+        }
+        if (reader.taken > 0) {
           break;
         }
         from.remove(0);
@@ -321,7 +349,10 @@ final class Delivery {
       switch (ending) {
         case HANDLED -> reached(Integer.MAX_VALUE, 0);
         case STOPPED -> from.forEach(reader -> reader.taken = 0);
-        case FAILED -> from.forEach(reader -> reader.failed(calls.clock().nanos()));
+        case FAILED -> {
+          from.forEach(reader -> reader.failed(calls.clock().nanos()));
+          from.forEach(Delivery.this::endTurn);
+        }
       }
       advance();
     }

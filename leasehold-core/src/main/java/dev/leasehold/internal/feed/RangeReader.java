@@ -16,7 +16,7 @@ final class RangeReader {
   /**
    * A page that has waited for longer is read again, since one of its keys may have been erased.
    */
-  private static final long FRESH_NANOS = Timing.SECOND_NANOS;
+  static final long FRESH_NANOS = Timing.SECOND_NANOS;
 
   private static final int MOST_PAGES_AHEAD = 16;
 

@@ -6,8 +6,12 @@ import dev.leasehold.internal.feed.ScriptedFeed.Member;
 import dev.leasehold.store.Feeds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadAheadTest {
   private static final String NOW_HOLDS =
@@ -61,6 +65,51 @@ class ReadAheadTest {
     assertThat(feed.handled.stream().distinct()).hasSize(20_000);
     assertThat(member.calls).isLessThan(150);
     assertThat(member.read - readAtFirst).isLessThan(member.calls * (Feeds.PARTS + 2) * 250);
+  }
+
+  private void finishSlowCalls(int calls) {
+    for (int i = 0; i < calls; i++) {
+      member.finish.run();
+      feed.runSeconds(2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 7})
+  void aSlowHandlerServesThePartsInTurn(int itemsPerEntry) {
+    feed.itemsPerEntry = itemsPerEntry;
+    block(100_000, 2);
+    finishSlowCalls(2 * Feeds.PARTS * itemsPerEntry);
+    int[] items = new int[Feeds.PARTS];
+    feed.handled.forEach(entry -> items[Feeds.partOf(entry.key().position())]++);
+    IntSummaryStatistics shares = Arrays.stream(items).summaryStatistics();
+    assertThat(shares.getMin()).isPositive();
+    assertThat(shares.getMax() - shares.getMin()).isLessThanOrEqualTo(500 * itemsPerEntry);
+  }
+
+  @Test
+  void onlyThePagesOfASlowHandlersNextCallAreReadAgain() {
+    block(100_000, 2);
+    int readAtFirst = member.read;
+    finishSlowCalls(32);
+    assertThat(member.count).isEqualTo(32 * 500);
+    assertThat(member.read - readAtFirst).isLessThanOrEqualTo(2 * member.count);
+  }
+
+  @Test
+  void rangesThatGetNoAnswerAreNotWaitedForOneByOne() {
+    block(20_000, 2);
+    member.latePages = new ArrayDeque<>();
+    member.finish.run();
+    Runnable earlier = member.finish;
+    feed.runSeconds(5);
+    Runnable ofLastRange = new ArrayDeque<>(member.latePages).removeLast();
+    assertThat(member.latePages).hasSizeGreaterThanOrEqualTo(Feeds.PARTS);
+    feed.runSeconds(5);
+
+    ofLastRange.run();
+    feed.runSeconds(1);
+    assertThat(member.finish).isNotSameAs(earlier);
   }
 
   @Test
