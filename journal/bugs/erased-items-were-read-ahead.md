@@ -14,8 +14,8 @@
 | It keeps its turn for up to 5 s | A range whose answers come later than others' is stale at each turn, and starves |
 | If the store answers that entries have left for their age, the old pages are used. A batch with a gap is not stopped | Events that could be delivered are lost. A handler that scans in `missed` would scan before each call, and might never catch up |
 
-**Cost.** A handler whose calls take over a second has about a page of each range read again for each call, and waits for that, about 0.1 s. It waits while the store is down, where it used to finish what it had.
-When one shard goes silent, such a consumer's other ranges can wait for 5 s, once.
+**Cost.** A handler whose calls take over a second has [its next batch read again](slow-handler-starved-parts.md) for each call, and waits for that, about 0.1 s. It waits while the store is down, where it used to finish what it had.
+When one shard goes silent, such a consumer's other ranges can wait for 10 s, once.
 
 **Test.** `ErasureAndReadAheadTest`, which expected the failure, and `ReadAheadTest`.
 

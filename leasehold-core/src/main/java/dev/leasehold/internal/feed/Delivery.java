@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * Reads the parts that a worker holds, and gives their entries to its recipient. It reads only a
- * little ahead, so a slow recipient costs the store and this process nothing more.
+ * little ahead, so a slow recipient costs the store and this process little more.
  */
 final class Delivery {
   /** It bounds what a cursor lists as {@link Finished}. */
