@@ -1,8 +1,11 @@
 # What 0.11.0's fixes cost
 
-No cost stands out from the differences between runs. 0.9.1 (daa6eb71) and a build of 0.11.0 ran in turn, three times, on one 32-core AMD EPYC virtual machine. No fix was measured by itself.
+A call whose JSON argument and result have defaults takes 48 µs, where 0.9.1 takes 8.4; [0.10.0](figures-0.10.0.md) took 39 on another day. No other cost stands out from the differences between runs.
+0.9.1 (daa6eb71) and a build of 0.11.0 ran in turn, three times, on one 32-core AMD EPYC virtual machine. No fix was measured by itself.
 
-That build is f00886a8. It has [kept arguments](kept-arguments.md), [bounded feeds](feed-bounds.md) and [unshared commits](unshared-commits.md).
+## Markets, history, feeds and timers
+
+The build is f00886a8. It has [kept arguments](kept-arguments.md), [bounded feeds](feed-bounds.md) and [unshared commits](unshared-commits.md).
 
     ./leasehold lab run market --members 16 --keys 100000 --rate 20000 --warm-up 15 --seconds 8 --shards 2   # and 4
     ./leasehold lab run trades --members 16 --keys 200000 --rate 60000 --warm-up 18 --seconds 8 --history --feed --timers
@@ -21,3 +24,21 @@ The columns are in the order of the runs, and times are in ms.
 
 No call failed, and the checker found no violation. The host's wait happened to fall mostly on 0.9.1, so the table shows no gain, and would hide a cost of a tenth or so.
 The highest rate that a market holds was not measured.
+
+## JSON
+
+The build is ea0c2b06, which adds the fixes to overload, retries and legends. It lacks the last ones to digests and to a slow handler's turns. Both sides had [the lab's own fix](bugs/lab-json-values.md).
+
+    ./leasehold lab run trades --values json --members 16 --keys 200000 --rate 100000 --warm-up 18 --seconds 8
+    ./leasehold run journal/PayloadCost.java
+
+| | 0.9.1 | 0.11.0 | 0.9.1 | 0.11.0 | 0.9.1 | 0.11.0 |
+|---|---|---|---|---|---|---|
+| Seconds that the CPUs waited for the host | 93 | 46 | 16 | 3 | 9 | 8 |
+| `trades`: read p99, ms | 8.8 | 5.5 | 4.1 | 3.7 | 3.6 | 3.4 |
+| Median write, p99 | 7.4, 31 | 4.5, 19 | 3.6, 14 | 3.5, 12 | 3.5, 12 | 3.1, 12 |
+| Cores | 18.3 | 17.1 | 17.0 | 17.3 | 17.0 | 15.4 |
+| A plain record, µs a call | 6.7 | 7.1 | 6.5 | 7.0 | 6.1 | 6.3 |
+| A class with defaults | 10 | 53 | 8.3 | 48 | 8.4 | 47 |
+
+No call failed here either. Not measured: PostgreSQL, `import`, Protocol Buffers, payloads with a serializer, a feed's lag, and a load in which every write has a caller's id.
