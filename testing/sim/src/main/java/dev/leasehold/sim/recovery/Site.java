@@ -1,6 +1,7 @@
 package dev.leasehold.sim.recovery;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
@@ -37,6 +38,7 @@ final class Site {
               LeaseRole.READER
                   .or(ShardRole.READER)
                   .or(RegistryMessages.READER)
+                  .or(PeerMessage.READER)
                   .or(SimulatedReplica.READER))
           .or(SimulatedReplica.RAFT_READER);
 
