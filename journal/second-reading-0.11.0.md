@@ -11,7 +11,7 @@ The reader is a model, and wrote none of these changes. Verdicts are by reading,
 | eaa68b0d to a1cc4aab, and a6761c60 to c7e377cf, which earlier readings skipped (J86) | The same hunks, as one difference for each range, and not commit by commit |
 
 Not read: hunks that only add lines, though an added `return` could loosen a test; new files, but for `OverrunShardTest`; a test that was both added and loosened inside one range;
-the test kit's contracts, which are under `src/main`; and all after 3346de07. The new search in `Serializer` was only skimmed, since `Replay` checks each order that it finds. The lab's changes were skimmed.
+the test kit's contracts, which are under `src/main`; and all after 3346de07, but for [the last changes](#the-last-changes). The new search in `Serializer` was only skimmed, since `Replay` checks each order that it finds. The lab's changes were skimmed.
 
 ## Made strict again
 
@@ -68,6 +68,23 @@ The same commit draws further random numbers in each rebuild, so those seeds tak
 - `OverrunShardTest` counts answers in its window, whenever their calls began. That is what a rate of answers means. Its first draft is not in the history.
 - `FullMachineTest` excused lost leases in 0.9.0, and no longer does. A search for an order that gives up has failed its seed since 0.9.0.
 - The rest follow a signature, a version or a helper.
+
+## The last changes
+
+Another model, which wrote none of them, read each change to an existing test, sample or program from 348322e6 to ea0c2b06.
+
+| Test | Verdict |
+|---|---|
+| `PausedMemberOutlivesTrustDisk` | As strict. One absent read still fails it. It now passes only on a refusal that names the repair, where any value passed before. It asks for 15 s and not 30, but that refusal is for good. It does not reach what is left of the bug, which `KnownStaleMemberTest` now does |
+| `HorizonRepairTest.aMoveCarriesTheDateOfPurgedKeys` | Stricter for the purged request, which it retries each second. But it had lost the move out of a shard that is already repaired, and the retry of a request that ran in between. Those are back as `aMoveAfterTheRepairLetsNoRetryRun`, which the reader wrote and nobody else has read |
+| `HorizonRepairTest.afterAnEarlierReleasesPurges…` | Both checks that no retry runs stay. **Weaker** in that an existing key need no longer take a write: [the product gave that up](bugs/retry-ran-twice-after-lowering.md). It is a known issue, and the expected failure now covers that key too |
+| `StoredFormatTest`'s summary of version 6 | No release wrote that version, and the samples of 1 to 5 are unchanged. But it was the only sample of the dates at a summary's end, which 0.11.0 still writes. The reader has added `theDatesAtTheEndOfASummary` |
+| `RegistrarTest`, `OverrunShardTest`, the lists of programs | Only additions, and one program that went from open to fixed |
+
+`RetryRunsTwiceAtNextLeader` is a tester's program that CI does not run. `HorizonRepairTest.aKeyThatHasComeBack…` has each of its steps: two bounds, a purge, the lowering, the key's return, another leader and the retry.
+It is as strict on the cause, since it fails if the retry may run at all. It imitates the earlier release's snapshot, and has no member. The reader ran it on the code before the fix, where it fails at that retry.
+
+No document but the journal's accounts speaks of records of version 6 or of a horizon for each key, and the formats have tag 160.
 
 ## Programs that were deleted, or kept only as a patch
 

@@ -47,7 +47,7 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J44 | Another request hears that it was applied | Fixed: `OtherRequestHearsAlreadyApplied` |
 | J45 | A switched lambda, or a setting in a concurrent map | Open after the same attempt as J10: `SwitchedLambdaGoesUnnoticed`, `SettingInConcurrentMapGoesUnnoticed` |
 | J46 | Arguments are told apart by 28 bits | Fixed: 64 bits. Older receipts and owners keep 28 |
-| J47 | A paused member outlives `trust-disk` | [Narrowed](bugs/paused-member-outlives-repair.md): it ends itself, as `PausedMemberOutlivesTrustDisk` shows. Until it hears of the repair it can read through another member, which has no test |
+| J47 | A paused member outlives `trust-disk` | [Narrowed](bugs/paused-member-outlives-repair.md): it ends itself, as `PausedMemberOutlivesTrustDisk` shows. Until it hears of the repair it can read through another member, as `KnownStaleMemberTest` shows |
 | J48 | Gaps in the check that a value reads back | Open: `CipherHidesDroppedPart`, `OverlappingViewsReadBackApart`. Letters in any order were not tried |
 | J49 | A `transient` cache fails the swap of an equal value | Fixed: `ExcusedStateTest`. Object ids take the same path, untested |
 | J50 | A name runs again while PostgreSQL lacks its index | Fixed: `MigrationTest` |

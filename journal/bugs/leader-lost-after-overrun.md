@@ -13,3 +13,6 @@
 **Test.** `OverrunShardTest.aLeaderThatFreezesSoonAfterwardsIsLeftInTime`. Three of its four seeds fail without the fix.
 
 **Cost.** None known. A leader that freezes before its reported queue has had time to pass is still left up to 4 s late, and calls can time out meanwhile.
+
+**The open case** is `OverrunShardTest.aLeaderThatFreezesDuringTheOverrun`. On the first of its four seeds, eight members reach the successor only after 3.4 s or more, while one that took no part in the overrun loses no call.
+A first draft counted all timeouts after the freeze, and showed nothing: with every replica on the slow core, a burst of 2 to 4 s fails calls for up to 14 s afterwards with no freeze too.

@@ -230,6 +230,31 @@ class HorizonRepairTest {
   }
 
   @Test
+  void aMoveAfterTheRepairLetsNoRetryRun() {
+    cluster = new TestShards(2, YEAR_MILLIS);
+    Key kept = cluster.key(0, "kept");
+    Key deleted = cluster.key(0, "deleted");
+    run(kept, idIn(0), new byte[1]);
+    RequestId purged = run(deleted, idIn(0), null);
+    cluster.pass(4 * RETENTION_MILLIS);
+    cluster.wallSkewMillis = 0;
+    cluster.pass(2000);
+    assertThat(wouldRun(kept, idIn(0))).isFalse();
+    cluster.pass(2000);
+    assertThat(wouldRun(kept, idIn(0))).isTrue();
+    RequestId since = run(kept, idIn(0), new byte[1]);
+
+    new HistoryCluster(cluster).move(0, 1);
+    cluster.pass(4000);
+    assertThat(wouldRun(kept, since)).isFalse();
+    cluster.pass(2000);
+
+    assertThat(wouldRun(kept, since)).isFalse();
+    assertThat(wouldRun(deleted, purged)).isFalse();
+    assertTakesANewRequestOnce(kept);
+  }
+
+  @Test
   void itWaitsForTheLastReplicasUpgrade() {
     cluster.shards.get(0).level = Level.V0_10;
 

@@ -206,6 +206,23 @@ class StoredFormatTest {
     assertThat(new HistoryCluster(cluster).page(ADA).horizonMillis()).isEqualTo(startMillis + 5000);
   }
 
+  @Test
+  void theDatesAtTheEndOfASummary() {
+    String dates = "00000000000001f47fffffffffffffff01";
+    String stored =
+        "0500000000000000000000000000000000000000000000000000000000000000000000000003e800"
+            + "00000000000000000000000000000300000000000000000000000000000100000000000000000000"
+            + "000000000000000000000000000000000000"
+            + dates;
+
+    Summary summary = Summary.of(HexFormat.of().parseHex(stored));
+
+    assertThat(summary.horizonMillis).isEqualTo(1000);
+    assertThat(summary.purgedRequestMillis).isEqualTo(500);
+    assertThat(summary.isCompared).isTrue();
+    assertThat(HexFormat.of().formatHex(summary.toBytes())).endsWith(dates);
+  }
+
   /** Consumers store them. */
   @ParameterizedTest
   @CsvSource({
