@@ -82,7 +82,7 @@ Another model, which wrote none of them, read each change to an existing test, s
 | `RegistrarTest`, `OverrunShardTest`, the lists of programs | Only additions, and one program that went from open to fixed |
 
 `RetryRunsTwiceAtNextLeader` is a tester's program that CI does not run. `HorizonRepairTest.aKeyThatHasComeBack…` has each of its steps: two bounds, a purge, the lowering, the key's return, another leader and the retry.
-It is as strict on the cause, since it fails if the retry may run at all. It imitates the earlier release's snapshot, and has no member. The reader ran it on the code before the fix, where it fails at that retry.
+It is as strict on the cause, since it fails if the retry may run at all. It imitates the earlier release's snapshot, and has no member. The reader ran it on the code before the fix, where it fails at that retry. The program itself ran once on the fixed code, and passed: the retry ended as too old at both leaders.
 
 No document but the journal's accounts speaks of records of version 6 or of a horizon for each key, and the formats have tag 160.
 
