@@ -15,7 +15,6 @@ import dev.leasehold.internal.schema.ArgumentFields;
 import dev.leasehold.internal.value.Value;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
-import java.util.ConcurrentModificationException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -77,7 +76,7 @@ final class ArgumentState {
   long digestOfAllFields() {
     try {
       return Digest.ofAllFields(objects, mostSteps).orElse(UNKNOWN);
-    } catch (ConcurrentModificationException reachesSharedObjects) {
+    } catch (RuntimeException changedOrNotListable) {
       return UNKNOWN;
     }
   }
