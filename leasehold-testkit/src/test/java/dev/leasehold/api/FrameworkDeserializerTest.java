@@ -68,11 +68,6 @@ class FrameworkDeserializerTest {
   }
 
   @Test
-  void itMayReachCircularClassesOfALibrary() {
-    requireBothOpen(json("eu"), json("eu"));
-  }
-
-  @Test
   void behindAWrapperItsSettingsMayDiffer() {
     requireBothOpen(new Armoured(json("eu")), new Armoured(json("us")));
   }

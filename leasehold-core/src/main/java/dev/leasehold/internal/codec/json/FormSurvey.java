@@ -58,19 +58,11 @@ final class FormSurvey {
     }
   }
 
-  private static final String UNEXAMINED = "a part that cannot be examined";
-  private static final String CLASS_OF_CODE = " (class ";
-
   private final MapperBinding binding;
   private final ClassFiles files = new ClassFiles();
   private final Map<String, Set<String>> facts = new TreeMap<>();
   private final Map<String, Set<String>> details = new TreeMap<>();
   private final Set<Object> met = new HashSet<>();
-
-  /** The objects that it is inside of, each with how much had been met when it went in. */
-  private final Set<Object> entered = new HashSet<>();
-
-  private boolean hasMetCircle;
 
   /** The outlines that the field leads to before any further field. */
   private final Set<Outline> outlined = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -117,12 +109,6 @@ final class FormSurvey {
 
   private Form after(MapperShapes.Later search, String source) {
     binding.alone(() -> attempt(search));
-    if (hasMetCircle) {
-      // The code leads into a framework, whose classes are met in another order in each JVM.
-      facts.keySet().removeIf(part -> part.contains(CLASS_OF_CODE));
-      details.keySet().removeIf(part -> part.contains(CLASS_OF_CODE));
-      open("").add(UNEXAMINED);
-    }
     return new Form(texts(facts), texts(details), source);
   }
 
@@ -139,7 +125,7 @@ final class FormSurvey {
     } catch (IOException | IllegalArgumentException notBound) {
       // Jackson can store nothing of such a type, and says why at a write that tries.
     } catch (RuntimeException | LinkageError handlerFailed) {
-      open("").add(UNEXAMINED);
+      open("").add("a part that cannot be examined");
     }
   }
 
@@ -270,7 +256,7 @@ final class FormSurvey {
     } else if (writer instanceof JsonValueSerializer) {
       wrapper(type, site, at);
     } else if (writer instanceof BeanSerializerBase bean) {
-      objectUnlessCircular(type, site, bean, at);
+      object(type, site, bean, at);
     } else if (type.getContentType() == null || raw == byte[].class) {
       if (handlers.own().isEmpty()) {
         open(at.part).addAll(LeafSamples.ofValue(shapes, type, site));
@@ -344,7 +330,7 @@ final class FormSurvey {
     int count = 0;
     for (Class<?> used : code.classes()) {
       if (LeafSamples.isTime(used) || isData(used)) {
-        At inside = at.hidden(CLASS_OF_CODE + ++count + " of its " + role + ")");
+        At inside = at.hidden(" (class " + ++count + " of its " + role + ")");
         attempt(() -> type(binding.mapper.constructType(used), Site.NONE, inside));
       }
     }
@@ -462,21 +448,6 @@ final class FormSurvey {
     code(role, writing, at);
     enums(writing, List.of(type), at);
     reading.forEach(creator -> code("creator", creator, at));
-  }
-
-  /** A library's class is surveyed wherever it stands, and may lead back to itself. */
-  private void objectUnlessCircular(JavaType type, Site site, BeanSerializerBase bean, At at)
-      throws IOException {
-    Object round = List.of(type, at.isHidden, met.size());
-    if (!entered.add(round)) {
-      hasMetCircle = true;
-      return;
-    }
-    try {
-      object(type, site, bean, at);
-    } finally {
-      entered.remove(round);
-    }
   }
 
   private void object(JavaType type, Site site, BeanSerializerBase bean, At at) throws IOException {
