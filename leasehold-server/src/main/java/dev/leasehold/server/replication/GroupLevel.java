@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * What every replica of a group can read. The leader raises it with an entry of its own once it is
- * connected to all of them at the new level. The entry, and its copy in each later snapshot, make
+ * What every replica of a group can read. The leader raises it, with an entry of its own, to the
+ * highest level at which it is connected to all of them. The entry, and its copy in each later snapshot, make
  * the level last while a replica is down, and from then on an older replica is turned away.
  */
 final class GroupLevel {
@@ -32,7 +32,7 @@ final class GroupLevel {
   private final Consumer<Level> raised;
   private Level level = Level.V0_3;
   private List<Address> leftOut = List.of();
-  private boolean proposed;
+  private Level proposed = Level.OLDEST;
   private long pauseNanos;
   private long probeNanos;
 
@@ -53,7 +53,7 @@ final class GroupLevel {
     if (!level.has(Level.OLDEST)) {
       append.accept(entry(Level.OLDEST));
     }
-    proposed = false;
+    proposed = Level.OLDEST;
     pauseNanos = FIRST_PAUSE_NANOS;
     probeNanos = 0;
   }
@@ -68,16 +68,19 @@ final class GroupLevel {
 
   /** Ends a leader's turn, and returns when another is needed. */
   long lead(ReplicatedLog<?> log) {
-    if (proposed || level == Level.CURRENT) {
+    if (proposed == Level.CURRENT || level == Level.CURRENT) {
       return Long.MAX_VALUE;
     }
     List<Address> behind =
         log.replicas().stream()
             .filter(replica -> env.level(replica) != Level.CURRENT && !leftOut.contains(replica))
             .toList();
+    Level common = behind.stream().map(env::level).min(Level::compareTo).orElse(Level.CURRENT);
+    if (!level.has(common) && !proposed.has(common)) {
+      proposed = common;
+      log.append(entry(common), null);
+    }
     if (behind.isEmpty()) {
-      proposed = true;
-      log.append(entry(Level.CURRENT), null);
       return Long.MAX_VALUE;
     }
     long now = env.clock().nanos();

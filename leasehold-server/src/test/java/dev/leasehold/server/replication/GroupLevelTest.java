@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.FakeEnv;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -54,6 +55,70 @@ class GroupLevelTest {
 
     assertThat(raised).containsExactly(Level.OLDEST);
     assertThat(entries).hasSize(1);
+  }
+
+  @Test
+  void aMixedGroupRisesToWhatAllOfItsReplicasCanRead() {
+    Leader leader = new Leader();
+    assertThat(leader.meets(Level.V0_10, Level.OLDEST)).isEmpty();
+    assertThat(leader.meets(Level.V0_10, Level.V0_9)).containsExactly(Level.V0_9);
+    assertThat(leader.meets(Level.CURRENT, Level.V0_9)).isEmpty();
+    assertThat(leader.meets(Level.CURRENT, Level.OLDEST)).isEmpty();
+    assertThat(leader.meets(Level.CURRENT, Level.V0_10)).containsExactly(Level.V0_10);
+    assertThat(leader.meets(Level.CURRENT, Level.CURRENT)).containsExactly(Level.CURRENT);
+  }
+
+  /** The leader of a new group of three. It takes two turns before its entries are applied. */
+  private static final class Leader extends FakeEnv implements ReplicatedLog<Void> {
+    private static final List<Address> REPLICAS =
+        List.of(new Address("a", 1), new Address("b", 1), new Address("c", 1));
+
+    private final List<Level> raised = new ArrayList<>();
+    private final List<byte[]> entries = new ArrayList<>();
+    private final GroupLevel group = new GroupLevel(this, raised::add);
+    private List<Level> greeted = List.of();
+
+    Leader() {
+      super(REPLICAS.get(0));
+      group.startedLeading(group::apply);
+    }
+
+    /** Returns the levels that it logs while its followers have these. */
+    List<Level> meets(Level second, Level third) {
+      greeted = List.of(Level.CURRENT, second, third);
+      raised.clear();
+      entries.clear();
+      group.lead(this);
+      group.lead(this);
+      entries.forEach(group::apply);
+      assertThat(entries).hasSameSizeAs(raised);
+      return raised;
+    }
+
+    @Override
+    public Level level(Address peer) {
+      return greeted.get(REPLICAS.indexOf(peer));
+    }
+
+    @Override
+    public void append(byte[] entry, Void attachment) {
+      entries.add(entry);
+    }
+
+    @Override
+    public void confirm(Runnable then) {
+      then.run();
+    }
+
+    @Override
+    public Address leader() {
+      return self();
+    }
+
+    @Override
+    public List<Address> replicas() {
+      return REPLICAS;
+    }
   }
 
   private static String answerToOldGreeting(Address from, Address to) throws Exception {
