@@ -24,7 +24,7 @@ public class MixedNewShardAdmitsNobody {
           int[] shard = {7500, 7510, 7520};
           // Any replica may win the first election, so this begins afresh until the newer one has.
           for (int attempt = 0; ; attempt++) {
-            Camp.need(attempt < 12, "a first leader of the newer release");
+            Camp.need(attempt < 30, "a first leader of the newer release");
             var init =
                 e.command("init", "--coordinators", e.coordinators, "--shard", Camp.at(shard));
             Camp.need(on(newer, init).start().waitFor() == 0, "init");

@@ -17,8 +17,9 @@ import java.util.function.Consumer;
 
 /**
  * What every replica of a group can read. The leader raises it, with an entry of its own, to the
- * highest level at which it is connected to all of them. The entry, and its copy in each later snapshot, make
- * the level last while a replica is down, and from then on an older replica is turned away.
+ * highest level at which it is connected to all of them. The entry, and its copy in each later
+ * snapshot, make the level last while a replica is down, and from then on an older replica is
+ * turned away.
  */
 final class GroupLevel {
   /** No role's entry starts with this. The level's ordinal follows. */
