@@ -1,6 +1,6 @@
 # Verdicts on the suspects of 0.9.1
 
-A model's reading of the code, the manual and this journal listed 95 suspects, J1 to J95. These are their verdicts as of 0.11.0.
+A model's reading of the code, the manual and this journal listed 95 suspects, J1 to J95. These are their verdicts as of 0.11.1.
 
 | Id | Suspect | Verdict |
 |---|---|---|
@@ -73,7 +73,7 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J72 | Strangers delay connections and health checks | Open, and not tried: `StrangersTest`. A share for each address would stop only a single host. The HTTP port has no test |
 | J73 | Erased data stays, or reaches a handler | Fixed for pages that are over a second old, but for consumers beyond their feed's time. The rest is open, with [an argument](bugs/erased-items-were-read-ahead.md): `ReadAheadTest`, and `KnownIdIssuesTest` for other keys' events. `ErasedBytesTest` shows the servers' files. Backups and PostgreSQL's files have no test |
 | J74 | `erase` misses arguments, and samples in `pg_stats` | [Fixed](bugs/life-by-one-clock.md) for a member's wrong clock. Open for the coordinators' clocks and for the samples: `ErasureAfterLossTest`, `ReportsTest` |
-| J75 | The promises gained an assumption on operators | It stands while J3, J5, J17 and J47 are open. P1 and P2 now name it |
+| J75 | The promises gained an assumption on operators | It stands as in 0.9.1 while J3, J5, J17 and J47 are open. No promise names it, so those count as bugs |
 | J76 | The assumption on ids was weakened | Both exceptions have left the promises |
 | J77, J82 | No reads while the store is down after the coordinator's absence; early failures beside a silent shard | Open. `SpreadingOutageTest` expects both to fail |
 | J78 | P8 has exceptions under the known limits | They stand while group 6's bugs are open, each with its program |

@@ -106,7 +106,7 @@ class OldCallersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.7.2", "0.8.0", "0.9.0", "0.9.1", "0.10.0"})
+  @ValueSource(strings = {"0.7.2", "0.8.0", "0.9.0", "0.9.1", "0.10.0", "0.11.0"})
   void anOwnerChangesOnlyTheFieldsThatItsCallerHasStored(String release) throws Exception {
     Game<Player> game =
         Game.of(

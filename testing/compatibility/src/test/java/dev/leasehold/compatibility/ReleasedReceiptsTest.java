@@ -91,6 +91,11 @@ class ReleasedReceiptsTest {
     retryRequestMadeWith(Releases.classPath("0.10.0"), RequestIdReusedException.class, "order-1");
   }
 
+  @Test
+  void aReceiptOf0110MatchesOnlyItsRetry() throws Exception {
+    retryRequestMadeWith(Releases.classPath("0.11.0"), RequestIdReusedException.class, "order-1");
+  }
+
   /** Takes what another request under the same id is answered, with a part of its message. */
   private static void retryRequestMadeWith(String jars, Class<?> answerToReuse, String message)
       throws Exception {
