@@ -3,8 +3,8 @@
 // as the guild's page lasts, here 200 s. With "control" the guild emits nothing.
 // "released" runs the consumer on 0.10.0.
 //
-// Cause: since 95bfd43b a range's turn ends only with its page, which is bounded in entries and
-// bytes but not in items. Before, a batch that was stopped went to the back.
+// Cause: a range's turn ended only with its page, which is bounded in entries and bytes but not in
+// items.
 import dev.leasehold.*;
 import java.util.*;
 import java.util.concurrent.atomic.*;

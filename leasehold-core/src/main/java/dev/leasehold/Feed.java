@@ -81,8 +81,9 @@ public interface Feed<T> {
 
     /**
      * Hears that some keys' items may have left the store before this consumer came to them. It is
-     * told between those keys' earlier and later items, and again if it throws. The member also
-     * logs an error, and counts it in {@link Stats#feedGaps}.
+     * told between those keys' earlier and later items, and again if it throws, or if those keys
+     * pass to another subscription before their next items are handled. The member also logs an
+     * error, and counts it in {@link Stats#feedGaps}.
      *
      * @param since about when the last of those keys' items that it had handled was written
      */

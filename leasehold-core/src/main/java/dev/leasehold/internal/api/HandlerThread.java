@@ -99,6 +99,7 @@ final class HandlerThread<T> implements Recipient {
         Instant since = Instant.ofEpochMilli(missedSinceMillis.getAsLong());
         LOG.error("{} may have missed some from {} on, which are no longer kept", this, since);
         handler.missed(since);
+        calls.askToGoOn();
       }
       batch.forEach(calls::read);
       calls.call();
@@ -150,12 +151,19 @@ final class HandlerThread<T> implements Recipient {
     private void add(T item, int itemBytes) {
       if (items.size() == MOST_ITEMS || bytes >= Limits.MAX_VALUE_BYTES) {
         call();
-        if (!mayGoOn(entriesRead, itemsRead)) {
-          throw new Stop();
-        }
+        askToGoOn();
       }
       items.add(item);
       bytes += itemBytes;
+    }
+
+    /**
+     * Follows each call that is not the last, since the parts may have gone to others meanwhile.
+     */
+    void askToGoOn() {
+      if (!mayGoOn(entriesRead, itemsRead)) {
+        throw new Stop();
+      }
     }
 
     private boolean mayGoOn(int entries, int itemsOfNext) {

@@ -36,7 +36,10 @@ final class Delivery {
   private final FeedCalls calls;
   private final Recipient recipient;
 
-  /** In the order of their turns. A turn lasts until a page has been handled, or has failed. */
+  /**
+   * In the order of their turns. A turn lasts until a page has been handled, has had a whole call
+   * to itself, or has failed.
+   */
   private final List<RangeReader> readers = new ArrayList<>();
 
   /** The member under whose lease the parts are held. */
@@ -326,13 +329,15 @@ final class Delivery {
       lastCallNanos = nowNanos - busySinceNanos;
       patienceNanos = Math.max(patienceNanos, TIMES_THE_LONGEST * lastCallNanos);
       busySinceNanos = nowNanos;
+      boolean hadWholeCall = entries > 0 || items > 0;
       while (!from.isEmpty()) {
         RangeReader reader = from.get(0);
         int taken = reader.taken;
         passed += reader.finish(entries - passed, items);
-        if (reader.taken < taken) {
+        if (hadWholeCall || reader.taken < taken) {
           endTurn(reader);
         }
+        hadWholeCall = false;
         if (reader.taken > 0) {
           break;
         }

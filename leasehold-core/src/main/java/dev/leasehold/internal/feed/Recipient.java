@@ -24,7 +24,8 @@ public interface Recipient {
   interface Progress {
     /**
      * Hears, between two calls, that the batch's first entries are finished, and the first items of
-     * the next entry. Returns whether another call may begin.
+     * the next entry. Returns whether another call may begin. The news of a gap is a call too,
+     * which finishes none.
      */
     boolean reached(int entries, int items);
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.internal.feed.ScriptedFeed.Member;
 import dev.leasehold.store.Feeds;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -80,9 +79,7 @@ class ReadAheadTest {
     feed.itemsPerEntry = itemsPerEntry;
     block(100_000, 2);
     finishSlowCalls(2 * Feeds.PARTS * itemsPerEntry);
-    int[] items = new int[Feeds.PARTS];
-    feed.handled.forEach(entry -> items[Feeds.partOf(entry.key().position())]++);
-    IntSummaryStatistics shares = Arrays.stream(items).summaryStatistics();
+    IntSummaryStatistics shares = Arrays.stream(itemsByPart()).summaryStatistics();
     assertThat(shares.getMin()).isPositive();
     assertThat(shares.getMax() - shares.getMin()).isLessThanOrEqualTo(500 * itemsPerEntry);
   }
@@ -112,22 +109,55 @@ class ReadAheadTest {
     assertThat(member.finish).isNotSameAs(earlier);
   }
 
-  @Test
-  void aRangeWhoseAnswersComeLateKeepsItsTurn() {
-    block(20_000, 2);
-    member.latePages = new ArrayDeque<>();
-    member.finish.run();
-    Runnable earlier = member.finish;
-    Runnable ofFirstRange = member.latePages.remove();
-    List<Runnable> others = new ArrayList<>(member.latePages);
-    member.latePages = null;
-    others.forEach(Runnable::run);
-    feed.runSeconds(3);
-    assertThat(member.finish).isSameAs(earlier);
+  /** Runs calls that take 2 s, and returns the longest wait for the next, in whole seconds. */
+  private int longestWaitIn(int calls) {
+    int longest = 0;
+    for (int i = 0; i < calls; i++) {
+      Runnable earlier = member.finish;
+      earlier.run();
+      int seconds = 0;
+      for (; member.finish.equals(earlier); seconds++) {
+        assertThat(seconds).isLessThan(60);
+        feed.runSeconds(1);
+      }
+      longest = Math.max(longest, seconds);
+      feed.runSeconds(2);
+    }
+    return longest;
+  }
 
-    ofFirstRange.run();
-    feed.runSeconds(1);
-    assertThat(member.finish).isNotSameAs(earlier);
+  private int[] itemsByPart() {
+    int[] items = new int[Feeds.PARTS];
+    feed.handled.forEach(entry -> items[Feeds.partOf(entry.key().position())]++);
+    return items;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 700, 1500, 3000, 4500})
+  void aRangeWhoseAnswersComeLateLosesOneTurnAtMost(int millis) {
+    block(100_000, 2);
+    member.delayMillis = part -> part == 5 ? millis : 0;
+    longestWaitIn(5 * Feeds.PARTS / 2);
+    assertThat(itemsByPart()[5]).isGreaterThanOrEqualTo(4 * 250);
+  }
+
+  @Test
+  void aSilentShardHoldsUpTheOthersRangesOnlyBriefly() {
+    block(100_000, 2);
+    for (int shard : List.of(0, 1, 0)) {
+      member.delayMillis = part -> 2 * part / Feeds.PARTS == shard ? 30_000 : 0;
+      assertThat(longestWaitIn(Feeds.PARTS / 2)).isLessThanOrEqualTo(2);
+      member.delayMillis = part -> 0;
+      longestWaitIn(2 * Feeds.PARTS);
+    }
+  }
+
+  @Test
+  void aPageOfManyCallsLetsTheOtherPartsTakeTheirTurns() {
+    feed.itemsPerEntry = 100_000;
+    block(200, 2);
+    finishSlowCalls(Feeds.PARTS + 1);
+    assertThat(itemsByPart()).doesNotContain(0);
   }
 
   @Test
@@ -142,6 +172,21 @@ class ReadAheadTest {
     ofLastRange.run();
     feed.runSeconds(1);
     assertThat(member.finish).isNotSameAs(earlier);
+  }
+
+  /** An open bug, which is expected to fail. */
+  @Test
+  void aPageOfManyCallsAfterAGap() {
+    feed.itemsPerEntry = 100_000;
+    feed.runSeconds(1);
+    feed.publish(200);
+    feed.dropped = 200;
+    block(200, 2);
+    finishSlowCalls(2 * Feeds.PARTS);
+    assertThat(member.count).isGreaterThanOrEqualTo(Feeds.PARTS * 500);
+    assertThat(itemsByPart())
+        .as("This now holds, so take it off the known issues: every part has had a turn")
+        .contains(0);
   }
 
   /** An open bug, which is expected to fail. */

@@ -15,11 +15,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -51,6 +53,8 @@ final class ScriptedFeed implements Clock {
 
   private final List<Member> members = new ArrayList<>();
   private final Queue<Runnable> replies = new ArrayDeque<>();
+  private final Queue<Map.Entry<Long, Runnable>> delayed =
+      new PriorityQueue<>(Map.Entry.comparingByKey());
   private long nanos;
 
   @Override
@@ -75,6 +79,9 @@ final class ScriptedFeed implements Clock {
       nanos += Worker.TICK_NANOS;
       publish(publishesAtEachTick ? 1 : 0);
       members.stream().filter(member -> member.runs).forEach(member -> member.worker.tick());
+      while (!delayed.isEmpty() && delayed.element().getKey() <= wallMillis()) {
+        replies.add(delayed.remove().getValue());
+      }
       while (!replies.isEmpty()) {
         replies.remove().run();
       }
@@ -111,6 +118,8 @@ final class ScriptedFeed implements Clock {
     boolean runs = true;
     boolean leased = true;
     boolean hangs;
+    boolean hangsInMissed;
+    boolean isInMissed;
     boolean heedsInterrupts;
     int interrupts;
     private Progress running;
@@ -127,6 +136,9 @@ final class ScriptedFeed implements Clock {
     /** If it is set, pages wait here. */
     Queue<Runnable> latePages;
 
+    /** How long a part's pages take to come. */
+    IntUnaryOperator delayMillis = part -> 0;
+
     /** How many entries had been handled when it last heard of a gap. */
     int handledAtGap;
 
@@ -140,7 +152,23 @@ final class ScriptedFeed implements Clock {
       gaps += missed.isPresent() ? 1 : 0;
       handledAtGap = missed.isPresent() ? handled.size() : handledAtGap;
       running = progress;
-      call(batch, 0, 0, progress);
+      if (missed.isEmpty()) {
+        call(batch, 0, 0, progress);
+        return;
+      }
+      isInMissed = true;
+      finish =
+          () -> {
+            isInMissed = false;
+            if (progress.reached(0, 0)) {
+              call(batch, 0, 0, progress);
+            } else {
+              progress.ended(Ending.STOPPED);
+            }
+          };
+      if (!hangsInMissed) {
+        replies.add(finish);
+      }
     }
 
     /** Handles the items from a place on, as many as one call takes. */
@@ -207,7 +235,13 @@ final class ScriptedFeed implements Clock {
       }
       FeedQuery.Page page = page(wanted.query);
       read += page.entries().size();
-      (latePages != null ? latePages : replies).add(() -> wanted.reply.accept(page));
+      Runnable reply = () -> wanted.reply.accept(page);
+      long millis = delayMillis.applyAsInt(Feeds.partOf(wanted.query.from()));
+      if (millis > 0) {
+        delayed.add(Map.entry(wallMillis() + millis, reply));
+      } else {
+        (latePages != null ? latePages : replies).add(reply);
+      }
     }
 
     @Override

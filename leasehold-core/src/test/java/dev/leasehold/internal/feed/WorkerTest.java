@@ -402,6 +402,40 @@ class WorkerTest {
     assertThat(first.handledAtGap).isEqualTo(3);
   }
 
+  private void leaveAGapBefore(int entries) {
+    feed.runSeconds(1);
+    feed.publish(200 + entries);
+    feed.dropped = 200;
+  }
+
+  @Test
+  void handlersThatAllCatchUpSlowlyGetEachItemOnceAndInOrder() {
+    Member second = feed.start(2);
+    feed.runSeconds(5);
+    first.hangsInMissed = true;
+    second.hangsInMissed = true;
+    leaveAGapBefore(2000);
+    for (int i = 0; i < 40; i++) {
+      feed.runSeconds(45);
+      for (Member member : List.of(first, second)) {
+        if (member.isInMissed) {
+          member.finish.run();
+        }
+      }
+    }
+    feed.entries.subList(0, 200).clear();
+    assertEachCameOnceAndInOrder();
+  }
+
+  @Test
+  void thePauseGrowsThoughMissedReturnsBeforeEachFailure() {
+    List<FeedQuery.Entry> failures = new ArrayList<>();
+    first.isPoison = failures::add;
+    leaveAGapBefore(1);
+    feed.runSeconds(60);
+    assertThat(failures).hasSizeBetween(5, 15);
+  }
+
   @Test
   void aNewConsumerIsToldIfItemsThatWereOldAtItsStartLeave() {
     first.isPoison = entry -> true;

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** An open bug of the known issues. It says what should hold, and is expected to fail. */
 @Timeout(120)
 class HandlerThreadTest {
   @AutoClose private final EmbeddedCluster cluster = EmbeddedCluster.start();
@@ -57,12 +56,10 @@ class HandlerThreadTest {
   }
 
   @Test
-  void partsThatGoToOthersDuringMissed() {
+  void noCallBeginsIfThePartsWentToOthersDuringMissed() {
     assertThat(callsFor600Events(OptionalLong.empty())).containsExactly(500, 100);
 
-    assertThat(callsFor600Events(OptionalLong.of(0)))
-        .as("This now holds, so take it off the known issues: no call begins without its parts")
-        .containsExactly(500);
+    assertThat(callsFor600Events(OptionalLong.of(0))).isEmpty();
   }
 
   private List<Integer> callsFor600Events(OptionalLong missedSinceMillis) {
