@@ -8,9 +8,9 @@ import java.lang.reflect.Method;
 
 /**
  * A deserializer names a class whose getter leads to classes of the JDK that lead back to
- * themselves, as one that publishes Spring's events does. Opening its table overflows the stack.
+ * themselves, as one that publishes Spring's events does. Opening its table overflowed the stack.
  *
- * <p>Cause: FormSurvey visits a library's class wherever it stands.
+ * <p>Cause: FormSurvey visited a library's class wherever it stood.
  *
  * <p>In the control, the deserializer names a class with no such getter.
  */

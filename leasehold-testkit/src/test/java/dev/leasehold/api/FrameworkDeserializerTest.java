@@ -68,6 +68,11 @@ class FrameworkDeserializerTest {
   }
 
   @Test
+  void itMayReachCircularClassesOfALibrary() {
+    requireBothOpen(json("eu"), json("eu"));
+  }
+
+  @Test
   void behindAWrapperItsSettingsMayDiffer() {
     requireBothOpen(new Armoured(json("eu")), new Armoured(json("us")));
   }

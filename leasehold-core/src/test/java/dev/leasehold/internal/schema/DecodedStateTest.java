@@ -141,7 +141,18 @@ class DecodedStateTest {
   @Test
   void nothingVouchesForAnObjectWithAnExcusedField() {
     Value chest = written(codec(Chest.class, "a", 100), new Chest());
-    assertThatThrownBy(() -> read(codec(Chest.class, "b", 100), chest))
+    assertThat(hasState(chest)).isFalse();
+    assertThatThrownBy(() -> read(codec(Chest.class, "b", 1000), chest))
+        .hasMessageContaining("$.gold in another sense");
+  }
+
+  /** This is an open bug. */
+  @Test
+  void besideAnExcusedFieldAHarmlessSettingStillRefusesTheReading() {
+    Value chest = written(codec(Chest.class, "a", 100), new Chest());
+    assertThatThrownBy(
+            () -> read(codec(Chest.class, "b", 100), chest),
+            KnownValueIssuesTest.NOW_HOLDS + "another process of the same build reads it")
         .hasMessageContaining("$.gold in another sense");
   }
 

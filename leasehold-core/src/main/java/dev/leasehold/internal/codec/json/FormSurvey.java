@@ -27,16 +27,18 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -58,6 +60,14 @@ final class FormSurvey {
     }
   }
 
+  /** Ends a survey that has come back to where it stood, and so would never end. */
+  @SuppressWarnings("serial") // It never leaves this class.
+  private static final class Circle extends RuntimeException {
+    Circle() {
+      super(null, null, false, false);
+    }
+  }
+
   private final MapperBinding binding;
   private final ClassFiles files = new ClassFiles();
   private final Map<String, Set<String>> facts = new TreeMap<>();
@@ -67,10 +77,23 @@ final class FormSurvey {
   /** The outlines that the field leads to before any further field. */
   private final Set<Outline> outlined = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /** The library's objects that it is inside of, each with all that decides where it goes on. */
+  private final Set<Object> entered = new HashSet<>();
+
+  /** Whether it has begun again after a {@link Circle}. No release before 0.11.1 has such forms. */
+  private boolean avoidsCircles;
+
   private FormSurvey(MapperBinding binding, Outline outline) {
     this.binding = binding;
     collect(outline);
     open("");
+  }
+
+  /** Makes one that goes on from where another stands, and leaves its facts alone. */
+  private FormSurvey(FormSurvey from) {
+    binding = from.binding;
+    outlined.addAll(from.outlined);
+    met.addAll(from.met);
   }
 
   /** Takes a whole value or the values of a {@code JsonAnyGetter}. */
@@ -108,8 +131,27 @@ final class FormSurvey {
   }
 
   private Form after(MapperShapes.Later search, String source) {
-    binding.alone(() -> attempt(search));
+    binding.alone(
+        () -> {
+          if (!ends(search)) {
+            facts.clear();
+            details.clear();
+            met.clear();
+            open("");
+            avoidsCircles = true;
+            attempt(search);
+          }
+        });
     return new Form(texts(facts), texts(details), source);
+  }
+
+  private boolean ends(MapperShapes.Later search) {
+    try {
+      attempt(search);
+      return true;
+    } catch (Circle endless) {
+      return false;
+    }
   }
 
   private static Map<String, String> texts(Map<String, Set<String>> facts) {
@@ -124,6 +166,8 @@ final class FormSurvey {
       search.run();
     } catch (IOException | IllegalArgumentException notBound) {
       // Jackson can store nothing of such a type, and says why at a write that tries.
+    } catch (Circle endless) {
+      throw endless;
     } catch (RuntimeException | LinkageError handlerFailed) {
       open("").add("a part that cannot be examined");
     }
@@ -256,7 +300,11 @@ final class FormSurvey {
     } else if (writer instanceof JsonValueSerializer) {
       wrapper(type, site, at);
     } else if (writer instanceof BeanSerializerBase bean) {
-      object(type, site, bean, at);
+      if (isOwn) {
+        object(type, site, bean, at);
+      } else {
+        libraryObject(type, site, bean, at);
+      }
     } else if (type.getContentType() == null || raw == byte[].class) {
       if (handlers.own().isEmpty()) {
         open(at.part).addAll(LeafSamples.ofValue(shapes, type, site));
@@ -450,6 +498,47 @@ final class FormSurvey {
     reading.forEach(creator -> code("creator", creator, at));
   }
 
+  /**
+   * A library's class is surveyed wherever it stands. One that leads into a circle, as {@link
+   * Method} does, is known only by its name and its type's parameters.
+   */
+  private void libraryObject(JavaType type, Site site, BeanSerializerBase bean, At at)
+      throws IOException {
+    if (avoidsCircles) {
+      FormSurvey trial = new FormSurvey(this);
+      if (trial.ends(() -> trial.libraryObject(type, site, bean, at))) {
+        object(type, site, bean, at);
+        return;
+      }
+      open(at.part).add("circular " + type.getRawClass().getName());
+      for (JavaType parameter : type.getBindings().getTypeParameters()) {
+        type(parameter, Site.NONE, at.hidden(""));
+      }
+      return;
+    }
+    AnnotatedMember holder = site.written() == null ? null : site.written().getMember();
+    Object round =
+        Arrays.asList(type, holder == null ? null : holder.getMember(), at.isHidden, met.size());
+    if (!entered.add(round)) {
+      throw new Circle();
+    }
+    try {
+      object(type, site, bean, at);
+    } finally {
+      entered.remove(round);
+    }
+  }
+
+  /**
+   * A class has its facts where it is first met, and each JVM lists getters in its own order. A
+   * survey that meets no circle keeps Jackson's order, as the entries of earlier releases have it.
+   */
+  private <T> List<T> inOrder(List<T> properties, Function<T, String> name) {
+    return avoidsCircles
+        ? properties.stream().sorted(Comparator.comparing(name)).toList()
+        : properties;
+  }
+
   private void object(JavaType type, Site site, BeanSerializerBase bean, At at) throws IOException {
     AnnotatedMember any = shapes(at).provider.getConfig().introspect(type).findAnyGetter();
     List<Outline> listed =
@@ -473,8 +562,10 @@ final class FormSurvey {
       shape.withUnwrapped().forEach(each -> hiddenFields(each, at));
       return;
     }
-    for (Iterator<PropertyWriter> all = bean.properties(); all.hasNext(); ) {
-      if (all.next() instanceof BeanPropertyWriter output) {
+    List<PropertyWriter> outputs = new ArrayList<>();
+    bean.properties().forEachRemaining(outputs::add);
+    for (PropertyWriter each : inOrder(outputs, PropertyWriter::getName)) {
+      if (each instanceof BeanPropertyWriter output) {
         At inside = at.hidden("." + output.getName());
         attempt(() -> field(output.getType(), new Site(output, null, false), inside));
       }
@@ -487,7 +578,7 @@ final class FormSurvey {
   }
 
   private void hiddenFields(ObjectShape shape, At at) {
-    for (Property property : shape.properties) {
+    for (Property property : inOrder(List.of(shape.properties), each -> each.name)) {
       At inside = at.hidden("." + property.name);
       if (shape.isRow) {
         open(inside.part).add("place " + property.index);
