@@ -11,7 +11,7 @@ A model-run test of deploys had found services that work on 0.10.0, and no longe
 
 | Service | What happened | Could it be mended? |
 |---|---|---|
-| A deserializer publishes a Spring event | `table(...)` overflowed the stack | [Not yet](survey-went-in-circles.md) |
+| A deserializer publishes a Spring event | `table(...)` overflowed the stack | [The overflow, in 0.11.1](survey-went-in-circles.md) |
 | A deserializer asks Spring's `Environment` | A pod with another profile was refused | Probably, by an entry with no forms. Not built |
 | The wrapper's class has a constant for another table (`WrappersConstantHidesChange`) | The table went unchecked, or got the constant's entry and refused a sound build | Not soundly. A constant may as well be the wrapper's only codec, or the one that reads its older values |
 | A wrapper holds the old codec, then both, then the new one (from the code) | The first one's entry refuses the last | Not wholly. The second could delete the entry, but a late restart of the first brings it back |
