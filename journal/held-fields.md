@@ -24,7 +24,7 @@ No better guess exists. `new Purse(ada.gold())` and a sign-up's `new Purse(70)` 
 | The setting of the field | Existing features never fail, and the mistake shows at the canary before any data has the field. It does nothing after a rollback |
 | **The setting of the field, and after a rollback the other writes** | Chosen |
 
-The first two were judged by argument and not built.
+The first two were judged by argument. The first was [built later](limits-of-deploys.md#failing-a-read-in-part).
 
 ## What keeps the data
 
