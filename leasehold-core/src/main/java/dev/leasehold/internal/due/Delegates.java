@@ -98,7 +98,7 @@ final class Delegates extends dev.leasehold.internal.member.Timer {
       List<Consumer<List<Address>>> waiting = new ArrayList<>(List.of(then));
       asking.put(question, waiting);
       Objects.requireNonNull(context.locator())
-          .askLeases(
+          .awaitLeases(
               question,
               answer -> {
                 List<Address> members = ((AbleMembers) answer).members();

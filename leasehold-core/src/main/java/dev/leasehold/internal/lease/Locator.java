@@ -65,6 +65,14 @@ public final class Locator {
     return leases().call(question, reply);
   }
 
+  /**
+   * Asks what the leader may refuse until it has had another of this member's calls. Such questions
+   * take no place in the group's window, where enough of them would keep that call out for good.
+   */
+  public Call awaitLeases(Message question, Consumer<Message> reply) {
+    return leases().callParked(question, reply);
+  }
+
   /** Like {@link #locate}, but any replica answers, so the hint may lack the last few grants. */
   public Call guess(Key key, Consumer<@Nullable Placement> reply) {
     return partitions.call(
