@@ -7,6 +7,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 
 - ["Reused" is said only on proof](argument-forms.md), replaced by [A receipt keeps its argument](kept-arguments.md)
 - [What callers do with their threads](callers-threads.md)
+- [Why waiting callbacks get no thread each](waiting-callbacks.md)
 - [Checks on the way to 0.9.0](checks-0.9.0.md)
 - [What no rule on clocks can mend](clocks-that-cannot-tell.md)
 - [The member sends each shard its part (not released)](direct-commit.md)

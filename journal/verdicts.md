@@ -52,7 +52,7 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J49 | A `transient` cache fails the swap of an equal value | Fixed: `ExcusedStateTest`. Object ids take the same path, untested |
 | J50 | A name runs again while PostgreSQL lacks its index | Fixed: `MigrationTest` |
 | J51, J52 | A stalled first timer; four stale reads among 1,000 members | Only read. The journal's explanations fit, for J52 about 10 ms of drift against misses of 1.6 ms. Neither run can be repeated |
-| J53 | Waiting callbacks take every thread | [Fixed](bugs/combined-waits.md) for a combination of calls. Open for one of their stages: `CombinedStagesTakeEveryCallbackThread` |
+| J53 | Waiting callbacks take every thread | [Fixed](bugs/combined-waits.md) for a combination of calls. Open for one of their stages and for callbacks of combinations, after [an attempt](waiting-callbacks.md): `CombinedStagesTakeEveryCallbackThread`, `CombinedLoginsTakeEverySifter` |
 | J54 | A read in part stops other keys | Open: `ReadInPartStopsOtherKeys`. [No rule](limits-of-deploys.md) passes both this and J1 |
 | J55 | A confirmed value becomes unreadable | Fixed for the locale: `GetterMakesValueUnreadable`. Open for the clock: `ClockMakesValueUnreadable` |
 | J56 | Six replicas stop at two restarts while a zone is away | Open, and not tried, for the same reason as J26: `KnownStopsTest` |
