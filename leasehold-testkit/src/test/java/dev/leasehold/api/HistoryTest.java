@@ -38,6 +38,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -96,6 +97,35 @@ class HistoryTest extends ClusterTest {
                 hurried.restoreOneSided("ada", seen.entries().get(0).before(), seen.version(), id))
         .isInstanceOf(NotAppliedException.class);
     assertThat(b.banks().get("ada")).isEqualTo(2);
+  }
+
+  /** A table of bytes may have an entry, so a restore looks for that, and then for its copies. */
+  @Test
+  void theReadsOfATablesEntryShareARestoresTimeout() {
+    Table<byte[]> maps = a.leasehold().table("maps", Codecs.bytes());
+    maps.history().keepFor(MONTH);
+    maps.put("cave", new byte[] {1});
+    maps.put("cave", new byte[] {2});
+    History.Listing<byte[]> seen = maps.history().list("cave", null, 1);
+    History<byte[]> hurried = maps.withTimeout(Duration.ofSeconds(1)).history();
+    Thread restorer = Thread.currentThread();
+    AtomicInteger reads = new AtomicInteger();
+    a.leasehold()
+        .onCall(
+            (table, call, procedure, nanos, failure) -> {
+              if (table.equals("leasehold.schemas") && Thread.currentThread().equals(restorer)) {
+                reads.incrementAndGet();
+                new CompletableFuture<>().completeOnTimeout(0, 1, TimeUnit.SECONDS).join();
+              }
+            });
+
+    assertThatThrownBy(
+            () ->
+                hurried.restoreOneSided(
+                    "cave", seen.entries().get(0).before(), seen.version(), null))
+        .isInstanceOf(NotAppliedException.class);
+    assertThat(reads).as("no read begins once the time is over").hasValueLessThan(2);
+    assertThat(maps.get("cave")).containsExactly(2);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.CodecException;
 import dev.leasehold.Table;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.call.CensusCall;
 import dev.leasehold.internal.schema.HeldFields;
 import dev.leasehold.internal.schema.Line;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +39,10 @@ public final class RepairCheck {
       Map<String, Optional<String>> obstacles,
       long readNanos) {}
 
-  private final Gate gate;
+  /** Gives the gate for a call that begins now, which may have less time than the one before. */
+  private final Supplier<Gate> gates;
+
+  private final Clock clock;
   private final TableCalls<?> calls;
   private final TableCalls<byte[]> entries;
   private final String table;
@@ -47,8 +52,10 @@ public final class RepairCheck {
 
   private @Nullable Known known;
 
-  RepairCheck(Gate gate, TableCalls<?> calls) {
-    this.gate = gate;
+  RepairCheck(Supplier<Gate> gates, TableCalls<?> calls) {
+    this.gates = gates;
+    Gate gate = gates.get();
+    clock = gate.clock;
     this.calls = calls;
     entries = OpenTables.entries(gate, gate.entrance.keys());
     table = calls.table.name;
@@ -57,7 +64,7 @@ public final class RepairCheck {
   /** Takes a tool's view of a table. */
   public static RepairCheck of(Table<?> table) {
     BlockingTable<?> own = (BlockingTable<?>) table;
-    RepairCheck check = new RepairCheck(own.gate, own.calls);
+    RepairCheck check = new RepairCheck(() -> own.gate, own.calls);
     if (own.calls.codec.equals(check.entries.codec) && !check.table.equals(SchemaEntry.TABLE)) {
       check.builds = new RunningBuilds(own.gate, check.table);
     }
@@ -145,14 +152,16 @@ public final class RepairCheck {
     long arrivals = ReturnedFields.arrivals(beforeCensus, path);
     known = null;
     byte[] after =
-        gate.await(entries.update(table, entry -> Rollout.allowing(entry, path, arrivals), null));
+        gates
+            .get()
+            .await(entries.update(table, entry -> Rollout.allowing(entry, path, arrivals), null));
     return !SchemaEntry.of(after).rollout().held().contains(path);
   }
 
   private Known known() {
-    if (known == null || gate.clock.nanos() - known.readNanos > ENTRY_LIFE_NANOS) {
+    if (known == null || clock.nanos() - known.readNanos > ENTRY_LIFE_NANOS) {
       SchemaEntry entry = entry();
-      known = new Known(entry, new ValueCheck(entry), new HashMap<>(), gate.clock.nanos());
+      known = new Known(entry, new ValueCheck(entry), new HashMap<>(), clock.nanos());
     }
     return known;
   }
@@ -173,11 +182,11 @@ public final class RepairCheck {
 
   /** A lost entry is put back only when a member opens its table. */
   private byte @Nullable [] storedEntry() {
-    byte[] entry = gate.await(entries.get(table));
+    byte[] entry = gates.get().await(entries.get(table));
     return entry != null
         ? entry
         : EntryCopies.namesOf(table).stream()
-            .flatMap(copy -> Stream.ofNullable(gate.await(entries.get(copy))))
+            .flatMap(copy -> Stream.ofNullable(gates.get().await(entries.get(copy))))
             .max(Comparator.comparingInt(copy -> copy.length))
             .orElse(null);
   }
@@ -195,11 +204,13 @@ public final class RepairCheck {
   }
 
   private Optional<String> census(String asked) {
-    return gate.await(
-        new PreparedCall<Optional<String>, Optional<String>>(
-            SchemaEntry.TABLE,
-            "census",
-            (router, done) -> new CensusCall(router, table, asked, done),
-            obstacle -> obstacle));
+    return gates
+        .get()
+        .await(
+            new PreparedCall<Optional<String>, Optional<String>>(
+                SchemaEntry.TABLE,
+                "census",
+                (router, done) -> new CensusCall(router, table, asked, done),
+                obstacle -> obstacle));
   }
 }

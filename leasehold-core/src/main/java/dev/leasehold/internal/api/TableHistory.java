@@ -133,7 +133,7 @@ public final class TableHistory<V> implements History<V> {
       }
     }
     if (mayRun) {
-      new RepairCheck(time.gate(), calls)
+      new RepairCheck(time::gate, calls)
           .require(state.stored(), Value.of(row(newest).value()), false);
     }
     return time.gate()

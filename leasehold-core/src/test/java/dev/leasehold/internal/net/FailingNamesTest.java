@@ -17,11 +17,26 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Each case runs in a JVM of its own, since a JVM picks its source of names and its cache once. */
 @EnabledOnOs(value = OS.LINUX, disabledReason = "only Linux has 127.0.0.2 by default")
 class FailingNamesTest {
+  private static final String RIGHT_LINE = "127.0.0.2 s.invalid\n";
+
   @ParameterizedTest
   @CsvSource({"unknown, 0", "hanging, 0", "stale, -1"})
   @Timeout(60)
   void aServerIsReachedThoughItsNameIs(String fault, int cacheSeconds, @TempDir Path folder)
       throws Exception {
+    run(fault, cacheSeconds, folder);
+  }
+
+  /** These are open bugs. No other server is there to be asked. */
+  @ParameterizedTest
+  @CsvSource({"never looked up, 0", "stale for a lone caller, -1"})
+  @Timeout(60)
+  void aServerIsNotReachedIfItsNameIs(String fault, int cacheSeconds, @TempDir Path folder)
+      throws Exception {
+    run(fault, cacheSeconds, folder);
+  }
+
+  private static void run(String fault, int cacheSeconds, Path folder) throws Exception {
     OwnJvm.assertPasses(
         FailingNamesTest.class,
         folder,
@@ -33,19 +48,31 @@ class FailingNamesTest {
   public static void main(String[] args) throws Exception {
     Path hosts = Path.of(System.getProperty("jdk.net.hosts.file"));
     String fault = System.getProperty("fault");
-    Files.writeString(hosts, (fault.equals("stale") ? "127.0.0.3" : "127.0.0.2") + " s.invalid\n");
+    boolean isStale = fault.startsWith("stale");
+    Files.writeString(hosts, isStale ? "127.0.0.3 s.invalid\n" : RIGHT_LINE);
     NodeSettings named =
         Station.server().listen(new Address("127.0.0.2", 0)).advertise(new Address("s.invalid", 0));
     try (Station server = new Station(named);
         Station caller = new Station(Station.server())) {
+      if (fault.equals("never looked up")) {
+        Files.delete(hosts);
+        assertStillOutOfReach(caller, server);
+        Files.writeString(hosts, RIGHT_LINE);
+        sendUntilItArrives(caller, server);
+        return;
+      }
       caller.node.env().execute(() -> caller.node.env().expect(server.address()));
       while (KnownHosts.SHARED.of("s.invalid").isEmpty()) {
         Thread.sleep(10);
       }
       Files.delete(hosts);
-      if (fault.equals("stale")) {
-        Files.writeString(hosts, "127.0.0.2 s.invalid\n");
-        anotherServerTellsTheWay(hosts, caller, server);
+      if (isStale) {
+        Files.writeString(hosts, RIGHT_LINE);
+        if (fault.equals("stale")) {
+          anotherServerTellsTheWay(hosts, caller, server);
+        } else {
+          assertStillOutOfReach(caller, server);
+        }
         return;
       } else if (fault.equals("hanging")) {
         assertThat(new ProcessBuilder("mkfifo", hosts.toString()).start().waitFor()).isZero();
@@ -68,9 +95,22 @@ class FailingNamesTest {
     Address address = Address.parse(other.inputReader().readLine());
     caller.node.env().execute(() -> caller.node.env().expect(address));
     caller.send(address, new Note(0));
+    sendUntilItArrives(caller, moved);
+  }
+
+  private static void sendUntilItArrives(Station caller, Station server) throws Exception {
     do {
-      caller.send(moved.address(), new Note(1));
-    } while (moved.arrivals.poll(50, TimeUnit.MILLISECONDS) == null);
+      caller.send(server.address(), new Note(1));
+    } while (server.arrivals.poll(50, TimeUnit.MILLISECONDS) == null);
+  }
+
+  private static void assertStillOutOfReach(Station caller, Station server) throws Exception {
+    for (int i = 0; i < 60; i++) {
+      caller.send(server.address(), new Note(1));
+      assertThat(server.arrivals.poll(50, TimeUnit.MILLISECONDS))
+          .as("This now holds, so take it off the known issues: the server is reached")
+          .isNull();
+    }
   }
 
   /** Prints its address, and ends with its parent. */

@@ -144,6 +144,39 @@ class FormsTest {
     assertThatThrownBy(() -> builds.open(newer)).hasMessageContainingAll("<blade>", "a new id");
   }
 
+  /**
+   * An open bug. A compiler picks a switch's instruction by how dense its keys are. Those change
+   * with the JDK for an enum of the same file, and here with another switch.
+   */
+  @Test
+  void aCaseBesideTheDefaultCountsOnlyInASparseSwitch() throws Exception {
+    String both =
+        """
+        static int unrelated(Month month) {
+          return switch (month) {
+            case JANUARY, «MAY, JULY, MARCH¦MARCH, APRIL, JUNE, MAY, AUGUST, OCTOBER, NOVEMBER, JULY» -> 1;
+            default -> 0;
+          };
+        }
+        record Item(@JsonValue int code, String name) {
+          @JsonCreator(mode = JsonCreator.Mode.DELEGATING) static Item of(int code) {
+            switch (Month.of(code)) {
+              case JANUARY: return new Item(code, "sled");
+              case JULY: return new Item(code, "boat");
+              case MAY: default: return new Item(code, "cart");
+            }
+          }
+        }
+        record V(Item item) {}
+        """;
+    builds.open(compile(side(both, 1)));
+    Codec<?> recompiled = compile(side(both, 2));
+    assertThatThrownBy(
+            () -> builds.open(recompiled),
+            KnownValueIssuesTest.NOW_HOLDS + "the same creator is admitted")
+        .hasMessageContaining("--accept ");
+  }
+
   @Test
   void acceptingOneChangeAdmitsNoOther() throws Exception {
     builds.open(compile(DATE.formatted("dd/MM/yyyy")));

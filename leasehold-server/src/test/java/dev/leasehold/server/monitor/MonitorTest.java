@@ -1,5 +1,6 @@
 package dev.leasehold.server.monitor;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,13 +11,17 @@ import dev.leasehold.server.inspect.TestCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +68,41 @@ class MonitorTest {
       for (Socket socket : silent) {
         socket.close();
       }
+    }
+  }
+
+  /** An open bug. Each check also shows that the callers before it have been accepted. */
+  @Test
+  void silentCallersWhoKeepComingFailAHealthCheck() throws Exception {
+    Deque<Socket> silent = new ArrayDeque<>();
+    try (Monitor monitor = new Monitor(ANY_PORT, folder)) {
+      assertThat(isLive(monitor)).isTrue();
+      long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(100);
+      do {
+        assertThat(endNanos - System.nanoTime())
+            .as("This now holds, so take it off the known issues: every check is answered")
+            .isPositive();
+        for (int i = 0; i < 3; i++) {
+          silent.add(new Socket(InetAddress.getLoopbackAddress(), monitor.port()));
+        }
+        while (silent.size() > 300) {
+          silent.remove().close();
+        }
+      } while (isLive(monitor));
+    } finally {
+      for (Socket socket : silent) {
+        socket.close();
+      }
+    }
+  }
+
+  /** Asks on a new connection, as a probe does. */
+  private static boolean isLive(Monitor monitor) throws IOException {
+    try (Socket probe = new Socket(InetAddress.getLoopbackAddress(), monitor.port())) {
+      probe.getOutputStream().write("GET /live HTTP/1.0\r\n\r\n".getBytes(US_ASCII));
+      return new String(probe.getInputStream().readAllBytes(), US_ASCII).contains("200 OK");
+    } catch (SocketException reset) {
+      return false;
     }
   }
 

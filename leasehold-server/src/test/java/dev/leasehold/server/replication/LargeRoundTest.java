@@ -1,11 +1,18 @@
 package dev.leasehold.server.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.Replicator;
+import com.alipay.sofa.jraft.util.ThreadId;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.net.LinkFilter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +42,31 @@ class LargeRoundTest {
           .isGreaterThan(Duration.ofMillis(1500));
     } finally {
       LinkFilter.set(null);
+    }
+  }
+
+  /** An open bug. The wait stands for a leader that has too little CPU to copy the entry soon. */
+  @Test
+  void itSendsNoHeartbeatWhileItCopiesTheEntryForAFollower() throws Exception {
+    CountDownLatch copied = new CountDownLatch(1);
+    try (TestGroup group = new TestGroup(root, 3)) {
+      Address leader = group.leader();
+      List<Address> others = group.addresses.stream().filter(each -> !each.equals(leader)).toList();
+      NodeImpl raft = group.part(leader, "raft", NodeImpl.class);
+      var replicators = (ReplicatorGroup) Stage.field(NodeImpl.class, "replicatorGroup").get(raft);
+      try {
+        for (ThreadId each : replicators.listReplicators()) {
+          Object options = Stage.field(Replicator.class, "options").get(each.getData());
+          SlowDiskTest.delay(options, "logManager", "getEntry", copied::await);
+        }
+        var unused = group.role(leader).add(1, 1 << 19);
+
+        assertThatCode(() -> group.client.awaitLeader(others, TestGroup.PATIENCE))
+            .as("This now holds, so take it off the known issues: nobody else is elected")
+            .doesNotThrowAnyException();
+      } finally {
+        copied.countDown();
+      }
     }
   }
 }

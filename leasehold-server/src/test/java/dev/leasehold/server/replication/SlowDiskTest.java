@@ -133,7 +133,7 @@ class SlowDiskTest {
   }
 
   /** Has JRaft wait before it calls those methods of a storage whose names start so. */
-  private static void delay(Object owner, String storage, String methods, Executable wait)
+  static void delay(Object owner, String storage, String methods, Executable wait)
       throws Exception {
     Field field = Stage.field(owner.getClass(), storage);
     Object real = field.get(owner);

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -99,16 +100,60 @@ class MaintenanceTest {
         SERVER.transaction(
             "set transaction isolation level repeatable read; set deadlock_timeout = '30s'; select")) {
       SERVER.connect(PostgresStore.at(SERVER.postgres.url() + "&options=-c%20deadlock_timeout=1h"));
-      String waitsForOperator =
-          "select 1 from pg_stat_progress_create_index where current_locker_pid = "
-              + operator.unwrap(PGConnection.class).getBackendPID();
-      TestServer.await(() -> !SERVER.sql(waitsForOperator).isEmpty());
+      awaitBuildThatWaitsFor(operator);
 
       assertThatCode(() -> operator.createStatement().execute(maintenance))
           .doesNotThrowAnyException();
       operator.commit();
     }
     SERVER.awaitAlterations();
+  }
+
+  private static void awaitBuildThatWaitsFor(Connection operator) throws Exception {
+    String waitsForOperator =
+        "select 1 from pg_stat_progress_create_index where current_locker_pid = "
+            + operator.unwrap(PGConnection.class).getBackendPID();
+    TestServer.await(() -> !SERVER.sql(waitsForOperator).isEmpty());
+  }
+
+  /** An open bug. A process that is paused or dead watches no more than this one can. */
+  @Test
+  void aBuildThatNobodyWatchesFailsAnOperator() throws Exception {
+    Past.FORMAT_2.load(SERVER);
+    AtomicBoolean isFull = new AtomicBoolean();
+    Database.Connector onlyOnce =
+        () -> {
+          if (isFull.getAndSet(true)) {
+            throw new SQLException("too many clients already", "53300");
+          }
+          return DriverManager.getConnection(
+              SERVER.postgres.url() + "&options=-c%20deadlock_timeout=1h");
+        };
+    IndexStatement index =
+        new IndexStatement(
+            new Database(onlyOnce, "", false),
+            "leasehold.receipts",
+            "create index concurrently on leasehold.receipts (key)");
+    FutureTask<Boolean> build =
+        new FutureTask<>(
+            () -> {
+              index.run();
+              return true;
+            });
+    try (Connection operator =
+        SERVER.transaction("set transaction isolation level repeatable read; select")) {
+      new Thread(build).start();
+      awaitBuildThatWaitsFor(operator);
+
+      assertThatThrownBy(
+              () ->
+                  operator
+                      .createStatement()
+                      .execute("alter table leasehold.receipts add noise float"),
+              "This now holds, so take it off the known issues: the build gives way")
+          .hasMessageContaining("deadlock detected");
+    }
+    build.get();
   }
 
   /** CLUSTER stands for VACUUM FULL too, which is the same code but cannot be held open. */
@@ -179,6 +224,23 @@ class MaintenanceTest {
 
   @Test
   void finishingTheUpgradeWaitsForTheLastStepOfAnIndexsBuild() throws Exception {
+    var finished = beginInTheLastStepOfABuild("call leasehold.finish_upgrade()");
+
+    assertThatCode(finished::get).doesNotThrowAnyException();
+  }
+
+  /** An open bug. PostgreSQL lets go of the table before it commits that step. */
+  @Test
+  void anOperatorsRewriteFailsInTheLastStepOfAnIndexsBuild() throws Exception {
+    var rewrite = beginInTheLastStepOfABuild("cluster leasehold.rows using rows_pkey");
+
+    assertThatThrownBy(
+            rewrite::get, "This now holds, so take it off the known issues: the rewrite waits")
+        .hasMessageContaining("tuple concurrently updated");
+  }
+
+  private static FutureTask<List<String>> beginInTheLastStepOfABuild(String statement)
+      throws Exception {
     Past.FORMAT_1.load(SERVER);
     SERVER.member("member");
     SERVER.awaitAlterations();
@@ -186,16 +248,16 @@ class MaintenanceTest {
         "update pg_index set indisvalid = %s where indexrelid = 'leasehold.rows_by_name'::regclass";
     SERVER.sql(mark.formatted(false));
 
-    var finished = new FutureTask<>(() -> SERVER.sql("call leasehold.finish_upgrade()"));
+    var finished = new FutureTask<>(() -> SERVER.sql(statement));
     try (Connection lastStep = SERVER.transaction(mark.formatted(true))) {
       new Thread(finished).start();
       String waits =
-          "select 1 from pg_stat_activity where query like 'call%' and wait_event in ('PgSleep', 'transactionid')";
+          "select 1 from pg_stat_activity where query = '%s' and wait_event in ('PgSleep', 'transactionid')"
+              .formatted(statement);
       TestServer.await(() -> finished.isDone() || !SERVER.sql(waits).isEmpty());
       lastStep.commit();
     }
-
-    assertThatCode(finished::get).doesNotThrowAnyException();
+    return finished;
   }
 
   @ParameterizedTest

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.leasehold.internal.protocol.Anchor;
 import dev.leasehold.internal.protocol.AnchorKeeper;
 import dev.leasehold.store.Scan;
+import dev.leasehold.store.Store;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -163,6 +165,37 @@ class OneServerTest {
 
       assertThatThrownBy(paused::heartbeat).hasMessageContaining("a copy, an old backup");
     }
+  }
+
+  /** An open bug. All that a clone with its memory has over a copy is its original's name. */
+  @Test
+  void aCloneOfARunningServerServesOlderData() throws Exception {
+    AtomicReference<String> reached = new AtomicReference<>("game");
+    try (Session reader = SERVER.session(memory, reached::get)) {
+      assertThat(adaBy(reader)).isEqualTo("1");
+      reader.discard();
+      copyAgain();
+      SERVER.sql(
+          "copy",
+          "create or replace function leasehold.server() returns text language sql as $$ select '%s' $$"
+              .formatted(SERVER.sql("game", "select leasehold.server()").get(0)));
+      assertThat(on("game").commit(write("ada", 1, 2, "2")).get()).isTrue();
+
+      reached.set("copy");
+
+      assertThat(adaBy(reader))
+          .as("This now holds, so take it off the known issues: the clone gives no answer")
+          .isEqualTo("1");
+    }
+  }
+
+  private static @Nullable String adaBy(Session session) throws SQLException {
+    CompletableFuture<Store.Reading> reading = new CompletableFuture<>();
+    Loads.Ask read = Loads.read(TestMember.key("ada"), reading::complete);
+    new Loads(new RowAges(System::nanoTime), () -> TestServer.RETENTION)
+        .send(session, List.of(read));
+    read.deliver();
+    return TestMember.valueOf(reading.join().row());
   }
 
   @Test

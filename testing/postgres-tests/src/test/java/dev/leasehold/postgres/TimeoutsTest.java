@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -120,6 +121,50 @@ class TimeoutsTest {
   @Test
   void aLongErasureHoldsUpNoOtherCall() throws Exception {
     TestMember member = SERVER.member("member");
+    var erasure = eraseUntilAdaIsThere(member);
+    Thread.sleep(1000L * Link.PATIENCE_SECONDS + 1500);
+    assertThat(SERVER.sql("select wait_event from pg_stat_activity"))
+        .as("no second copy waits for the first")
+        .doesNotContain("transactionid");
+
+    member.create("ada", "1");
+
+    assertThat(erasure.get()).isTrue();
+  }
+
+  /** An open bug. Its copy takes one connection, and the other waits for its predecessor. */
+  @Test
+  @Timeout(240)
+  void anErasureThatOutlastsItsPatienceHoldsUpOtherWrites() throws Exception {
+    TestMember member = SERVER.member("member");
+    TestMember other = SERVER.member("other");
+    member.create("bo", "1");
+    var erasure = eraseUntilAdaIsThere(member);
+    try {
+      long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(90);
+      TestServer.await(
+          () ->
+              SERVER.sql("select wait_event from pg_stat_activity").contains("transactionid")
+                  || System.nanoTime() - endNanos > 0);
+      long version = 1;
+      do {
+        assertThat(endNanos - System.nanoTime())
+            .as("This now holds, so take it off the known issues: no write waits for a second")
+            .isPositive();
+      } while (member
+          .commit(write("bo", 1, ++version, "more"))
+          .thenApply(landed -> true)
+          .completeOnTimeout(false, 1, TimeUnit.SECONDS)
+          .get());
+    } finally {
+      other.create("ada", "1");
+    }
+    assertThat(erasure.get()).isTrue();
+  }
+
+  /** Returns once the erasure is under way. */
+  private static CompletableFuture<Boolean> eraseUntilAdaIsThere(TestMember member)
+      throws Exception {
     member.claim("guild", 1).get();
     member.commit(write("guild", 1, 1, "gold", TestMember.receiptOfNow())).get();
     SERVER.sql(
@@ -139,14 +184,7 @@ class TimeoutsTest {
             new Commit.Write(TestMember.key("guild"), 1, empty, List.of(), Margins.NONE, true));
     TestServer.await(
         () -> SERVER.sql("select wait_event from pg_stat_activity").contains("PgSleep"));
-    Thread.sleep(1000L * Link.PATIENCE_SECONDS + 1500);
-    assertThat(SERVER.sql("select wait_event from pg_stat_activity"))
-        .as("no second copy waits for the first")
-        .doesNotContain("transactionid");
-
-    member.create("ada", "1");
-
-    assertThat(erasure.get()).isTrue();
+    return erasure;
   }
 
   /** A busy machine can run into the timeout at any statement, and a process then starts again. */
