@@ -77,19 +77,26 @@ public final class EntryCopies {
     }
   }
 
-  /** No line ever leaves an entry, so one with all of another's lines and more is a later one. */
+  /**
+   * No line or retirement ever leaves an entry. So one with all of another's lines is a later one
+   * if it has more lines, or else more retirements.
+   */
   private static boolean isLater(byte[] copy, byte[] entry) {
     try {
-      Set<List<Object>> lines = linesOf(copy);
-      Set<List<Object>> others = linesOf(entry);
-      return lines.size() > others.size() && lines.containsAll(others);
+      SchemaEntry copied = SchemaEntry.of(copy);
+      SchemaEntry present = SchemaEntry.of(entry);
+      Set<List<Object>> lines = linesOf(copied);
+      Set<List<Object>> others = linesOf(present);
+      return lines.containsAll(others)
+          && (lines.size() > others.size()
+              || copied.rollout().retired().size() > present.rollout().retired().size());
     } catch (CodecException unreadable) {
       return false;
     }
   }
 
-  private static Set<List<Object>> linesOf(byte[] entry) {
-    return SchemaEntry.of(entry).list().stream()
+  private static Set<List<Object>> linesOf(SchemaEntry entry) {
+    return entry.list().stream()
         .map(each -> List.<Object>of(each.path(), each.line().step(), each.line().name()))
         .collect(Collectors.toSet());
   }

@@ -2,6 +2,7 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.log.Logs;
+import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Puts;
@@ -90,16 +91,20 @@ final class EntryWatch implements Watcher {
     boolean isMissing = seeking;
     seeking = false;
     if (exists == null) {
-      gate.entrance
-          .router()
-          .context
-          .timers
-          .set(Timer.of(unused -> reread()), gate.clock.nanos() + Tuning.LONGEST_PAUSE_NANOS);
+      afterPause(this::reread);
     } else if (exists) {
       reread();
     } else if (isMissing) {
       learn(null);
     }
+  }
+
+  private void afterPause(Runnable task) {
+    gate.entrance
+        .router()
+        .context
+        .timers
+        .set(Timer.of(unused -> task.run()), gate.clock.nanos() + Tuning.LONGEST_PAUSE_NANOS);
   }
 
   private void learn(byte @Nullable [] stored) {
@@ -143,17 +148,27 @@ final class EntryWatch implements Watcher {
 
   /**
    * An entry from an old disk would admit what the later one refuses, and once it had lines of its
-   * own nothing could tell which is later. Copies that are out of reach do not stop a deploy.
+   * own nothing could tell which is later.
    */
   private void seekLater(byte[] stored) {
     var unused =
         copies
             .mend(stored)
-            .whenComplete(
-                (wasLater, failure) -> {
-                  knowsNoLater = failure != null || !wasLater;
-                  written(false);
-                });
+            .whenComplete((wasLater, failure) -> gate.env.execute(() -> soughtLater(wasLater)));
+  }
+
+  /** Copies that are out of reach stop a deploy only where the entry can be from an old disk. */
+  private void soughtLater(@Nullable Boolean wasLater) {
+    Context context = gate.entrance.router().context;
+    if (wasLater == null
+        && !schema.verdict.isDone()
+        && (!context.joined() || context.incarnation().lease().mayFollowRepair())) {
+      writing = false;
+      afterPause(this::reread);
+    } else {
+      knowsNoLater = wasLater == null || !wasLater;
+      written(false);
+    }
   }
 
   private void written(boolean applied) {

@@ -54,6 +54,10 @@ final class FollowedCoordinator {
     return followed == null ? 0 : followed.generation();
   }
 
+  boolean isRebuilt() {
+    return generation() > 1;
+  }
+
   /** Hears that the coordinator is silent. */
   void ask() {
     long now = env.clock().nanos();

@@ -15,6 +15,7 @@ public final class Lease {
   private volatile boolean allowsExpiry;
   private volatile boolean allowsTimers;
   private volatile boolean allowsEvents;
+  private volatile boolean mayFollowRepair;
   private volatile long retentionMillis;
 
   /** {@code renewEarly} runs, on any thread, when the clocks are found to disagree about it. */
@@ -83,6 +84,15 @@ public final class Lease {
 
   void allowEvents() {
     allowsEvents = true;
+  }
+
+  /** Whether trust-disk may ever have run, so that a shard may have gone back to an old disk. */
+  public boolean mayFollowRepair() {
+    return mayFollowRepair;
+  }
+
+  void noteRepair() {
+    mayFollowRepair = true;
   }
 
   /** Returns how long receipts are kept, if a renewal has told that. */

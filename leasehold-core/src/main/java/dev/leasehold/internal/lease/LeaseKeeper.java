@@ -2,6 +2,7 @@ package dev.leasehold.internal.lease;
 
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.LeaseMessages.ExpiryInUse;
 import dev.leasehold.internal.lease.LeaseMessages.HistoriesAre;
@@ -29,8 +30,10 @@ import dev.leasehold.internal.rpc.ServerMessages.HaveSeen;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -80,6 +83,12 @@ public final class LeaseKeeper implements Actor {
 
   private boolean timersInUse;
   private boolean eventsInUse;
+
+  /** The shards that an admission names as repaired, until the list of histories has followed. */
+  private final Set<GroupId> trusted = new HashSet<>();
+
+  private boolean heardOfRepair;
+  private int toldInGeneration;
 
   /** The last time that each coordinator has told since the present question was asked. */
   private final Map<Address, TimeBetween> times = new HashMap<>();
@@ -157,8 +166,10 @@ public final class LeaseKeeper implements Actor {
       followed.accepts(from, coordinator);
     } else if (message instanceof HaveSeen histories) {
       rpc.book().sightings().take(histories);
+      histories.marks().forEach(each -> trusted.add(each.group()));
+      heardOfRepair = true;
     } else if (message instanceof HistoriesAre told) {
-      told.shards().forEach(each -> rpc.book().histories().meet(each.group(), each.mark().term()));
+      told(told);
     } else if (message instanceof TimeBetween disputed) {
       times.put(from, disputed);
     } else {
@@ -182,6 +193,14 @@ public final class LeaseKeeper implements Actor {
     if (held != null) {
       held.lease.retainFor(retention.millis());
     }
+  }
+
+  /** A rebuilt coordinator does not know which shards had been repaired before it. */
+  private void told(HistoriesAre used) {
+    boolean rebuilt = followed.generation() > toldInGeneration;
+    rpc.book().histories().told(used.shards(), shard -> rebuilt || trusted.contains(shard));
+    toldInGeneration = followed.generation();
+    trusted.clear();
   }
 
   /** A time names no call, so it counts only with the answer that its sender gives next. */
@@ -314,6 +333,11 @@ public final class LeaseKeeper implements Actor {
     if (eventsInUse) {
       lease.allowEvents();
     }
+    if (heardOfRepair || followed.isRebuilt()) {
+      lease.noteRepair();
+    }
+    Clock clock = env.clock();
+    rpc.book().histories().admitted(() -> lease.holds(clock.nanos(), clock.wallMillis()));
     held = new Held(lease, new Identity(clusterId, joined.member(), nonce));
     // A rebuilt coordinator's partitions may be elsewhere than the book says.
     coordinators.askForServers();
@@ -349,7 +373,7 @@ public final class LeaseKeeper implements Actor {
     if (shard != null && !leaving) {
       startLeaving(() -> {});
       membership.ended(
-          "trust-disk has accepted a loss at "
+          "trust-disk has or may have accepted a loss at "
               + shard
               + " while this process was paused or cut off. Restart it");
     }

@@ -112,7 +112,10 @@ public final class LeaseMessages {
     }
   }
 
-  /** Comes just before a member's admission, with a term of each shard that has had keys. */
+  /**
+   * Comes before and after an admission and with each renewal, with a term of each shard that has
+   * had keys.
+   */
   @Tag(160)
   public record HistoriesAre(List<Sighting> shards) implements Message {
     @Override

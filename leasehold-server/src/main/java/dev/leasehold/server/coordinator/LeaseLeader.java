@@ -134,8 +134,8 @@ final class LeaseLeader {
     return uncommitted + afterConfirm.size() >= MAX_WAITING;
   }
 
-  /** Runs {@code welcome} just before the member is given its lease. */
-  void join(Caller caller, Join join, Runnable welcome) {
+  /** Runs {@code welcome} just before the member is given its lease, and the other just after. */
+  void join(Caller caller, Join join, Runnable welcome, Runnable remind) {
     if (table.holders().size() >= MAX_MEMBERS || awaitsSecondClock()) {
       caller.busy(env);
       return;
@@ -154,6 +154,7 @@ final class LeaseLeader {
             tellCoordinator(caller);
             welcome.run();
             caller.reply(env, new Joined(holder.member.id(), layout.get()));
+            remind.run();
           }
         });
   }
@@ -163,7 +164,8 @@ final class LeaseLeader {
     return groupClock.time(log.replicas()) == null;
   }
 
-  void renew(Caller caller, Identity identity) {
+  /** Runs {@code remind} just before the lease is renewed, and not if it has ended. */
+  void renew(Caller caller, Identity identity, Runnable remind) {
     Holder holder = table.find(identity);
     if (holder == null) {
       // A deposed leader might only have missed the join.
@@ -182,7 +184,7 @@ final class LeaseLeader {
     }
     count.heardNanos = clock.nanos();
     if (count.proposedSilenceNanos == 0 && count.silencesBeingTakenBack == 0) {
-      afterConfirm.add(() -> grant(caller, count));
+      afterConfirm.add(() -> grant(caller, count, remind));
       return;
     }
     count.proposedSilenceNanos = 0;
@@ -191,11 +193,11 @@ final class LeaseLeader {
         new Silence(identity.member(), 0),
         () -> {
           count.silencesBeingTakenBack--;
-          grant(caller, count);
+          grant(caller, count, remind);
         });
   }
 
-  private void grant(Caller caller, Count count) {
+  private void grant(Caller caller, Count count, Runnable remind) {
     if (!mandate.mayRenew()) {
       caller.busy(env);
     } else if (!count.ending) {
@@ -204,6 +206,7 @@ final class LeaseLeader {
       if (!count.knowsRetention) {
         tellRetention(caller);
       }
+      remind.run();
       caller.reply(env, new Standing(true));
     }
   }

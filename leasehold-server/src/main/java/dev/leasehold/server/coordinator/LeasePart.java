@@ -82,6 +82,9 @@ public interface LeasePart {
   /** At the leader, sends a member what it must have just before its lease. */
   default void welcome(Address member) {}
 
+  /** At the leader, sends a member what it must know while it has a lease, at each grant. */
+  default void remind(Address member) {}
+
   /** At any replica, takes a message that is no request, and returns whether it was this part's. */
   default boolean receive(Address from, Message message) {
     return false;

@@ -258,10 +258,14 @@ public final class LeaseRole implements Role<Runnable> {
     } else if (leader.full() || (body instanceof Join early && mustWait(early))) {
       caller.busy(env);
     } else if (body instanceof Renew renew && ours(renew.identity().clusterId())) {
-      leader.renew(caller, renew.identity());
+      leader.renew(caller, renew.identity(), () -> remind(caller));
     } else if (body instanceof Join join
         && (join.clusterId().isEmpty() || ours(join.clusterId()))) {
-      leader.join(caller, join, () -> parts.forEach(part -> part.welcome(caller.address())));
+      leader.join(
+          caller,
+          join,
+          () -> parts.forEach(part -> part.welcome(caller.address())),
+          () -> remind(caller));
     } else if (body instanceof Reshape reshape) {
       shapeLeader.serve(caller, reshape);
     } else if (body instanceof Leave leave && ours(leave.identity().clusterId())) {
@@ -274,6 +278,10 @@ public final class LeaseRole implements Role<Runnable> {
       // The caller wants another group's leader, and must go on looking for it.
       env.send(caller.address(), new NotLeader(caller.call(), null));
     }
+  }
+
+  private void remind(Caller member) {
+    parts.forEach(part -> part.remind(member.address()));
   }
 
   private boolean ours(String clusterId) {

@@ -113,17 +113,22 @@ public final class Registrar implements LeasePart {
     return known == null || !known.isUnborn();
   }
 
-  /**
-   * Has each of the member's calls name the history, where an earlier one may still run. A shard
-   * that has never had a key may begin again while members run, so they do not compare its
-   * histories.
-   */
+  /** Has each of the member's calls name the history, where an earlier one may still run. */
   @Override
   public void welcome(Address member) {
     List<Sighting> trusted = histories(each -> each.origin() == Registration.Origin.TRUSTED);
     if (!trusted.isEmpty()) {
       env.send(member, new HaveSeen(false, trusted));
     }
+    remind(member);
+  }
+
+  /**
+   * A member must know of a shard that has been added since its admission. One that has never had a
+   * key may begin again while members run, so they do not compare its histories.
+   */
+  @Override
+  public void remind(Address member) {
     List<Sighting> used = histories(each -> !each.isUnborn() && wasEverInMap(each.group()));
     if (!used.isEmpty()) {
       env.send(member, new HistoriesAre(used));

@@ -2,6 +2,7 @@ package dev.leasehold.server.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.ExpiryMessages.ExpiryAllowed;
 import dev.leasehold.internal.lease.ExpiryMessages.UseExpiry;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
@@ -14,6 +15,8 @@ import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.RosterMessages.Revoke;
 import dev.leasehold.server.fence.Generation;
+import dev.leasehold.server.replication.Role;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -70,6 +73,43 @@ class LeaseRoleTest {
     script.repeat(renew);
     script.quorum();
     assertThat(answers).doesNotContain(RENEWED).endsWith(new Standing(false));
+  }
+
+  @Test
+  void aPartRemindsAMemberAtEachGrantAndNotOnceItsLeaseHasEnded() {
+    List<Address> reminded = new ArrayList<>();
+    ((LeaseRole) script.role)
+        .with(
+            context ->
+                new LeasePart() {
+                  @Override
+                  public void remind(Address member) {
+                    reminded.add(member);
+                  }
+
+                  @Override
+                  public boolean apply(byte[] entry) {
+                    return false;
+                  }
+
+                  @Override
+                  public Role.Snapshot snapshot() {
+                    return folder -> {};
+                  }
+
+                  @Override
+                  public void restore(Path directory) {}
+                });
+    Renew second = join(2);
+    assertThat(reminded).containsExactly(Script.CLIENT);
+    script.call(second);
+    script.run(5000, true);
+    assertThat(reminded).hasSize(2);
+
+    List<Message> answers = script.call(second);
+    script.run(100, true);
+    assertThat(answers).containsExactly(new Standing(false));
+    assertThat(reminded).hasSize(2);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;
 import dev.leasehold.internal.lease.LeaseMessages.Standing;
 import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
+import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
 import dev.leasehold.internal.lease.Membership;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.GroupId;
@@ -17,11 +18,13 @@ import dev.leasehold.internal.rpc.LogMark;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.rpc.ServerMessages.HaveSeen;
 import dev.leasehold.internal.rpc.ServerMessages.Sighting;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.FakeEnv;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +32,8 @@ import org.junit.jupiter.api.Test;
 class OutlivedRepairTest implements Membership {
   private static final GroupId SHARD = GroupId.shard(0);
   private static final Address SERVER = Script.LAYOUT.coordinators().get(0);
+  private static final GroupId ADDED = GroupId.shard(1);
+  private static final CoordinatorIs REBUILT = new CoordinatorIs(2, 9, List.of(SERVER), false);
   private static final long TERM = 5L << LogMark.ELECTION_BITS;
   private static final long REPAIRED = 6L << LogMark.ELECTION_BITS;
 
@@ -85,16 +90,84 @@ class OutlivedRepairTest implements Membership {
     assertThat(env.sent).noneMatch(sent -> sent instanceof Request r && r.body() instanceof Join);
   }
 
+  @Test
+  void withACoordinatorThatTellsOfNoAddedShardItTakesThatShardsAnswers() {
+    loseLease();
+
+    assertThat(takesAnswer(ADDED, TERM)).isTrue();
+  }
+
+  @Test
+  void withNoLeaseItTakesNoAnswerFromAShardThatItHasNeverMet() {
+    keeper.receive(SERVER, histories(TERM));
+    loseLease();
+    assertThat(takesAnswer(SHARD, TERM)).isTrue();
+    assertThat(takesAnswer(ADDED, REPAIRED)).isFalse();
+    admit(2, histories(TERM, REPAIRED));
+
+    assertThat(takesAnswer(ADDED, REPAIRED)).isTrue();
+    assertThat(endings).isEmpty();
+  }
+
+  @Test
+  void itEndsIfThatShardHasBeenRepaired() {
+    keeper.receive(SERVER, histories(TERM));
+    loseLease();
+    admit(2, trusted(ADDED), histories(TERM, REPAIRED));
+
+    assertThat(leases).hasSize(1);
+    assertThat(takesAnswer(ADDED, REPAIRED)).isFalse();
+    assertThat(endings).singleElement().asString().contains("trust-disk", "shard-1");
+  }
+
+  @Test
+  void orIfTheCoordinatorHasSinceBeenRebuiltAndCannotTell() {
+    keeper.receive(SERVER, histories(TERM));
+    loseLease();
+    admit(2, REBUILT, histories(TERM, REPAIRED));
+
+    assertThat(endings).singleElement().asString().contains("trust-disk", "shard-1");
+  }
+
+  @Test
+  void aShardThatBeganAgainBeforeItHadKeysEndsNothing() {
+    keeper.receive(SERVER, histories(TERM));
+    loseLease();
+    admit(2, trusted(ADDED), histories(TERM));
+    keeper.receive(SERVER, histories(TERM, REPAIRED));
+    loseLease();
+    assertThat(takesAnswer(ADDED, REPAIRED)).isTrue();
+    admit(3, REBUILT, trusted(ADDED), histories(TERM, REPAIRED));
+
+    assertThat(leases).hasSize(3);
+    assertThat(endings).isEmpty();
+  }
+
+  private static HistoriesAre histories(long... terms) {
+    return new HistoriesAre(
+        IntStream.range(0, terms.length)
+            .mapToObj(i -> new Sighting(GroupId.shard(i), new LogMark(terms[i], 0, 0)))
+            .toList());
+  }
+
+  private static HaveSeen trusted(GroupId shard) {
+    return new HaveSeen(false, List.of(new Sighting(shard, new LogMark(REPAIRED, 0, 0))));
+  }
+
   private void admit(long member, long term) {
+    admit(member, histories(term));
+  }
+
+  private void admit(long member, Message... welcome) {
     keeper.endTurn();
     long join = lastCall();
     keeper.receive(SERVER, new TimeIs(5000));
-    keeper.receive(SERVER, new HistoriesAre(List.of(new Sighting(SHARD, new LogMark(term, 0, 0)))));
+    List.of(welcome).forEach(message -> keeper.receive(SERVER, message));
     keeper.receive(SERVER, new Reply(join, new Joined(member, Script.LAYOUT)));
   }
 
   private void loseLease() {
-    leases.get(0).end();
+    leases.get(leases.size() - 1).end();
     env.stall(1000);
     keeper.endTurn();
     env.stall(1000);
