@@ -8,7 +8,7 @@
 
 Looking at the copies before a table opens would also check the first build against the later entry. But every opening would then need the copies' shards.
 
-**Limits.** The first member after the repair is admitted by the older entry. If its build adds lines of its own first, the copies follow that entry. A change that added no line, such as a retirement, is lost with its disk.
+**Limits.** The first build after the repair, and a change that added no line, have [their own entry](older-entry-admits-first-build.md).
 On one shard, a table has no copies until a member of 0.11.0 has opened it.
 
 **Test.** `EntryCopiesTest` failed without the fix.

@@ -6,8 +6,12 @@
 
 **Fix.** Before it first changes an entry, it reads the copies, and puts a later one back. A build that adds nothing was admitted before, so its opening still needs only the entry's shard.
 
-**Still open.** If a copy's shard does not answer within the timeout, the build goes on by the entry, so that one shard's outage stops no deploy. A change that added no line, such as a retirement, is lost with its disk.
+**A copy that is out of reach.** 0.11.0 went on by the entry after one timeout, so that one shard's outage stops no deploy. The build now waits for the copies if the coordinator has named any shard as repaired, or has been rebuilt and cannot know. Always waiting would be simpler, but would stop deploys in clusters whose entries cannot have gone back.
 
-**Cost.** Two reads when a build changes an entry. While a copy's shard is down, that table's first writes wait for one timeout.
+**A later entry with no more lines.** Retirements are only ever added, so of two entries with the same lines the one with more retirements is later. An accepted change was always a line, and came back already.
 
-**Test.** `EntryCopiesTest.aFirstBuildThatAddsLinesIsJudgedByTheLaterEntry` failed without the fix.
+**Still open.** The end of a hold is lost with its disk. `schema --retire` begins by holding a field, so an entry with a hold that its copy lacks may be the later or the earlier. Only a counter could tell, which earlier releases would drop or not raise.
+
+**Cost.** Two reads when a build changes an entry. While a copy's shard is down, that table's first writes wait for one timeout, or after any repair or rebuild until the shard is back.
+
+**Tests.** In `EntryCopiesTest`, `aFirstBuildThatAddsLinesIsJudgedByTheLaterEntry`, `afterTrustDiskSuchABuildWaitsForTheCopies` and `aLaterEntryThatOnlyRetiredAFieldComesBack` failed without their fixes. `aLaterEntryThatOnlyEndedAHold` is expected to fail.

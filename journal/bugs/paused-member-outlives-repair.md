@@ -16,7 +16,7 @@ Its calls fail with the reason, and `isLive()` is false. A shard that has never 
 
 **Still open.** Until it hears that shard or joins again, the member can get the loss from a key's new owner. In `KnownStaleMemberTest` it reads 500, and after its pause reads the key as absent.
 That needs the shard's answer and that to its renewal both to be late, while the directory names the owner. We first tried a remembered owner at the same address, and reads after its lease was known lost. Those timed out.
-By reading, and with no test, it also cannot compare a shard that was added after its admission and never answered it.
+A shard that was added after its admission has [its own entry](paused-member-misses-added-shard.md).
 Members of earlier releases go on as before.
 
 **Cost.** A look-up for each answer of a shard, and one message for each admission. A member that first joins in the moment between the command's look and its order is ended too, though it has seen nothing.
