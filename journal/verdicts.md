@@ -5,7 +5,7 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | Id | Suspect | Verdict |
 |---|---|---|
 | J1 | A copy into another class loses a field | Open: `FieldIsLostThroughAnotherType`. Only [failing the read](limits-of-deploys.md#a-second-reading) would fix it |
-| J3 | A second order begins an empty cluster; a wrong or cloned database is served | Open, with [an argument](unseen-by-repairs.md) that has had a second reading: `KnownOperatorIssuesTest`, `OneCoordinatorTest`, `BeginAgainTest`. A clone with its memory has no test |
+| J3 | A second order begins an empty cluster; a wrong or cloned database is served | Open, with [an argument](unseen-by-repairs.md) that has had a second reading: `KnownOperatorIssuesTest`, `OneCoordinatorTest`, `BeginAgainTest`. `OneServerTest` shows a clone, as a copy that is given its original's name |
 | J4 | Three replicas that lose a growth take themselves for the group | Tried in the simulation, and not shown: `UnseenServersTest`. By reading, what is left is the unwitnessed rollback |
 | J5 | A false `--gone` splits a group | Open, with an argument that has had a second reading: `UnseenServersTest` |
 | J6 | `trust-disk` takes transfers' parts from healthy shards | Open, with an argument that has had a second reading: `KnownRepairIssuesTest` |
@@ -24,7 +24,7 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J19 | An overrun shard never recovers | [Fixed](bugs/overrun-shard.md): `OverrunShardTest`. Not tried on separate processes |
 | J20 | 1,000 members nearly fill the coordinators' links | Not tried. It needs many machines |
 | J21 | Calls missed the availability table on a busy machine | Not tried |
-| J22 | With TLS, a leader steps down while a zone returns | Not tried. No test is expected to fail |
+| J22 | With TLS, a leader steps down while a zone returns | Tried on separate processes, and not shown. Two of six replicas with TLS missed 62 MiB and came back under 500 writes a second, on a busy machine. Seven returns as shipped had no election, and writes took up to 250 ms. Seven with only the first JIT tier had none either, but writes took up to 2 s. No members were killed, and no larger backlog was tried |
 | J23 | A zone's loss and return fail calls for long | Not tried. `KnownOverloadsTest` has the mass death, which is still open |
 | J24 | A member is out for 13 s after a full heap | [Fixed](bugs/full-heap-loses-dial.md) for a dial that is left waiting for nothing: `LostDialTest`. The step that loses it on real processes is still not known |
 | J25 | Hung calls stop a function until a restart | [Fixed](bugs/hung-function-barred-for-good.md) for eight hangs. Open for two on one key, which further tries would spread to all keys: `KnownIssuesTest` |
@@ -58,19 +58,19 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J56 | Six replicas stop at two restarts while a zone is away | Open, and not tried, for the same reason as J26: `KnownStopsTest` |
 | J57 | One silent shard blocks a rebuilt coordinator | Open, and not tried. Only that shard knows its generation: `KnownStopsTest` |
 | J58 | A member that knows no coordinator's address stays out | Open, and not tried: `KnownStopsTest`. The shards could name them |
-| J59 | Large writes on a slow link cost an election | Not tried. No test is expected to fail |
+| J59 | Large writes on a slow link cost an election | Not shown for the link: `LargeWritesCostElection`, from the history, had no election in five runs on a busy machine. [Open](bugs/large-entry-silences-starved-leader.md) for a leader that is short of CPU: `LargeRoundTest`. A link that holds heartbeats for 600 ms cannot be told from a dead leader |
 | J60 | A store that is suddenly slow fails calls | No longer shows: no call fails in seeds 1 to 30. By reading, 442144c8 ended it, which leaves an unwanted key lent. `SlowStoreTest` now allows no failure |
-| J61 | A default that differs between JVMs refuses a build | Fixed, but for two cases: `DefaultOfOneProcessRefusesRestart`. `DrawnDefaultTest` shows an empty first default; a class that Jackson writes has no test |
+| J61 | A default that differs between JVMs refuses a build | Fixed, but for two cases: `DefaultOfOneProcessRefusesRestart`. `DrawnDefaultTest` shows an empty first default, and a class that Jackson writes |
 | J62 | Expired keys outgrow the sweeper | [The fixed pace is gone](bugs/sweeper-pace.md): `SweeperPaceTest`. One member's speed is still the limit: `ExpiredKeysOutgrowSweeper` |
-| J63 | Names that do not resolve | Not tried. No test is expected to fail |
+| J63 | Names that do not resolve | Open: `FailingNamesTest` shows a name that was never looked up, and a stale one with no server to ask. No fix was tried beyond [the options](host-names.md) that had lost. A proxy was not tried |
 | J64 | A large call waits at the gate; a first burst of transactions times out | The burst is open: `KnownOverloadsTest`. No fix was tried. The 134 ms were not tried; by reading they arise only while that shard's small calls stand in line |
-| J65 | An index's build fails an operator's `ALTER TABLE` | Not tried. No test is expected to fail |
+| J65 | An index's build fails an operator's `ALTER TABLE` | Open: `MaintenanceTest` shows the deadlock when the build has no second connection, and a rewrite in its last step, which the test holds open by hand. Giving up a build that nobody watches would leave a full server without the index. The last step is PostgreSQL's own |
 | J66 | 400 members come back slowly after all were killed | Not tried |
 | J67, J68 | Single stalls and timeouts of earlier releases | Not tried. None has a program or a seed |
 | J69 | A hot key's backlog narrows no window | Tried in the simulation, and not shown: `FullMachineTest.oneKeyThatIsOfferedTooMuchGoesOnServingAndRecovers`. Callers' retries were not tried |
-| J70 | A race in SOFAJRaft stalls a `replace` | Not tried. The race has never been reproduced |
+| J70 | A race in SOFAJRaft stalls a `replace` | Fixed before, and now shown. `ReplicaChangeTest` lets the new replica catch up before its leader listens. Without the leader's extra entry the change had not ended after 50 s, and with it the test takes about a second |
 | J71 | Three programs have no result | No bug: [all pass](second-reading-0.11.0.md). In one, PgBouncer 1.18.0 itself can exit, which stops writes. The manual says so |
-| J72 | Strangers delay connections and health checks | Open, and not tried: `StrangersTest`. A share for each address would stop only a single host. The HTTP port has no test |
+| J72 | Strangers delay connections and health checks | Open: `StrangersTest`, and `MonitorTest` for the HTTP port. No fix was tried. A share for each address would stop only a single host, and the JDK's HTTP server cannot drop its oldest silent caller |
 | J73 | Erased data stays, or reaches a handler | Fixed for pages that are over a second old, but for consumers beyond their feed's time. The rest is open, with [an argument](bugs/erased-items-were-read-ahead.md): `ReadAheadTest`, and `KnownIdIssuesTest` for other keys' events. `ErasedBytesTest` shows the servers' files. Backups and PostgreSQL's files have no test |
 | J74 | `erase` misses arguments, and samples in `pg_stats` | [Fixed](bugs/life-by-one-clock.md) for a member's wrong clock. Open for the coordinators' clocks and for the samples: `ErasureAfterLossTest`, `ReportsTest` |
 | J75 | The promises gained an assumption on operators | It stands as in 0.9.1 while J3, J5, J17 and J47 are open. No promise names it, so those count as bugs |
@@ -92,3 +92,12 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J93 | Checks that are skipped | Not changed. `LastLookTest` always requires the refusal, and skips only its reason. The Valkey cases test a backend that the lab compares with. Programs marked `timing` show open bugs, and each fixed one must pass |
 | J94 | 0.9.1's last commits had no check on real processes, and the check left faults out | A gap in checks, and no bug. [Three later tests](testers-0.10.0.md) ran on the released 0.9.1, with power cuts and TLS, and had 22 finds. Programs on wrong clocks, changed classes and gaps in feeds have been added since. Not tried, as far as this journal says: a recorded check through a rebuilt coordinator, or with TLS and gateways |
 | J95 | The test of identity missed two fixes' exact cases, and some kinds of repair | A gap in checks, and no bug. The two cases are in `ReshapeTest`, in the simulation only, and `OutgoingServerTest`. A second `trust-disk` and `after_restore` had bugs, which are fixed: `TrustDiskRefusesSecondRun`, `RestoreRepeatsFeedOrder`. Not tried: that test again with groups of five and six, cut links and transactions |
+
+## Known issues that had no test
+
+| Issue | Verdict |
+|---|---|
+| A restore passes its timeout at a table's entry | [Fixed](bugs/restore-outlasted-timeout.md): `HistoryTest` |
+| A new JDK compiles a creator's `switch` otherwise | Open. Of 12 switches that JDK 17 and 25 compiled, one was refused: a case that shares its code with `default` counts only in a sparse switch. `FormsTest` gets the same from one JDK. Leaving it out of both would change stored digests, and so refuse builds that have not changed |
+| A new JDK changes a locale's weeks | No bug. In `zh-CN` and `en-AU`, `2027-10-1` as `YYYY-ww-e` is 28 February on JDK 17 and 1 March on 25. So the refusal is right |
+| An erasure of over 20 s holds up other writes | Open: `TimeoutsTest`. The first write waited for 18 s, and later ones for 2 to 4 s each. No fix was tried. More patience would move the limit, and delay the resend after a lost connection |
