@@ -21,8 +21,10 @@ import dev.leasehold.internal.call.EarlierReceipt.Verdict;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import java.time.Instant;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Date;
 import java.util.EventObject;
@@ -35,6 +37,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -544,6 +547,100 @@ class RetryCheckTest {
     Function<String, Arguments> bag = gold -> ArgumentsTest.of(codec, new Bag(gold + LARGE));
     requireBothWays(RETRY, bag.apply("100"), bag.apply("100"));
     requireBothWays(UNCOMPARED, bag.apply("100"), bag.apply("500"));
+  }
+
+  static final class Slots extends AbstractList<String> {
+    final transient String[] slots;
+    final transient String gold;
+
+    Slots(String text) {
+      gold = text.substring(0, 3);
+      slots = new String[] {text.substring(3)};
+    }
+
+    @Override
+    public String get(int index) {
+      return slots[index];
+    }
+
+    @Override
+    public int size() {
+      return slots.length;
+    }
+  }
+
+  /** Its bytes differ at each call, as a cipher's do. */
+  private static <V> void requireGoldToCount(Function<V, String> write, Function<String, V> read) {
+    Codec<V> codec =
+        new Text<>(
+            value -> UUID.randomUUID() + write.apply(value),
+            text -> read.apply(text.substring(36)));
+    for (String pad : PADS) {
+      Function<String, Arguments> call = gold -> ArgumentsTest.of(codec, read.apply(gold + pad));
+      requireBothWays(RETRY, call.apply("100"), call.apply("100"));
+      requireBothWays(UNCOMPARED, call.apply("100"), call.apply("500"));
+    }
+  }
+
+  @Test
+  void norDoesAFieldOfAListThatKeepsItsOwnElements() {
+    requireGoldToCount(bag -> bag.gold + bag.get(0), Slots::new);
+  }
+
+  static final class Vault {
+    final String gold;
+
+    Vault(String gold) {
+      this.gold = gold;
+    }
+
+    final class Door {
+      String gold() {
+        return gold;
+      }
+    }
+  }
+
+  static final class Wallet {
+    final String pad;
+    final transient Object gold;
+
+    Wallet(String text) {
+      pad = text.substring(3);
+      String captured = text.substring(0, 3);
+      gold =
+          new Object() {
+            @Override
+            public String toString() {
+              return captured + pad;
+            }
+          };
+    }
+  }
+
+  record Room(String pad, Vault.Door door) {}
+
+  @Test
+  void norDoesWhatAnObjectHasCaptured() {
+    requireGoldToCount(wallet -> wallet.gold.toString(), Wallet::new);
+    requireGoldToCount(
+        room -> room.door().gold() + room.pad(),
+        text -> new Room(text.substring(3), new Vault(text.substring(0, 3)).new Door()));
+  }
+
+  static final class Walker {
+    static final BitSet TERRAIN = BitSet.valueOf(LongStream.range(0, 1 << 18).toArray());
+
+    final String pad = LARGE;
+    final transient BitSet terrain = TERRAIN;
+  }
+
+  @Test
+  void aLargeObjectOfTheJdkCountsTowardsHowFarTransientFieldsLead() {
+    Codec<Walker> codec = new Text<>(walker -> walker.pad, text -> new Walker());
+    Arguments call = ArgumentsTest.of(codec, new Walker());
+    assertThat(ArgumentState.of(call).digestOfAllFields()).isEqualTo(ArgumentState.UNKNOWN);
+    requireBothWays(RETRY, call, ArgumentsTest.of(codec, new Walker()));
   }
 
   static final class Tech {
