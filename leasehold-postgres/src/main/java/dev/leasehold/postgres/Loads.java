@@ -65,7 +65,7 @@ final class Loads implements Lane.Work<Loads.Ask> {
         // A receipt may stay for a while after its time, and must not hold its name meanwhile.
         // The horizon does not say when that is, since a restore brings it up to the present.
         long expiredMillis =
-            IssueTimes.nowFor(id, System.currentTimeMillis()) - retention.toMillis();
+            Math.min(issuedMillis, System.currentTimeMillis()) - retention.toMillis();
         boolean expiredNamesake =
             receipt != null
                 && receipt.id().issuedAtMillis() <= Math.min(horizonMillis, expiredMillis)

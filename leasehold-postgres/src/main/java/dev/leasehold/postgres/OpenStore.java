@@ -71,6 +71,7 @@ final class OpenStore implements Store {
 
   @Override
   public Call commit(Commit commit, Consumer<Boolean> reply) {
+    upkeep.clock.wrote(commit, System.nanoTime());
     return (commit.erases() ? erasures : commits).add(new Commits.Pending(commit, reply));
   }
 

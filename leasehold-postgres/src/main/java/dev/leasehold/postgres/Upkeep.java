@@ -1,6 +1,7 @@
 package dev.leasehold.postgres;
 
 import dev.leasehold.internal.log.Logs;
+import dev.leasehold.internal.protocol.RetentionClock;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -31,6 +32,8 @@ final class Upkeep {
 
   /** How many of the anchor's calls are looked for each second. Each costs a look-up. */
   private static final int CALLS_TAKEN_OVER = 32;
+
+  final RetentionClock clock = new RetentionClock(System.nanoTime());
 
   private final Database database;
   private final Connections connections;
@@ -134,7 +137,13 @@ final class Upkeep {
     }
     long fromMillis = purgedMillis;
     Duration kept = admission.retention();
-    Long done = knowsRetention ? await(session -> purge(session, kept, fromMillis)) : null;
+    long wallMillis = System.currentTimeMillis();
+    long vouchedMillis = clock.millis(wallMillis, System.nanoTime(), kept.toMillis());
+    Duration longer = kept.plusMillis(wallMillis - vouchedMillis);
+    Long done =
+        knowsRetention && vouchedMillis > 0
+            ? await(session -> purge(session, longer, fromMillis))
+            : null;
     if (done == null || done != -1) {
       purgedMillis = done == null ? fromMillis : done;
       purgeAtNanos =

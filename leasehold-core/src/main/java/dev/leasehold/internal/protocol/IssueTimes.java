@@ -43,7 +43,7 @@ public final class IssueTimes {
    * Returns the time from which the retention of an id's name is counted back. A clock that is far
    * ahead must not free a name.
    */
-  public static long nowFor(RequestId id, long wallMillis) {
+  private static long nowFor(RequestId id, long wallMillis) {
     return Math.min(wallMillis, id.issuedAtMillis() + FRESH_MILLIS);
   }
 

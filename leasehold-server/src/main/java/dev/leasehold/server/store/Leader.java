@@ -192,12 +192,7 @@ final class Leader implements Leadership {
       caller.busy();
     } else if (request instanceof FindReceipt find) {
       time.asked(find.id());
-      query(
-          caller,
-          find.key(),
-          () ->
-              new ReceiptFound(
-                  state.rows.findReceipt(find.key(), find.id(), time.horizonMillis())));
+      query(caller, find.key(), () -> new ReceiptFound(time.findReceipt(find.key(), find.id())));
     } else if (request instanceof ScanKeys scan) {
       queries.add(caller, () -> scans.add(caller, scan));
     } else if (request instanceof ReadHistory read) {
@@ -326,7 +321,7 @@ final class Leader implements Leadership {
   private boolean mayMissNamesake(FindReceipt find) {
     return !state.summary.namesIndexed
         && !find.id().generated()
-        && state.rows.findReceipt(find.key(), find.id(), time.horizonMillis()).receipt() == null;
+        && time.findReceipt(find.key(), find.id()).receipt() == null;
   }
 
   private boolean hasKnownHome(Attempt attempt) {

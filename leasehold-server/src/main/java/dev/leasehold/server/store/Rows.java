@@ -3,6 +3,7 @@ package dev.leasehold.server.store;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.member.Invariant;
+import dev.leasehold.internal.protocol.RetentionClock;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.server.store.Records.ClaimRecord;
 import dev.leasehold.server.store.Records.RowRecord;
@@ -18,6 +19,9 @@ final class Rows {
   private static final byte[] NO_LEDGER = {};
 
   final Archive archive;
+
+  /** It is no part of the replicated state. Only a leader goes by it. */
+  final RetentionClock retentionClock;
 
   private final Storage storage;
   private final Summary summary;
@@ -38,6 +42,7 @@ final class Rows {
       Clock clock,
       Audit audit) {
     this.archive = new Archive(storage, summary, names);
+    this.retentionClock = new RetentionClock(clock.nanos());
     this.storage = storage;
     this.summary = summary;
     this.heads = heads;
@@ -153,6 +158,7 @@ final class Rows {
       archive.write(write);
       history.write(commit.member(), write);
     }
+    retentionClock.wrote(commit, now);
     audit.committed(index, commit);
   }
 

@@ -12,6 +12,8 @@ import dev.leasehold.server.replication.GroupClock.Reading;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.store.Steps.SetBack;
 import dev.leasehold.server.store.Steps.Tick;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How a leader moves its shard's time, and with it the horizon. It goes by the {@link GroupClock},
- * so one replica's clock decides nothing unless it is the only one.
+ * so one replica's clock decides nothing unless it is the only one. The horizon also waits for the
+ * shard's {@link dev.leasehold.internal.protocol.RetentionClock}.
  */
 final class ShardTime {
   static final long LONGEST_TICK_MILLIS = 10_000;
@@ -121,8 +124,9 @@ final class ShardTime {
     }
     long ageMillis = state.summary.horizonMillis + millisSinceTick(now);
     tickedNanos = now;
-    long horizon = time - retentionMillis;
-    return new Tick(time, ageMillis < retentionMillis ? Math.min(ageMillis, horizon) : horizon);
+    long vouchedMillis = state.rows.retentionClock.millis(clockMillis, now, retentionMillis);
+    long mostMillis = ageMillis < retentionMillis ? ageMillis : vouchedMillis - retentionMillis;
+    return new Tick(time, Math.min(mostMillis, time - retentionMillis));
   }
 
   /**
@@ -145,6 +149,17 @@ final class ShardTime {
     }
     long nowMillis = Math.min(env.clock().wallMillis(), monotonicMillis() + clocksAheadMillis);
     return Math.max(summary.horizonMillis, Math.min(mostMillis, nowMillis - retentionMillis));
+  }
+
+  /** Looks up a receipt. The horizon of a young shard must not hide one whose name still binds. */
+  Store.Lookup findReceipt(Key key, RequestId id) {
+    long toldMillis = horizonMillis();
+    long hiddenMillis = toldMillis;
+    if (id.issuedAtMillis() > toldMillis) {
+      long freeMillis = Math.min(toldMillis, id.issuedAtMillis() - retentionMillis);
+      hiddenMillis = Math.max(state.summary.horizonMillis, freeMillis);
+    }
+    return new Store.Lookup(state.rows.findReceipt(key, id, hiddenMillis).receipt(), toldMillis);
   }
 
   private void setBack(SetBack step) {

@@ -93,6 +93,40 @@ class ShardTimeTest {
     }
   }
 
+  private void assertKeepsANameForTheRetention(Runnable meanwhile) {
+    RequestId first = run(idIn(0));
+    while (idIn(2000).issuedAtMillis() < first.issuedAtMillis() + RETENTION_MILLIS) {
+      RequestId namesake = new RequestId(first.name(), 0, 0, idIn(0).issuedAtMillis());
+      assertThat(cluster.findReceipt(KEY, namesake).join().receipt()).isNotNull();
+      meanwhile.run();
+      cluster.pass(1000);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clocksThatAreAheadOfTheCallersFreeNoName(boolean fromTheStart) {
+    cluster = new TestShards(1, fromTheStart ? RETENTION_MILLIS / 2 : 0);
+    run(idIn(0));
+    cluster.wallSkewMillis = fromTheStart ? RETENTION_MILLIS / 2 : YEAR_MILLIS;
+
+    for (int i = 0; i < 4; i++) {
+      assertKeepsANameForTheRetention(() -> {});
+    }
+
+    assertTakesANewRequestOnce();
+    assertThat(cluster.shards.get(0).count(Records.RECEIPTS, Records.END)).isLessThan(6);
+  }
+
+  @Test
+  void norDoesAStepThatTheCallersClocksMakeToo() {
+    cluster = new TestShards(1);
+    cluster.pass(2 * RETENTION_MILLIS);
+    cluster.wallSkewMillis = YEAR_MILLIS;
+
+    assertKeepsANameForTheRetention(() -> run(idIn(YEAR_MILLIS)));
+  }
+
   @Test
   void clocksThatWereAllBehindForAWhileLetNoOldRequestRunAgain() {
     cluster = new TestShards(1);

@@ -8,6 +8,9 @@ import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.Table;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Row;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -71,9 +74,31 @@ class RetentionTest {
     assertThat(gold.get("ada")).isNull();
   }
 
+  /** The caller's dates are a minute behind the clocks of the database and of its process. */
+  @Test
+  void clocksThatAreAheadOfTheCallersDropNoReceiptEarly() throws Exception {
+    Duration retention = Duration.ofSeconds(10);
+    TestMember member = new TestMember(SERVER.connect(store, retention));
+    Instant issued = Instant.now().minusSeconds(60);
+    Receipt receipt = new Receipt(RequestId.of("order", issued), 0, Receipt.Outcome.APPLIED, null);
+    Row row = new Row(1, issued.toEpochMilli(), new byte[0], new byte[1]);
+    member.claim("ada", 1).get();
+    long begunNanos = System.nanoTime();
+    var write = new Commit.Write(TestMember.key("ada"), 1, row, List.of(receipt));
+    assertThat(member.commit(write).get()).isTrue();
+
+    String count = "select count(*) from leasehold.receipts where issued_millis = ";
+    TestServer.await(() -> SERVER.sql(count + issued.toEpochMilli()).equals(List.of("0")));
+
+    assertThat(Duration.ofNanos(System.nanoTime() - begunNanos))
+        .isGreaterThan(retention.minusSeconds(1));
+  }
+
   private static void assertKeepsReceipts(Table<Long> gold) throws Exception {
     Instant issued = Instant.now().minusSeconds(3600);
     assertThat(pays(gold, "ada", issued)).isTrue();
+    // A purge goes no further than the dates of the requests.
+    gold.put("cy", 1L);
     // Once this receipt has gone, a purge has had its chance at the other.
     Instant last = Instant.now().minus(RAISED).plusSeconds(15);
     assertThat(pays(gold, "bo", last)).isTrue();
