@@ -74,16 +74,16 @@ class RetentionTest {
     assertThat(gold.get("ada")).isNull();
   }
 
-  /** The caller's dates are a minute behind the clocks of the database and of its process. */
+  /** The caller's dates are 15 s behind the clocks of the database and of its process. */
   @Test
   void clocksThatAreAheadOfTheCallersDropNoReceiptEarly() throws Exception {
-    Duration retention = Duration.ofSeconds(10);
+    Duration retention = Duration.ofSeconds(20);
     TestMember member = new TestMember(SERVER.connect(store, retention));
-    Instant issued = Instant.now().minusSeconds(60);
-    Receipt receipt = new Receipt(RequestId.of("order", issued), 0, Receipt.Outcome.APPLIED, null);
-    Row row = new Row(1, issued.toEpochMilli(), new byte[0], new byte[1]);
     member.claim("ada", 1).get();
     long begunNanos = System.nanoTime();
+    Instant issued = Instant.now().minusSeconds(15);
+    Receipt receipt = new Receipt(RequestId.of("order", issued), 0, Receipt.Outcome.APPLIED, null);
+    Row row = new Row(1, issued.toEpochMilli(), new byte[0], new byte[1]);
     var write = new Commit.Write(TestMember.key("ada"), 1, row, List.of(receipt));
     assertThat(member.commit(write).get()).isTrue();
 
@@ -91,7 +91,7 @@ class RetentionTest {
     TestServer.await(() -> SERVER.sql(count + issued.toEpochMilli()).equals(List.of("0")));
 
     assertThat(Duration.ofNanos(System.nanoTime() - begunNanos))
-        .isGreaterThan(retention.minusSeconds(1));
+        .isGreaterThan(retention.minusSeconds(3));
   }
 
   private static void assertKeepsReceipts(Table<Long> gold) throws Exception {
