@@ -224,7 +224,11 @@ class MaintenanceTest {
 
   @Test
   void finishingTheUpgradeWaitsForTheLastStepOfAnIndexsBuild() throws Exception {
-    var finished = beginInTheLastStepOfABuild("call leasehold.finish_upgrade()");
+    Past.FORMAT_1.load(SERVER);
+    SERVER.member("member");
+    SERVER.awaitAlterations();
+
+    var finished = beginInTheLastStepOf("rows_by_name", "call leasehold.finish_upgrade()");
 
     assertThatCode(finished::get).doesNotThrowAnyException();
   }
@@ -232,24 +236,24 @@ class MaintenanceTest {
   /** An open bug. PostgreSQL lets go of the table before it commits that step. */
   @Test
   void anOperatorsRewriteFailsInTheLastStepOfAnIndexsBuild() throws Exception {
-    var rewrite = beginInTheLastStepOfABuild("cluster leasehold.rows using rows_pkey");
+    // No member runs, since one could take the index for abandoned, and drop it.
+    Past.FORMAT_2.load(SERVER);
+    SERVER.sql("create index by_key on leasehold.receipts (key)");
+
+    var rewrite = beginInTheLastStepOf("by_key", "vacuum full leasehold.receipts");
 
     assertThatThrownBy(
             rewrite::get, "This now holds, so take it off the known issues: the rewrite waits")
         .hasMessageContaining("tuple concurrently updated");
   }
 
-  private static FutureTask<List<String>> beginInTheLastStepOfABuild(String statement)
+  private static FutureTask<List<String>> beginInTheLastStepOf(String index, String statement)
       throws Exception {
-    Past.FORMAT_1.load(SERVER);
-    SERVER.member("member");
-    SERVER.awaitAlterations();
-    String mark =
-        "update pg_index set indisvalid = %s where indexrelid = 'leasehold.rows_by_name'::regclass";
-    SERVER.sql(mark.formatted(false));
+    String mark = "update pg_index set indisvalid = %s where indexrelid = 'leasehold.%s'::regclass";
+    SERVER.sql(mark.formatted(false, index));
 
     var finished = new FutureTask<>(() -> SERVER.sql(statement));
-    try (Connection lastStep = SERVER.transaction(mark.formatted(true))) {
+    try (Connection lastStep = SERVER.transaction(mark.formatted(true, index))) {
       new Thread(finished).start();
       String waits =
           "select 1 from pg_stat_activity where query = '%s' and wait_event in ('PgSleep', 'transactionid')"
