@@ -19,7 +19,7 @@ A restarted replica took its group from the cluster file until a peer that had c
 
 | Case | Why it went wrong | Now |
 |---|---|---|
-| The file lists six, the group is three, and all restart | Each waited for servers that may never start | The shorter list counts once all of it has answered, and no log has a longer one |
+| The file lists six, the group is three, and all restart | Each waited for servers that may never start | The shorter list counts once all of it has answered, and no log has a longer one. [Later](bugs/three-old-disks-undo-growth.md), only among four answers |
 | The same, at the coordinators | They waited for four answers about commit marks | They need three of six, which meet every majority. Shards still need four |
 | The file lists three, the group is six, and a new server leads | The first three asked only each other | Until it knows a leader, a replica asks everyone that a peer's log names |
 | The file lists three, and the other two are lost | The third had nobody to ask. The seeds missed this, and a model-run test of real servers found it | It also asks those of its own log, if that has more |

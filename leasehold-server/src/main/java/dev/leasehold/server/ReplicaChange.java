@@ -114,7 +114,7 @@ record ReplicaChange(ReplicaClient client, List<Address> before, Group wanted) {
                   client.lastProblem().map(problem -> ". " + problem).orElse("")));
     }
     // Three of six are no majority. But if one of the first three had missed the growth, two old
-    // disks, which six must bear, would leave all three believing that they are the whole group.
+    // disks and an old cluster file would leave all three believing that they are the whole group.
     for (Address replica : going().isEmpty() ? wanted.replicas() : joining) {
       awaitInformed(replica, limit);
     }

@@ -64,16 +64,17 @@ class GrowCommandTest extends ServersOnFolders {
   }
 
   @Test
-  void aGroupRestartsWithTheEditedFileBeforeItsNewServersRun() throws Exception {
+  void aGroupRestartsWithTheEditedFileOnceOneOfItsNewServersRuns() throws Exception {
     startCluster(3, 0);
     put("kept");
     List<Address> added = editOnly(shard.get(0));
 
     stop(shard);
     start(shard);
+    start(added.subList(0, 1));
 
     assertThat(get()).isEqualTo("kept");
-    start(added);
+    start(added.subList(1, 3));
     assertThat(run("status")).isEqualTo(3);
     assertThat(output.toString()).contains("finish the grow");
     assertThat(run("grow", "shard-0", text(added))).as("%s", output).isZero();

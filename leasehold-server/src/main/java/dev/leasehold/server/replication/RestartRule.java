@@ -200,7 +200,8 @@ final class RestartRule {
 
   /**
    * The cluster file may be from before the group grew, or list a growth that has yet to be made.
-   * One log with the longer list shows the first. Only all of the shorter list can show the second.
+   * One log with the longer list shows the first. Only all of the shorter list can show the second,
+   * and only among a majority of the longer: three of six may all be back on disks from before.
    */
   private void takeSizeFromLogs() {
     reports.values().stream()
@@ -208,8 +209,14 @@ final class RestartRule {
         .map(RaftMessages.Report::replicas)
         .max(Comparator.comparingInt(List::size))
         .filter(logged -> logged.contains(self) && logged.size() != replicas.size())
-        .filter(logged -> logged.size() > replicas.size() || haveAllAnswered(logged))
+        .filter(
+            logged ->
+                logged.size() > replicas.size() || (haveAllAnswered(logged) && haveMostAnswered()))
         .ifPresent(logged -> replicas = logged);
+  }
+
+  private boolean haveMostAnswered() {
+    return 1 + heardOf(replicas).size() >= Quorums.majority(replicas.size());
   }
 
   /** What met every quorum of the smaller group may miss one of this. */
@@ -318,7 +325,21 @@ final class RestartRule {
   <G> Election<G> election(List<List<Address>> lists, long nowNanos) {
     return isBeginningHistory()
         ? Election.unanimous(self, present, nowNanos)
-        : Election.among(lists, self, caughtUp, nowNanos);
+        : Election.among(withLostGrowth(lists), self, caughtUp, nowNanos);
+  }
+
+  /**
+   * A peer's log has the longer list alone only once the growth is committed. If this log lacks
+   * that, the votes of the shorter list prove nothing, since all of it may have lost the same.
+   */
+  private List<List<Address>> withLostGrowth(List<List<Address>> lists) {
+    Stream<List<Address>> grown =
+        reports.values().stream()
+            .filter(report -> !isExcused() && !report.isBlank() && !isOfOtherHistory(report))
+            .filter(report -> report.outgoing().isEmpty())
+            .map(RaftMessages.Report::replicas)
+            .filter(logged -> logged.size() > lists.get(0).size());
+    return Stream.concat(lists.stream(), grown).distinct().toList();
   }
 
   /** Returns what keeps this replica from going on, if that is lost data. */

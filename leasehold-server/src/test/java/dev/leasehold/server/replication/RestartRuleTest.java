@@ -447,8 +447,33 @@ class RestartRuleTest {
 
       group = third;
       restarted(C, 4);
+      assertThat(rule.polled()).isFalse();
+
+      group = six;
+      empty(D);
 
       assertThat(rule.polled()).isEqualTo(third.equals(three));
+    }
+  }
+
+  @Test
+  void aLogThatLacksAFinishedGrowthIsNotElectedByTheFirstThree() {
+    List<Address> three = group;
+    List<Address> six = List.of(A, B, C, D, E, new Address("f", 1));
+    for (List<Address> outgoing : List.of(three, List.<Address>of())) {
+      group = six;
+      rule = restart(4);
+      for (Address peer : six.subList(1, 6)) {
+        boolean first = three.contains(peer);
+        rule.reported(
+            peer,
+            new RaftMessages.Report(
+                NONCE, false, false, 4, 9, first ? three : six, first ? List.of() : outgoing));
+      }
+      Election<String> election = rule.election(List.of(three), 0);
+      election.granted(B, false, "b", 0);
+
+      assertThat(election.granted(C, false, "c", 0)).hasSize(outgoing.isEmpty() ? 0 : 2);
     }
   }
 }

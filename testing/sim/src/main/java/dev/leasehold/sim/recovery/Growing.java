@@ -49,7 +49,7 @@ final class Growing {
     site.at(added).forEach(host -> host.file = grown);
     if (world.chance(0.5)) {
       site.some(site.at(added), world.random().nextInt(added.size() + 1)).forEach(Host::start);
-      restartBeforeTheSwitch(first);
+      restartBeforeTheSwitch(first, site.at(added), grown);
     }
 
     site.file = grown;
@@ -61,8 +61,14 @@ final class Growing {
     world.runFor(Math.max(0, calmNanos - world.now()) + 1);
   }
 
-  /** The command was stopped just after it had edited the file. The group must not need it. */
-  private void restartBeforeTheSwitch(List<Host> first) {
+  /**
+   * The command was stopped just after it had edited the file. The group must not need it. Three
+   * servers with that file need one new one, to show that they have not all lost the growth.
+   */
+  private void restartBeforeTheSwitch(List<Host> first, List<Host> added, ClusterFile grown) {
+    if (first.size() == 3 && first.stream().anyMatch(host -> host.file.equals(grown))) {
+      added.get(0).start();
+    }
     first.forEach(Host::kill);
     if (world.chance(0.5)) {
       world.pick(first).mount(new Folder());

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Repairs and growth, while some servers run where the others cannot see them. */
 class UnseenServersTest {
@@ -122,8 +124,66 @@ class UnseenServersTest {
     assertThat(first).noneMatch(Host::isReady);
   }
 
+  @ParameterizedTest(name = "seed {0}, the new servers come late: {1}")
+  @CsvSource({"1,true", "2,true", "1,false", "2,false", "3,false", "4,false"})
+  void norDoTheyAfterAPowerCutThatLeavesNoMark(long seed, boolean late) {
+    Site site = serving(seed);
+    List<Host> first = loseGrowth(site);
+
+    if (late) {
+      site.start(site.coordinators());
+      site.start(first);
+      site.world.runFor(30 * SECOND);
+      assertThat(first).noneMatch(Host::isReady);
+    }
+
+    site.requireService();
+  }
+
+  /** An open bug of the known issues, which is expected to show. */
+  @Test
+  void threeReplicasWhoseClusterFilesHaveGoneBackToo() {
+    Site site = serving();
+    ClusterFile small = site.file;
+    List<Host> first = loseGrowth(site);
+    first.forEach(host -> host.file = small);
+
+    site.start(site.coordinators());
+    site.start(first);
+    site.world.runFor(30 * SECOND);
+
+    assertThat(first).as(NOW_HOLDS + "they wait for the others").allMatch(Host::isReady);
+  }
+
+  /** Grows a shard, stops every server, and returns the first three, on their earlier disks. */
+  private static List<Host> loseGrowth(Site site) {
+    List<Host> first = site.shard(1);
+    List<Folder> earlier = first.stream().map(host -> host.folder.copy()).toList();
+    List<Address> added = List.of(newAddress(site), newAddress(site), newAddress(site));
+    site.file =
+        site.file.withServers(
+            site.file.groupsOf(first.get(0).address).get(0),
+            Stream.concat(addresses(first).stream(), added.stream()).toList());
+    new Repairs(site)
+        .insist(commands -> commands.grow(added, () -> site.at(added).forEach(Host::start)));
+    site.requireService();
+    site.killClerks();
+    site.all().forEach(Host::kill);
+    site.all().forEach(host -> host.file = site.file);
+    site.file = site.file.nextGeneration();
+    site.coordinators().forEach(host -> host.mount(new Folder()));
+    site.coordinators().forEach(host -> host.file = site.file);
+    site.giveTickets();
+    first.forEach(host -> host.mount(earlier.get(first.indexOf(host))));
+    return first;
+  }
+
   private static Site serving() {
-    Site site = new Site(new World(1, null));
+    return serving(1);
+  }
+
+  private static Site serving(long seed) {
+    Site site = new Site(new World(seed, null));
     site.giveTickets();
     site.start(site.coordinators());
     site.requireService();
