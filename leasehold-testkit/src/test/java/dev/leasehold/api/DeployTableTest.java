@@ -608,6 +608,42 @@ class DeployTableTest {
     old.storeASword();
   }
 
+  private Build<OldSword, OldPlayer> oldBuildThatHasReadAnEventFirst() {
+    var old =
+        new Build<>(
+            Role.READER,
+            OldSword.class,
+            OldPlayer.class,
+            rune -> new OldSword("a"),
+            OldPlayer::new);
+    old.read(Carrier.EVENT, "ada");
+    return old;
+  }
+
+  @Test
+  void aRetirementCoversAnEventThatIsReadBeforeTheTableOpens() {
+    retire(deployAndSet(Carrier.EVENT, Role.WRITER));
+    oldBuildThatHasReadAnEventFirst().storeASword();
+  }
+
+  @Test
+  void withNoRetirementTheOpeningOfTheTableExcusesNoEvent() {
+    deployAndSet(Carrier.EVENT, Role.WRITER);
+    assertThatThrownBy(oldBuildThatHasReadAnEventFirst()::storeASword)
+        .hasMessageContainingAll("the event bags/ada", "rune");
+  }
+
+  @Test
+  void aTableThatOpensLaterAndStillUsesTheFieldGetsNoCopyOfSuchAnEvent() {
+    var deployed = deployAndSet(Carrier.EVENT, Role.WRITER);
+    deployed.member.table("racks", Codecs.json(NewSword.class));
+    retire(deployed);
+    var old = oldBuildThatHasReadAnEventFirst().open();
+    Table<OldSword> racks = old.member.table("racks", Codecs.json(OldSword.class));
+    assertThatThrownBy(() -> racks.put("ada", new OldSword("a")))
+        .hasMessageContainingAll("the event bags/ada", "rune");
+  }
+
   /** Two members start after the census has asked, and the first's write overtakes its own. */
   @Test
   void noCensusAllowsAFieldThatAMemberHasBegunToDropMeanwhile() {

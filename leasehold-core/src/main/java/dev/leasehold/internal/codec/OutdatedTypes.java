@@ -112,9 +112,41 @@ public final class OutdatedTypes {
 
   /** Hears that nobody wants some of what reads from a table have missed so far. */
   public static synchronized void givenUp(String table, Predicate<Setting> unseen) {
-    for (Map<Cause, String> causes : CAUSES.values()) {
-      causes.keySet().removeIf(cause -> table.equals(cause.table) && unseen.test(cause.unseen));
+    var unused = pardon(table, unseen);
+  }
+
+  /** Some missed fields that count as given up until a further table shows that they are not. */
+  public static final class Pardon {
+    private final Map<Object, Map<Cause, String>> causes = new WeakHashMap<>();
+
+    private Pardon() {}
+
+    /** Counts the reads that have missed some of them again. */
+    public void revoke(Predicate<Setting> wanted) {
+      synchronized (OutdatedTypes.class) {
+        move(causes, CAUSES, cause -> wanted.test(cause.unseen));
+      }
     }
+  }
+
+  /** Does as {@link #givenUp}, in a way that can be undone. */
+  public static synchronized Pardon pardon(String table, Predicate<Setting> unseen) {
+    Pardon pardon = new Pardon();
+    move(CAUSES, pardon.causes, cause -> table.equals(cause.table) && unseen.test(cause.unseen));
+    return pardon;
+  }
+
+  private static void move(
+      Map<Object, Map<Cause, String>> from,
+      Map<Object, Map<Cause, String>> to,
+      Predicate<Cause> which) {
+    from.forEach(
+        (type, causes) -> {
+          for (Cause cause : causes.keySet().stream().filter(which).toList()) {
+            to.computeIfAbsent(type, unused -> new LinkedHashMap<>())
+                .put(cause, causes.remove(cause));
+          }
+        });
   }
 
   /** Runs code that some causes do not stop. */

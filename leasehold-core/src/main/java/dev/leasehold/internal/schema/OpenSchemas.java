@@ -10,10 +10,12 @@ import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.value.Payloads;
 import dev.leasehold.internal.value.ScratchCells;
 import dev.leasehold.internal.value.Value;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -26,10 +28,28 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OpenSchemas implements Payloads {
   private final List<TableSchema> all = new CopyOnWriteArrayList<>();
+  private final List<OutdatedTypes.Pardon> pardons = new ArrayList<>();
 
   public void add(TableSchema schema) {
     schema.onRetirement = () -> OutdatedTypes.givenUp(Source.NO_TABLE, givenUpIn(Source.NO_TABLE));
+    schema.onFirstEntry = () -> judgeEarlierReads(schema);
     all.add(schema);
+    // The entry has come by now, unless its shard is down or the caller could not wait.
+    judgeEarlierReads(schema);
+  }
+
+  /**
+   * A payload that was read before a table opened has missed nothing that the table has given up,
+   * unless one that opens later still has that in use.
+   */
+  private synchronized void judgeEarlierReads(TableSchema opened) {
+    if (OutdatedTypes.mayBeAny()) {
+      Set<Setting> inUse = opened.byClass.inUse();
+      pardons.forEach(each -> each.revoke(missed -> inUse.contains(missed.withoutContent())));
+      if (!opened.byClass.givenUp().isEmpty()) {
+        pardons.add(OutdatedTypes.pardon(Source.NO_TABLE, givenUpIn(Source.NO_TABLE)));
+      }
+    }
   }
 
   public void lostLease() {

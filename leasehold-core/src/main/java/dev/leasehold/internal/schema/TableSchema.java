@@ -44,6 +44,9 @@ public final class TableSchema {
   /** It runs when this member has learnt of a further retirement. */
   volatile Runnable onRetirement = () -> {};
 
+  /** It runs when this member has first learnt the entry, with all retirements until then. */
+  volatile Runnable onFirstEntry = () -> {};
+
   /** A time without a lease, since which the entry has not been read. */
   private record Absence(boolean hasEnded, Arrival back) {}
 
@@ -173,6 +176,9 @@ public final class TableSchema {
     }
     lackedNames = lacked.stream().map(Line::name).collect(Collectors.toSet());
     learnRetired(entry.rollout().retired());
+    if (entriesLearnt == 1) {
+      onFirstEntry.run();
+    }
     Absence last = absence.get();
     if (last != null && last.back.hasLooked()) {
       caughtUp(last);
