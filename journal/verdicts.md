@@ -4,7 +4,7 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 
 | Id | Suspect | Verdict |
 |---|---|---|
-| J1 | A copy into another class loses a field | Open: `FieldIsLostThroughAnotherType`. Only [failing the read](limits-of-deploys.md#a-second-reading) would fix it |
+| J1 | A copy into another class loses a field | Open: `FieldIsLostThroughAnotherType`. [Failing the read](limits-of-deploys.md#failing-a-read-in-part) was built. It fixes this, but stops services that only read |
 | J3 | A second order begins an empty cluster; a wrong or cloned database is served | Open, with [an argument](unseen-by-repairs.md) that has had a second reading: `KnownOperatorIssuesTest`, `OneCoordinatorTest`, `BeginAgainTest`. `OneServerTest` shows a clone, as a copy that is given its original's name |
 | J4 | Three replicas that lose a growth take themselves for the group | Tried in the simulation, and not shown: `UnseenServersTest`. By reading, what is left is the unwitnessed rollback |
 | J5 | A false `--gone` splits a group | Open, with an argument that has had a second reading: `UnseenServersTest` |
