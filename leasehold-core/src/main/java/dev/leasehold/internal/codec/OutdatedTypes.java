@@ -120,13 +120,11 @@ public final class OutdatedTypes {
     private final Map<Object, Map<Cause, String>> causes = new WeakHashMap<>();
 
     private Pardon() {}
+  }
 
-    /** Counts the reads that have missed some of them again. */
-    public void revoke(Predicate<Setting> wanted) {
-      synchronized (OutdatedTypes.class) {
-        move(causes, CAUSES, cause -> wanted.test(cause.unseen));
-      }
-    }
+  /** Counts those pardoned reads again that have missed a field which is still wanted. */
+  public static synchronized void revoke(Pardon pardon, Predicate<Setting> wanted) {
+    move(pardon.causes, CAUSES, cause -> wanted.test(cause.unseen));
   }
 
   /** Does as {@link #givenUp}, in a way that can be undone. */

@@ -45,7 +45,8 @@ public final class OpenSchemas implements Payloads {
   private synchronized void judgeEarlierReads(TableSchema opened) {
     if (OutdatedTypes.mayBeAny()) {
       Set<Setting> inUse = opened.byClass.inUse();
-      pardons.forEach(each -> each.revoke(missed -> inUse.contains(missed.withoutContent())));
+      pardons.forEach(
+          each -> OutdatedTypes.revoke(each, missed -> inUse.contains(missed.withoutContent())));
       if (!opened.byClass.givenUp().isEmpty()) {
         pardons.add(OutdatedTypes.pardon(Source.NO_TABLE, givenUpIn(Source.NO_TABLE)));
       }
