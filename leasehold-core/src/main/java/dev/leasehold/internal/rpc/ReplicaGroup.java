@@ -389,6 +389,9 @@ public final class ReplicaGroup {
       heardNanos = now;
       allowFor(patienceNanos, now);
       window.reached(probes.sentNanos(answer), now);
+      if (queued.size() > 0 && now - progressNanos >= LOST_NANOS) {
+        window.stalled(probes.sentNanos(answer), now);
+      }
       sendQueued();
     } else if (leader == null || now - progressNanos >= SILENCE_NANOS) {
       follow(from, now);

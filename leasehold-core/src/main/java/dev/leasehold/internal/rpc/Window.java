@@ -1,5 +1,7 @@
 package dev.leasehold.internal.rpc;
 
+import dev.leasehold.internal.protocol.Timing;
+
 /**
  * How many calls a leader is asked to work on at once. The rest wait at the caller, where they cost
  * nothing. A thousand members that each repeat thousands of refused calls would leave the leader no
@@ -14,6 +16,10 @@ final class Window {
 
   private static final int AT_A_NEW_LEADER = 64;
   private static final int REPLIES_PER_STEP = 4;
+  private static final long PROMPT_NANOS = 50 * Timing.MILLISECOND_NANOS;
+
+  /** A refused call is sent again well within this. */
+  private static final long UNREFUSED_NANOS = Timing.SECOND_NANOS;
 
   private final int least;
   private final Overrun overrun = new Overrun();
@@ -83,6 +89,17 @@ final class Window {
   void answered() {
     if (size < MOST && ++replies % REPLIES_PER_STEP == 0) {
       size++;
+    }
+  }
+
+  /**
+   * Hears the answer to a probe while calls are held back, and none of those that are out ends. If
+   * the leader has time and refuses nothing, those wait for something else, such as a lock, and no
+   * answer will come to widen the window.
+   */
+  void stalled(long probedNanos, long nowNanos) {
+    if (nowNanos - probedNanos < PROMPT_NANOS && cutNanos < nowNanos - UNREFUSED_NANOS) {
+      size = Math.min(MOST, 2 * size);
     }
   }
 

@@ -404,6 +404,40 @@ class RpcTest implements Env, Clock {
   }
 
   @Test
+  void callsThatAnIdleNewLeaderHoldsKeepNoOthersOut() {
+    callAShardAsAMember();
+    a.killed = true;
+    elect(b);
+    b.replyMillis = 60_000;
+    for (int i = 0; i < 1000; i++) {
+      call();
+    }
+    run(1000);
+
+    b.replyMillis = 0;
+    List<Message> answers = new ArrayList<>();
+    group.call(BODY, answers::add);
+    run(10);
+
+    assertThat(answers).hasSize(1);
+  }
+
+  @Test
+  void aNewLeaderWhoseProbesQueueGetsNoMoreCalls() {
+    callAShardAsAMember();
+    a.killed = true;
+    elect(b);
+    b.lateMillis = 150;
+    b.replyMillis = 60_000;
+    for (int i = 0; i < 1000; i++) {
+      call();
+    }
+    run(1000);
+
+    assertThat(b.requests).isBetween(1, 200);
+  }
+
+  @Test
   void requestsThatWereGivenUpKeepTheirPlacesUntilTheLeaderIsHeard() {
     callAShardAsAMember();
     a.frozen = true;
