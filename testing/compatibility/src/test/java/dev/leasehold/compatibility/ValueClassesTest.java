@@ -8,6 +8,7 @@ import dev.leasehold.processes.Releases;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +28,13 @@ class ValueClassesTest {
       class Game { @JvmInline value class Level(val number: UByte) }
       class Old { @JvmInline value class Rank(private val number: UByte) }
       class New { @JvmInline value class Rank(private val number: Int) }
+      @JvmInline value class Tag(val text: String) { init { require(text.isNotEmpty()) } }
+      @JvmInline value class Bag(val items: List<String>)
+      @JvmInline value class Coins(val count: Long)
+      @JvmInline value class Price(val amount: String)
+      @JvmInline value class Held<T>(val item: T)
+      sealed interface Prize
+      @JvmInline value class Gems(val count: Int) : Prize
       typealias Ban = Duration
       data class Player(val name: String, val part: %s)
       fun sample() = Player("ada", %s)
@@ -96,6 +104,62 @@ class ValueClassesTest {
     Object sample = sample("Duration", "1.hours");
     try (URLClassLoader library = ReleasedCodec.load(Releases.classPath(release))) {
       assertAgree(new Build(library, sample), new Build(OWN, sample));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Gold?      | Gold(7)                   | {"amount":7}
+          Gold?      | Gold(0)                   | {"amount":0}
+          List<Gold> | listOf(Gold(7), Gold(8))  | [{"amount":7},{"amount":8}]
+          Set<Tag>   | setOf(Tag("a"), Tag("b")) | [{"text":"a"},{"text":"b"}]
+          List<Bag>  | listOf(Bag(listOf("a")))  | [{"items":["a"]}]
+          List<Held<Gold>> | listOf(Held(Gold(7))) | [{"item":{"amount":7}}]
+          Gold? = Gold(5) | null | null
+          Gold? = Gold(5) | Gold(7) | {"amount":7}
+          Prize      | Gems(3)                   | {"@type":"Gems","count":3}
+          """)
+  void aBoxedOneIsStoredAsAnObject(String type, String value, String json) throws Exception {
+    Build build = new Build(OWN, sample(type, value));
+    byte[] stored = build.codec.write(build.sample);
+    assertThat(stored).asString().isEqualTo("{\"name\":\"ada\",\"part\":" + json + "}");
+    assertThat(build.codec.read(stored).value()).isEqualTo(build.sample);
+    assertFollows(build, build);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Coins?,Coins(7)", "List<Price>,listOf()", "Gold,Gold(7)", "Long?,7L"})
+  void aBoxThatWouldReadOtherwiseIsRefused(String nextType, String nextValue) throws Exception {
+    Object sample =
+        nextType.startsWith("List") ? sample("List<Gold>", "listOf()") : sample("Gold?", "Gold(7)");
+    byte[] entry = new Build(OWN, sample).codec.open(null);
+    Build next = new Build(OWN, sample(nextType, nextValue));
+    assertThatThrownBy(() -> next.codec.open(entry))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContaining("$.part");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UInt?,7u", "Duration?,1.hours", "Game.Level?,Game.Level(200u)"})
+  void butNotIfItHidesWhatItWraps(String type, String value) throws Exception {
+    Build build = new Build(OWN, sample(type, value));
+    assertThatThrownBy(() -> build.codec.write(build.sample)).isInstanceOf(CodecException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.9.1", "0.10.0", "0.11.0"})
+  void aBuildThatCouldStoreNoBoxUpgradesAndGoesBack(String release) throws Exception {
+    try (URLClassLoader library = ReleasedCodec.load(Releases.classPath(release))) {
+      for (Object sample :
+          List.of(
+              sample("Gold? = null", "null"),
+              sample("Gold? = Gold(5)", "null"),
+              sample("List<Tag>", "listOf()"))) {
+        assertAgree(new Build(library, sample), new Build(OWN, sample));
+      }
     }
   }
 

@@ -33,7 +33,7 @@ final class FrozenRecords extends SimpleModule {
             return standard;
           }
           if (KotlinClasses.isKotlin(type)) {
-            return new KotlinClasses.Instantiator(plain, type);
+            return new KotlinClasses.Instantiator(plain, bean);
           }
           return type.isRecord() ? new Freezing(plain) : standard;
         });

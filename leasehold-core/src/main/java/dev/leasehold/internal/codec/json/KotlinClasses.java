@@ -1,6 +1,7 @@
 package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.impl.PropertyValueBuffer;
@@ -38,6 +39,11 @@ final class KotlinClasses {
   static boolean isKotlin(Class<?> type) {
     return Arrays.stream(type.getDeclaredAnnotations())
         .anyMatch(annotation -> annotation.annotationType().getName().equals("kotlin.Metadata"));
+  }
+
+  static boolean isValueClass(Class<?> type) {
+    return Arrays.stream(type.getDeclaredMethods())
+        .anyMatch(method -> method.getName().equals("unbox-impl"));
   }
 
   static boolean isPrimary(@Nullable Object member) {
@@ -85,8 +91,13 @@ final class KotlinClasses {
     /** The compiler's own constructor, which takes a bit for each argument that is left out. */
     final transient @Nullable Constructor<?> withDefaults;
 
-    Instantiator(StdValueInstantiator plain, Class<?> type) {
+    /** That of a value class, whose objects are made empty and then get their one field. */
+    private final transient @Nullable Creator box;
+
+    Instantiator(StdValueInstantiator plain, BeanDescription bean) {
       super(plain);
+      Class<?> type = bean.getBeanClass();
+      box = plain.canInstantiate() ? null : boxOf(bean);
       singleton =
           Arrays.stream(type.getDeclaredFields())
               .filter(field -> field.getName().equals("INSTANCE") && field.getType() == type)
@@ -94,6 +105,23 @@ final class KotlinClasses {
               .findAny()
               .orElse(null);
       withDefaults = PRIMARY.get(type).flatMap(Instantiator::withDefaults).orElse(null);
+    }
+
+    /**
+     * Jackson passes over that constructor, which is synthetic and runs none of the class's code.
+     */
+    private static @Nullable Creator boxOf(BeanDescription bean) {
+      Class<?> type = bean.getBeanClass();
+      if (!isValueClass(type)
+          || bean.findProperties().stream()
+              .noneMatch(each -> each.hasField() && each.hasGetter())) {
+        return null;
+      }
+      return Arrays.stream(type.getDeclaredConstructors())
+          .filter(each -> each.getParameterCount() == 1 && each.trySetAccessible())
+          .findAny()
+          .map(Creator::new)
+          .orElse(null);
     }
 
     private static Optional<Constructor<?>> withDefaults(Constructor<?> primary) {
@@ -114,7 +142,15 @@ final class KotlinClasses {
     }
 
     @Override
+    public boolean canCreateUsingDefault() {
+      return box != null || super.canCreateUsingDefault();
+    }
+
+    @Override
     public Object createUsingDefault(DeserializationContext context) throws IOException {
+      if (box != null) {
+        return box.create(box.absent, null);
+      }
       return singleton == null
           ? super.createUsingDefault(context)
           : Objects.requireNonNull(Structure.read(singleton, singleton));

@@ -50,7 +50,9 @@ final class Packing {
     }
     try {
       Class<?> type = Class.forName(name, false, field.getDeclaringClass().getClassLoader());
-      var unused = type.getDeclaredMethod("unbox-impl");
+      if (!KotlinClasses.isValueClass(type)) {
+        return null;
+      }
       return Stream.of(type.getDeclaredFields())
           .filter(each -> !Modifier.isStatic(each.getModifiers()))
           .findFirst()
