@@ -228,7 +228,7 @@ public final class Ownership {
   }
 
   void load(KeyState state, Row row, long horizonMillis) {
-    keys.load(state, Ledger.underHorizon(row, horizonMillis, context.env.clock().wallMillis()));
+    keys.load(state, Ledger.underHorizon(row, horizonMillis));
     takes--;
     state.loaded();
     agenda.wake(state);

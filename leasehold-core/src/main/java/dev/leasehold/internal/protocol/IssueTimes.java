@@ -47,11 +47,6 @@ public final class IssueTimes {
     return Math.min(wallMillis, id.issuedAtMillis() + FRESH_MILLIS);
   }
 
-  /** Whether a request that is still fresh can have a try at or before that time. */
-  public static boolean mayCoverFresh(long millis, long wallMillis) {
-    return millis > wallMillis - FRESH_MILLIS - COARSEST_UNIT_MILLIS;
-  }
-
   /** Returns the coarsest unit to which its time may have been rounded. */
   private static long unit(RequestId id) {
     long unit = COARSEST_UNIT_MILLIS;

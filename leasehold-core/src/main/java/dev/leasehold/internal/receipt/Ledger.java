@@ -102,13 +102,11 @@ public final class Ledger {
   /**
    * Returns a stored row as its owner must see it. A fresh retry is looked up only if the ledger
    * says so, and a restore puts the horizon past fresh requests whose receipts it may have lost.
+   * The owner's clock cannot tell what is fresh, since a borrower goes by its own.
    */
-  public static Row underHorizon(Row row, long horizonMillis, long wallMillis) {
+  public static Row underHorizon(Row row, long horizonMillis) {
     if (row.ledger().length == 0) {
       return new Row(row.version(), 0, blank(horizonMillis), row.value());
-    }
-    if (!IssueTimes.mayCoverFresh(horizonMillis, wallMillis)) {
-      return row;
     }
     Value value = Value.of(row.value());
     Ledger ledger = decode(row.ledger(), value);

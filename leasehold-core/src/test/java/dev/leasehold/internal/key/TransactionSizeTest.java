@@ -119,7 +119,7 @@ class TransactionSizeTest {
   }
 
   private static Loan loan(Key key, Value value) {
-    Row row = Ledger.underHorizon(new Row(1, 0, new byte[0], value.bytes()), 0, 0);
+    Row row = Ledger.underHorizon(new Row(1, 0, new byte[0], value.bytes()), 0);
     return new Loan(key, 1, 1, row, 0, false);
   }
 }

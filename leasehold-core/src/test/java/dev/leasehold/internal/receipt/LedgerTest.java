@@ -322,13 +322,26 @@ class LedgerTest {
             supplied("rounded up", restoredMillis + 999, 0).id());
 
     for (long wallMillis = NOW; wallMillis < NOW + 60_000; wallMillis += 100) {
-      Row loaded = Ledger.underHorizon(stored, restoredMillis, wallMillis);
+      Row loaded = Ledger.underHorizon(stored, restoredMillis);
       for (RequestId id : lost) {
         Stamp retry = new Stamp(id, true, 0);
         assertThat(Ledger.decode(loaded.ledger(), VALUE).needsLookup(retry, wallMillis, DAY))
             .isTrue();
       }
     }
-    assertThat(Ledger.underHorizon(stored, NOW - DAY, NOW)).isSameAs(stored);
+    Row ordinary = Ledger.underHorizon(stored, NOW - DAY);
+    assertThat(
+            Ledger.decode(ordinary.ledger(), VALUE)
+                .needsLookup(new Stamp(supplied("new", NOW, 0).id(), true, 0), NOW, DAY))
+        .isFalse();
+  }
+
+  @Test
+  void aBorrowerLooksUpARetryFromBeforeARestoreWhateverTheLendersClockSays() {
+    long restoredMillis = NOW - 100;
+    Row lent = Ledger.underHorizon(commit(NOW - DAY).row(), restoredMillis);
+
+    Stamp retry = new Stamp(supplied("order", restoredMillis, 0).id(), true, 0);
+    assertThat(Ledger.decode(lent.ledger(), VALUE).needsLookup(retry, NOW, DAY)).isTrue();
   }
 }
