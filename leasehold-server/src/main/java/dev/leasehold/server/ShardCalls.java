@@ -19,6 +19,7 @@ import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.ListedServers;
 import dev.leasehold.server.config.LiveGroups;
 import dev.leasehold.server.replication.ReplicaClient;
+import dev.leasehold.server.replication.ReplicaStatus;
 import dev.leasehold.server.replication.ServerFacts;
 import dev.leasehold.server.replication.ServerFacts.AskFacts;
 import dev.leasehold.server.store.Backups;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 
 /** A command's blocking calls to the shards' leaders. */
 final class ShardCalls implements Backups.Shards, AutoCloseable {
@@ -81,21 +83,36 @@ final class ShardCalls implements Backups.Shards, AutoCloseable {
    */
   private void requireAsListed(int shard) throws IOException {
     List<Address> replicas = cluster.shards().get(shard);
-    try (ReplicaClient client = cluster.client()) {
-      Group group = new Group(Group.Kind.SHARD, shard, replicas);
-      long endNanos = Clock.SYSTEM.nanos() + TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS);
-      while (ListedServers.require(client, group).isEmpty()) {
-        if (Clock.SYSTEM.nanos() >= endNanos) {
-          throw silence("Shard " + shard, replicas, client.lastProblem());
-        }
-        LockSupport.parkNanos(POLL_NANOS);
-      }
-    }
+    awaitReplica(shard, any -> true);
     Message answer = await(send(replicas, shard, new AskFacts()), "Shard " + shard, replicas);
     if (ServerFacts.in(answer).orElseThrow().file().foundingShards() != cluster.foundingShards()) {
       throw new IOException(
           "The cluster file lists %d shards, but the servers at %s have another number. Use the servers' own file"
               .formatted(cluster.foundingShards(), replicas));
+    }
+  }
+
+  @Override
+  public long historyOf(int shard) throws IOException {
+    return awaitReplica(shard, status -> status.state() == ReplicaStatus.State.LEADER).history();
+  }
+
+  private ReplicaStatus awaitReplica(int shard, Predicate<ReplicaStatus> wanted)
+      throws IOException {
+    Group group = new Group(Group.Kind.SHARD, shard, cluster.shards().get(shard));
+    long endNanos = Clock.SYSTEM.nanos() + TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS);
+    try (ReplicaClient client = cluster.client()) {
+      while (true) {
+        Optional<ReplicaStatus> found =
+            ListedServers.require(client, group).stream().filter(wanted).findFirst();
+        if (found.isPresent()) {
+          return found.get();
+        }
+        if (Clock.SYSTEM.nanos() >= endNanos) {
+          throw silence("Shard " + shard, group.replicas(), client.lastProblem());
+        }
+        LockSupport.parkNanos(POLL_NANOS);
+      }
     }
   }
 

@@ -167,6 +167,11 @@ public final class Backups {
      */
     default void allowExpiry() throws IOException {}
 
+    /** Returns the history in which a shard is led. Only {@code trust-disk} begins another. */
+    default long historyOf(int shard) throws IOException {
+      return 0;
+    }
+
     /** Returns the coordinator's map of the shards, if it can be had. It may be out of date. */
     default Optional<RangeMap> knownMap() {
       return Optional.empty();

@@ -68,6 +68,10 @@ final class Restore {
     long version =
         VersionFloor.after(highest.get() + 1, nowMillis - origin.takenMillis(), nowMillis);
     List<Integer> unfinished = unfinished(origin);
+    Map<Integer, Long> histories = new HashMap<>();
+    for (int shard : unfinished) {
+      histories.put(shard, shards.historyOf(shard));
+    }
     load(unfinished, shard -> new Load(origin.id(), List.of(), Load.Stage.ADD, 0, 0));
     if (checked.floors().hasAttached()) {
       loadHistory(unfinished, new LoadHistory(origin.id(), checked.floors().history));
@@ -96,10 +100,25 @@ final class Restore {
                           origin.id(), parts.getOrDefault(s, List.of()), Load.Stage.ADD, 0, 0));
             });
     long horizonMillis = horizonOf(contents.floors(), newest.get());
+    requireUnrepaired(histories, "Run restore again");
     load(
         unfinished,
         shard -> new Load(origin.id(), List.of(), Load.Stage.LAST, version, horizonMillis));
+    requireUnrepaired(
+        histories,
+        "It may count the backup as loaded, so do not run restore here again. Make a new cluster with init, and restore into that");
     return contents.rows();
+  }
+
+  /** A shard that has lost the earlier pages accepts the later ones. */
+  private void requireUnrepaired(Map<Integer, Long> histories, String remedy) throws IOException {
+    for (var before : histories.entrySet()) {
+      if (shards.historyOf(before.getKey()) != before.getValue()) {
+        throw new IOException(
+            "Shard %d was given trust-disk during the restore, and may lack rows. Start no member. %s"
+                .formatted(before.getKey(), remedy));
+      }
+    }
   }
 
   /** A horizon that a wrong clock has put in the future need only cover the requests that ran. */
