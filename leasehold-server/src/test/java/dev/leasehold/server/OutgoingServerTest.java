@@ -39,6 +39,17 @@ class OutgoingServerTest extends ServersOnFolders {
     }
     start(cluster.shards().get(0));
 
+    do {
+      output.getBuffer().setLength(0);
+      assertThat(run("status")).isOne();
+    } while (!output.toString().contains("none serves"));
+    assertThat(output.toString()).contains("unfinished replace");
+    if (!betweenItsLists) {
+      assertThat(output.toString())
+          .contains("still list [" + dead + "]")
+          .doesNotContain("disks are older");
+    }
+
     ClusterFile own = OutgoingServer.fileFor(dead, cluster);
     assertThat(own.shards()).containsExactly(shard);
     assertThat(OutgoingServer.fileFor(TestPorts.servers(1).get(0), cluster)).isEqualTo(cluster);

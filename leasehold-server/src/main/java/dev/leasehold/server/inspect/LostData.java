@@ -47,12 +47,28 @@ public final class LostData {
       problem =
           "The replicas of %s hold different histories, since it has begun again without some of their folders. None will be overwritten.";
     } else if (answers.size() == size && answers.stream().allMatch(LostData::isCatchingUp)) {
-      problem =
-          "Every replica of %s answers, but none serves. Unless they have only just started or wait for the coordinators, their disks are older than what the group had committed.";
+      return Optional.of(noneServes(group, answers) + LOGS);
     } else {
       return Optional.empty();
     }
     return Optional.of(problem.formatted(group.name()) + LOGS);
+  }
+
+  /** An election goes by the replicas in the logs, which a replace changes after the file's. */
+  private static String noneServes(Group group, List<ReplicaStatus> answers) {
+    List<Address> unlisted =
+        answers.stream()
+            .filter(answer -> !answer.isUnused())
+            .flatMap(answer -> answer.replicas().stream())
+            .filter(replica -> !group.replicas().contains(replica))
+            .distinct()
+            .toList();
+    String cause =
+        unlisted.isEmpty()
+            ? "Unless they have only just started, or wait for the coordinators or for the old server of an unfinished replace, their disks are older than what the group had committed."
+            : "Their folders still list %s, and the cluster file does not. If that is the old server of an unfinished replace, the election needs it: start it, empty if need be. Otherwise this file or those folders are out of date."
+                .formatted(unlisted);
+    return "Every replica of %s answers, but none serves. %s".formatted(group.name(), cause);
   }
 
   /** Whether some replicas hold data of one history, and some of another. */

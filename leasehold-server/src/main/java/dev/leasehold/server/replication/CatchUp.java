@@ -2,6 +2,7 @@ package dev.leasehold.server.replication;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.GroupId;
@@ -190,6 +191,10 @@ final class CatchUp {
 
   private void explain() {
     RestartRule.Loss loss = rule.loss();
+    if (loss == RestartRule.Loss.ROLLED_BACK && !rule.hasLog()) {
+      // No candidate may have shown it a log, as in a replace. Those that have one can tell.
+      loss = null;
+    }
     if (loss == RestartRule.Loss.ALL_EMPTY) {
       LOG.warn("{} does not serve: {}", settings.name(), describe(loss));
     } else if (loss != null) {
@@ -201,12 +206,25 @@ final class CatchUp {
           memory.rolledBackGroups(),
           remedy());
     } else if (memory.isAgreed()) {
-      LOG.info("{} is waiting for {}", settings.name(), rule.awaited());
+      LOG.info("{} is waiting for {}{}", settings.name(), rule.awaited(), outgoingHint());
     } else {
       LOG.info(
           "{} is waiting for most coordinators in its cluster file to answer, with the same numbers of shards and directories",
           settings.name());
     }
+  }
+
+  private String outgoingHint() {
+    List<Address> unlisted =
+        ReplicaLists.of(raft).stream()
+            .flatMap(List::stream)
+            .filter(replica -> !settings.replicas().contains(replica))
+            .distinct()
+            .toList();
+    return unlisted.isEmpty() || raft.getLeaderId() != null
+        ? ""
+        : ". Its log lists %s, and its cluster file does not. If that is the old server of an unfinished replace, start it, empty if need be"
+            .formatted(unlisted);
   }
 
   private String describe(RestartRule.Loss loss) {
