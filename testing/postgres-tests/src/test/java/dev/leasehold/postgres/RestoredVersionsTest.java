@@ -2,6 +2,7 @@ package dev.leasehold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.leasehold.internal.protocol.Anchor;
 import dev.leasehold.internal.protocol.AnchorKeeper.View;
@@ -76,6 +77,44 @@ class RestoredVersionsTest {
     assertThat(lowestVersion()).isGreaterThan(fastMillis * 1000);
     assertThat(SERVER.sql("select horizon_millis <= leasehold.now_millis() from leasehold.store"))
         .containsExactly("t");
+  }
+
+  /** A known issue. The doubt about the first restore put its versions a minute ahead. */
+  @Test
+  void aRestoreSoonAfterOneThatWasDeclaredTwiceLowersVersions() throws Exception {
+    TestMemory memory = new TestMemory(1, 50);
+    call(memory);
+    SERVER.sql(ADD_ROWS);
+    String note = SERVER.sql("select leasehold.coordinator_note()::text").get(0);
+    SERVER.sql("call leasehold.after_restore()");
+    // The old database answers one more call, so the first declaration comes too early.
+    long lastCallMillis = Long.parseLong(SERVER.sql("select leasehold.now_millis() + 1").get(0));
+    View view = memory.view();
+    var report =
+        new Anchor.Report(view.anchor().id(), new Anchor.Call(1, 1), List.of(), lastCallMillis);
+    assertThat(memory.record(report, view.stamp()).get()).isTrue();
+    assertThatThrownBy(() -> call(memory)).hasMessageContaining("after_restore");
+    SERVER.sql("call leasehold.after_restore()");
+    call(memory);
+    long afterFirst = lowestVersion();
+    assertThat(afterFirst).isGreaterThan(lastCallMillis * 1000);
+
+    // This puts back what the backup holds.
+    SERVER.sql(
+        "set session_replication_role = replica;"
+            + " update leasehold.rows set version = 1 where key < '\\xffff';"
+            + " update leasehold.store set purged_version = 0;"
+            + " do $$ begin perform leasehold.set_coordinator_note('%s'); end $$".formatted(note));
+    SERVER.sql("call leasehold.after_restore()");
+    call(memory);
+
+    long declaredMillis =
+        Long.parseLong(SERVER.sql("select horizon_millis from leasehold.store").get(0));
+    assumeTrue(
+        declaredMillis < lastCallMillis + 60_000, "the second restore came within the minute");
+    assertThat(lowestVersion())
+        .as("This now holds, so take it off the known issues: versions never go back")
+        .isLessThan(afterFirst);
   }
 
   @Test
