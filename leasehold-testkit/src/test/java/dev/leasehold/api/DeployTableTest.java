@@ -644,6 +644,53 @@ class DeployTableTest {
         .hasMessageContainingAll("the event bags/ada", "rune");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"EVENT", "RESULT", "RECORDED_ARGUMENT"})
+  void norOfAPayloadThatWasReadWhileOnlyTheRetiredTableWasOpen(Carrier carrier) {
+    var deployed = deployAndSet(carrier, Role.WRITER);
+    deployed.member.table("racks", Codecs.json(NewSword.class));
+    retire(deployed);
+    var old = oldBuild();
+    old.read(carrier, "ada");
+    old.storeASword();
+    assertRacksGetNoCopyUntilRetired(old);
+  }
+
+  @Test
+  void norOfAnEventThatWasReadBeforeThatTablesRetirement() {
+    var deployed = deployAndSet(Carrier.EVENT, Role.WRITER);
+    deployed.member.table("racks", Codecs.json(NewSword.class));
+    var old = oldBuild();
+    old.read(Carrier.EVENT, "ada");
+    retire(deployed);
+    await(() -> OutdatedTypes.unseenIn(Codecs.json(OldSword.class)).isEmpty());
+    old.storeASword();
+    assertRacksGetNoCopyUntilRetired(old);
+  }
+
+  private static void assertRacksGetNoCopyUntilRetired(Build<?, ?> old) {
+    Table<OldSword> racks = old.member.table("racks", Codecs.json(OldSword.class));
+    assertThatThrownBy(() -> racks.put("ada", new OldSword("a"))).hasMessageContaining("[rune]");
+    old.member
+        .table(SchemaEntry.TABLE, Codecs.bytes())
+        .update("racks", entry -> SchemaEntry.of(entry).retiring("$.rune").toBytes());
+    await(() -> OutdatedTypes.unseenIn(Codecs.json(OldSword.class)).isEmpty());
+    racks.put("ada", new OldSword("a"));
+  }
+
+  @Test
+  void aLaterTableThatIsNewOrHoldsTheFieldStopsNoWrite() {
+    var deployed = deployAndSet(Carrier.EVENT, Role.WRITER);
+    cluster.member().table("racks", Codecs.json(OldSword.class));
+    deployed.member.table("racks", Codecs.json(NewSword.class));
+    retire(deployed);
+    var old = oldBuild();
+    old.read(Carrier.EVENT, "ada");
+    for (String table : List.of("racks", "stands")) {
+      old.member.table(table, Codecs.json(OldSword.class)).put("ada", new OldSword("a"));
+    }
+  }
+
   /** Two members start after the census has asked, and the first's write overtakes its own. */
   @Test
   void noCensusAllowsAFieldThatAMemberHasBegunToDropMeanwhile() {

@@ -36,7 +36,7 @@ record PastSource(
 
   @Override
   public void missed(Codec<?> codec, UnknownFields unknown) {
-    UnknownFields wanted = unknown.without(givenUp(unknown));
+    UnknownFields wanted = wantedOf(unknown);
     OutdatedTypes.read(codec, wanted, table, name.get());
     if (wanted.unseen().stream().anyMatch(schemas.givenUpIn(table))) {
       excuseOnceConfirmed(wanted);
@@ -63,10 +63,14 @@ record PastSource(
   /** Returns the same for bytes that may be the only copy of what they hold. */
   Source asOnlyCopy() {
     return (codec, unknown) -> {
-      if (!unknown.areAll(givenUp(unknown))) {
+      if (unknown.unseen().isEmpty() || !wantedOf(unknown).unseen().isEmpty()) {
         throw unknown.refusal();
       }
     };
+  }
+
+  private UnknownFields wantedOf(UnknownFields unknown) {
+    return schemas.passOver(table, unknown, givenUp(unknown), name.get());
   }
 
   /** If any of them seems given up, it waits for the entries to confirm that, where it may wait. */
@@ -91,12 +95,6 @@ record PastSource(
             .toArray(CompletableFuture<?>[]::new);
     var unused =
         CompletableFuture.allOf(reads)
-            .thenRun(
-                () ->
-                    OutdatedTypes.givenUp(
-                        table,
-                        schemas
-                            .givenUpIn(table)
-                            .and(each -> fields.contains(each.withoutContent()))));
+            .thenRun(() -> schemas.excuse(table, each -> fields.contains(each.withoutContent())));
   }
 }

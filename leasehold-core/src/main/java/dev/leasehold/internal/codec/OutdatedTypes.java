@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Function;
@@ -91,12 +92,15 @@ public final class OutdatedTypes {
     if (new Cause(table, unseen).isUnset()) {
       return;
     }
-    for (Object type : types) {
-      Map<Cause, String> causes = CAUSES.computeIfAbsent(type, unused -> new LinkedHashMap<>());
-      Setting kept = UnknownFields.bounded(unseen, causes.keySet().stream().map(Cause::unseen));
-      causes.computeIfAbsent(new Cause(table, kept), unused -> reason.get());
-    }
+    types.forEach(type -> put(CAUSES, type, new Cause(table, unseen), reason));
     any = true;
+  }
+
+  private static void put(
+      Map<Object, Map<Cause, String>> all, Object type, Cause cause, Supplier<String> reason) {
+    Map<Cause, String> causes = all.computeIfAbsent(type, unused -> new LinkedHashMap<>());
+    Setting kept = UnknownFields.bounded(cause.unseen, causes.keySet().stream().map(Cause::unseen));
+    causes.computeIfAbsent(new Cause(cause.table, kept), unused -> reason.get());
   }
 
   /** Hears that reads of a table miss nothing by these, whether they are past or to come. */
@@ -112,26 +116,33 @@ public final class OutdatedTypes {
 
   /** Hears that nobody wants some of what reads from a table have missed so far. */
   public static synchronized void givenUp(String table, Predicate<Setting> unseen) {
-    var unused = pardon(table, unseen);
+    pardon(new Pardon(), table, unseen);
   }
 
   /** Some missed fields that count as given up until a further table shows that they are not. */
   public static final class Pardon {
     private final Map<Object, Map<Cause, String>> causes = new WeakHashMap<>();
-
-    private Pardon() {}
   }
 
   /** Counts those pardoned reads again that have missed a field which is still wanted. */
   public static synchronized void revoke(Pardon pardon, Predicate<Setting> wanted) {
-    move(pardon.causes, CAUSES, cause -> wanted.test(cause.unseen));
+    move(pardon.causes, CAUSES, cause -> wanted.test(cause.unseen) && !cause.isUnset());
+    any = any || !CAUSES.isEmpty();
   }
 
   /** Does as {@link #givenUp}, in a way that can be undone. */
-  public static synchronized Pardon pardon(String table, Predicate<Setting> unseen) {
-    Pardon pardon = new Pardon();
+  public static synchronized void pardon(Pardon pardon, String table, Predicate<Setting> unseen) {
     move(CAUSES, pardon.causes, cause -> table.equals(cause.table) && unseen.test(cause.unseen));
-    return pardon;
+  }
+
+  /** Notes a {@link #read} of a payload that is pardoned from the start. */
+  public static synchronized void readPardoned(Pardon pardon, UnknownFields unknown, String name) {
+    for (Setting unseen : unknown.unseen()) {
+      Cause cause = new Cause(Source.NO_TABLE, unseen);
+      for (Object type : unknown.types()) {
+        put(pardon.causes, type, cause, () -> unknown.consequenceOfReading(name));
+      }
+    }
   }
 
   private static void move(
@@ -141,8 +152,8 @@ public final class OutdatedTypes {
     from.forEach(
         (type, causes) -> {
           for (Cause cause : causes.keySet().stream().filter(which).toList()) {
-            to.computeIfAbsent(type, unused -> new LinkedHashMap<>())
-                .put(cause, causes.remove(cause));
+            String reason = Objects.requireNonNull(causes.remove(cause));
+            put(to, type, cause, () -> reason);
           }
         });
   }

@@ -4,13 +4,13 @@ import dev.leasehold.Codec;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.Source;
+import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.value.Payloads;
 import dev.leasehold.internal.value.ScratchCells;
 import dev.leasehold.internal.value.Value;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,10 +28,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OpenSchemas implements Payloads {
   private final List<TableSchema> all = new CopyOnWriteArrayList<>();
-  private final List<OutdatedTypes.Pardon> pardons = new ArrayList<>();
+
+  /** What payloads have missed that was given up in the tables which were open at the time. */
+  private final OutdatedTypes.Pardon pardon = new OutdatedTypes.Pardon();
 
   public void add(TableSchema schema) {
-    schema.onRetirement = () -> OutdatedTypes.givenUp(Source.NO_TABLE, givenUpIn(Source.NO_TABLE));
+    schema.onRetirement = () -> excuse(Source.NO_TABLE, missed -> true);
     schema.onFirstEntry = () -> judgeEarlierReads(schema);
     all.add(schema);
     // The entry has come by now, unless its shard is down or the caller could not wait.
@@ -43,14 +45,36 @@ public final class OpenSchemas implements Payloads {
    * unless one that opens later still has that in use.
    */
   private synchronized void judgeEarlierReads(TableSchema opened) {
-    if (OutdatedTypes.mayBeAny()) {
-      Set<Setting> inUse = opened.byClass.inUse();
-      pardons.forEach(
-          each -> OutdatedTypes.revoke(each, missed -> inUse.contains(missed.withoutContent())));
-      if (!opened.byClass.givenUp().isEmpty()) {
-        pardons.add(OutdatedTypes.pardon(Source.NO_TABLE, givenUpIn(Source.NO_TABLE)));
-      }
+    Set<Setting> inUse = opened.byClass.inUse();
+    OutdatedTypes.revoke(pardon, missed -> inUse.contains(missed.withoutContent()));
+    if (!opened.byClass.givenUp().isEmpty()) {
+      excuse(Source.NO_TABLE, missed -> true);
     }
+  }
+
+  /** Ends those of some reads in part that have missed only what is {@link #givenUpIn} a table. */
+  public synchronized void excuse(String table, Predicate<Setting> among) {
+    Predicate<Setting> givenUp = givenUpIn(table).and(among);
+    if (table.equals(Source.NO_TABLE)) {
+      OutdatedTypes.pardon(pardon, table, givenUp);
+    } else {
+      OutdatedTypes.givenUp(table, givenUp);
+    }
+  }
+
+  /**
+   * Returns what a read misses beyond the fields that were found to be given up. A payload's are
+   * remembered, since a table that opens later may have them in use.
+   */
+  public synchronized UnknownFields passOver(
+      String table, UnknownFields unknown, Predicate<Setting> found, String name) {
+    if (!table.equals(Source.NO_TABLE)) {
+      return unknown.without(found);
+    }
+    // A table may have opened since they were found.
+    Predicate<Setting> givenUp = found.and(givenUpIn(table));
+    OutdatedTypes.readPardoned(pardon, unknown.without(givenUp.negate()), name);
+    return unknown.without(givenUp);
   }
 
   public void lostLease() {
