@@ -19,6 +19,6 @@ After a call of over a second, a range reads one page ahead. While a page that i
 
 **Result,** in one run each. Every part had 1,000 or 1,500 events after 33 calls. The consumer read 32 MB for 16 MB. On the narrow link it read 35 MB for 13 MB, and the writes took 0.1 s at the median and 0.8 s at p99.
 
-**Cost.** A slow handler's backlog is still read two to three times. A silent shard held its other ranges up for 10 s, where it was 5 s, [until 0.11.1](frozen-shard-stalls-slow-handler.md).
+**Cost.** A slow handler's backlog is still read two to three times. A silent shard holds its other ranges up for 10 s, where it was 5 s. [That is open](frozen-shard-stalls-slow-handler.md).
 
 **Test.** `ReadAheadTest`: `aSlowHandlerServesThePartsInTurn` and `onlyThePagesOfASlowHandlersNextCallAreReadAgain`. They take the place of the two programs that showed it, which need a machine that keeps pace.

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.*;
  * in turn for 14 s, while the other has thousands of items and answers at once.
  *
  * <p>The handler then gets nothing for up to 10 s, also from the healthy shard. Cause: {@code
- * RangeReader.keepsTurn} had all later ranges wait for a reread for {@code PATIENCE_NANOS}.
+ * RangeReader.keepsTurn} has all later ranges wait for a reread for {@code PATIENCE_NANOS}.
  *
  * <p>With {@code control} no shard is frozen.
  */

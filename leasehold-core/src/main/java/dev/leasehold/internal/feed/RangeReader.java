@@ -18,9 +18,6 @@ final class RangeReader {
    */
   static final long FRESH_NANOS = Timing.SECOND_NANOS;
 
-  /** Other ranges wait so long for a page that is read again, and twice what the last one took. */
-  private static final long LEAST_WAIT_NANOS = 500 * Timing.MILLISECOND_NANOS;
-
   private static final int MOST_PAGES_AHEAD = 16;
 
   /** A page that waits for the handler, which may have it from {@code readyNanos} on. */
@@ -70,9 +67,6 @@ final class RangeReader {
 
   /** Until when it keeps its turn for pages that are read again. */
   private long turnEndNanos = Long.MIN_VALUE;
-
-  private long rereadSinceNanos;
-  private long lastRereadNanos;
 
   /** When the store last said that it cannot give its pages again. */
   private long keptNanos = Long.MIN_VALUE;
@@ -167,9 +161,7 @@ final class RangeReader {
     rereads = true;
     asked = null;
     more = true;
-    rereadSinceNanos = nowNanos;
-    turnEndNanos =
-        nowNanos + Math.min(FeedCalls.PATIENCE_NANOS, LEAST_WAIT_NANOS + 2 * lastRereadNanos);
+    turnEndNanos = nowNanos + FeedCalls.PATIENCE_NANOS;
   }
 
   /**
@@ -187,7 +179,6 @@ final class RangeReader {
    */
   boolean yieldsTo(Cursor.Step again, long nowNanos) {
     rereads = false;
-    lastRereadNanos = nowNanos - rereadSinceNanos;
     if (again.missed() && again.next().era() == handled.era()) {
       keptNanos = nowNanos;
       return false;
