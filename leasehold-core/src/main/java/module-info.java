@@ -24,6 +24,8 @@ module dev.leasehold {
       dev.leasehold.postgres;
   exports dev.leasehold.internal.protocol to
       dev.leasehold.postgres;
+  exports dev.leasehold.internal.receipt to
+      dev.leasehold.postgres;
   exports dev.leasehold.internal.wire to
       dev.leasehold.postgres;
 }

@@ -37,6 +37,8 @@ final class Admission implements AutoCloseable {
 
   private static final long POLL_MILLIS = 100;
 
+  final IdsAhead idsAhead;
+
   private final Database database;
   private final ClusterMemory memory;
   private final AnchorKeeper keeper;
@@ -64,6 +66,7 @@ final class Admission implements AutoCloseable {
     this.keeper = keeper;
     this.clusterId = clusterId;
     standby = new StandbyCheck(database);
+    idsAhead = new IdsAhead(memory, keeper);
   }
 
   /** Returns where the process is admitted, or throws why it is not. */
@@ -130,6 +133,7 @@ final class Admission implements AutoCloseable {
   /** Takes the admitted server's time, for the anchor. */
   void sawTime(long millis) {
     databaseMillis = millis;
+    idsAhead.sawTime(millis);
   }
 
   /**
@@ -211,6 +215,7 @@ final class Admission implements AutoCloseable {
           !last.isNone());
       if (candidate.isNamedBy(view.anchor())) {
         sawTime(candidate.anchor().databaseMillis());
+        idsAhead.admit(view.anchor().lineage(), candidate.horizonMillis());
         return view;
       }
       standby.await(server, candidate.call());

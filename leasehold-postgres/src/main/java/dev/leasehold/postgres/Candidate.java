@@ -10,10 +10,11 @@ import java.util.concurrent.ThreadLocalRandom;
  * What a server has, compared with the cluster's anchor.
  *
  * @param anchor the one that would name this server. Its only call is the one that compared them.
+ * @param horizonMillis the one that it has stored
  * @param isDeclared whether it was declared a restore after the cluster's last call
  * @param hasCalls whether it has all the calls of the cluster's anchor
  */
-record Candidate(Anchor anchor, boolean isDeclared, boolean hasCalls) {
+record Candidate(Anchor anchor, long horizonMillis, boolean isDeclared, boolean hasCalls) {
   private static final String ACCEPT_RESTORE =
       " Check the URL. If this is a restore, and the later writes are to be given up, stop every"
           + " member and gateway, and CALL leasehold.after_restore().";
@@ -37,7 +38,7 @@ record Candidate(Anchor anchor, boolean isDeclared, boolean hasCalls) {
     boolean isDeclared =
         last.isRestoredBy(anchor)
             && (horizonMillis >= last.databaseMillis() || isDeclaredAgain(session, server, last));
-    return new Candidate(anchor, isDeclared, Boolean.parseBoolean(words[3]));
+    return new Candidate(anchor, horizonMillis, isDeclared, Boolean.parseBoolean(words[3]));
   }
 
   private static boolean isDeclaredAgain(Session session, Server server, Anchor last)

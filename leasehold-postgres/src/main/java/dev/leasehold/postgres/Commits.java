@@ -20,8 +20,10 @@ import java.util.stream.Stream;
 /** Sends commits through the procedure {@code commit_4}. */
 final class Commits implements Lane.Work<Commits.Pending> {
   private final RowAges ages;
+  private final IdsAhead idsAhead;
 
-  Commits(RowAges ages) {
+  Commits(RowAges ages, IdsAhead idsAhead) {
+    this.idsAhead = idsAhead;
     this.ages = ages;
   }
 
@@ -41,6 +43,7 @@ final class Commits implements Lane.Work<Commits.Pending> {
       }
     }
     parts.sort(Comparator.comparing(part -> part.write().key()));
+    idsAhead.note(parts.stream().map(BatchedWrite::write).toList());
     RowAges.Moment sent = ages.now();
     String[] answer = call(session, parts).split(";", -1);
     ages.saw(answer[2], sent);

@@ -15,6 +15,8 @@ record LastMark(String text) {
   /** Those releases use no database, and change no mark, once it has a format unknown to them. */
   private static final String ENDED = "postgres-2";
 
+  private static final int WORDS = 6;
+
   static LastMark in(ClusterMemory memory) {
     return new LastMark(new String(memory.mark(), StandardCharsets.US_ASCII));
   }
@@ -36,17 +38,36 @@ record LastMark(String text) {
    * only if there is one. Returns false if another has replaced this.
    */
   boolean endWith(Anchor first, ClusterMemory memory) {
-    Anchor.Call call = first.calls().get(0);
-    String last =
-        "%s %s %s %s %s %s"
-            .formatted(
-                ENDED,
-                first.lineage(),
-                first.server(),
-                first.databaseMillis(),
-                call.lane(),
-                call.number());
+    return replace(ended(first), note(), memory);
+  }
+
+  /** Returns what follows the six words, which earlier releases ignore. See {@link IdsAhead}. */
+  String note() {
+    String[] words = text.split(" ", WORDS + 1);
+    return words.length > WORDS ? words[WORDS] : "";
+  }
+
+  /** Replaces this mark by one with another note. Returns false if another has replaced it. */
+  boolean replaceNote(String note, Anchor present, ClusterMemory memory) {
+    String words = text.substring(0, text.length() - note().length()).strip();
+    return replace(words.isEmpty() ? ended(present) : words, note, memory);
+  }
+
+  private static String ended(Anchor anchor) {
+    Anchor.Call call = anchor.calls().get(0);
+    return "%s %s %s %s %s %s"
+        .formatted(
+            ENDED,
+            anchor.lineage(),
+            anchor.server(),
+            anchor.databaseMillis(),
+            call.lane(),
+            call.number());
+  }
+
+  private boolean replace(String words, String note, ClusterMemory memory) {
+    String next = note.isEmpty() ? words : words + " " + note;
     return memory.replaceMark(
-        text.getBytes(StandardCharsets.US_ASCII), last.getBytes(StandardCharsets.US_ASCII));
+        text.getBytes(StandardCharsets.US_ASCII), next.getBytes(StandardCharsets.US_ASCII));
   }
 }

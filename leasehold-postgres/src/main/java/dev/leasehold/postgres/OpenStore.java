@@ -36,16 +36,18 @@ final class OpenStore implements Store {
   private final List<Lane<?>> lanes;
   private final Supplier<Duration> retention;
   private final Admission admission;
+  private final IdsAhead idsAhead;
   private final Upkeep upkeep;
   private final Alterations alterations;
 
   OpenStore(Database database, List<Session> sessions, Admission admission, Executor engine)
       throws SQLException {
     this.admission = admission;
+    idsAhead = admission.idsAhead;
     retention = admission::retention;
     alterations = new Alterations(database, sessions.get(0));
-    commits = connections.lane(new Commits(database.ages), engine, Lane.Kind.COMMITS);
-    erasures = connections.lane(new Commits(database.ages), engine, Lane.Kind.ERASURES);
+    commits = connections.lane(new Commits(database.ages, idsAhead), engine, Lane.Kind.COMMITS);
+    erasures = connections.lane(new Commits(database.ages, idsAhead), engine, Lane.Kind.ERASURES);
     loads = connections.lane(new Loads(database.ages, retention), engine, Lane.Kind.LOADS);
     reads =
         connections.lane(
@@ -66,7 +68,7 @@ final class OpenStore implements Store {
 
   @Override
   public Call claim(Key key, long epoch, Consumer<Claim> reply) {
-    return loads.add(Loads.claim(key, epoch, reply));
+    return loads.add(Loads.claim(key, epoch, claim -> reply.accept(idsAhead.shown(claim))));
   }
 
   @Override
@@ -77,7 +79,7 @@ final class OpenStore implements Store {
 
   @Override
   public Call read(Key key, Consumer<Reading> reply) {
-    return reads.add(new QuickReads.Read(key, reply));
+    return reads.add(new QuickReads.Read(key, reading -> reply.accept(idsAhead.shown(reading))));
   }
 
   private Call readDurably(Key key, Consumer<Reading> reply) {
@@ -98,7 +100,8 @@ final class OpenStore implements Store {
 
   @Override
   public Call findReceipt(Key key, RequestId id, Consumer<Lookup> reply) {
-    return loads.add(Loads.lookUp(key, id, retention.get(), reply));
+    return loads.add(
+        Loads.lookUp(key, id, retention.get(), found -> reply.accept(idsAhead.shown(found, id))));
   }
 
   @Override

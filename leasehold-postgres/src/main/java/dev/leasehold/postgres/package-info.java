@@ -10,6 +10,7 @@
  * call of a procedure in the SQL scripts beside these classes. Its answer is passed on once the
  * coordinator has recorded the call, and {@code StandbyCheck} has heard that a standby has it. Each
  * call looks for the earlier ones in {@code Progress}, and so stands for them. {@code Upkeep} keeps
- * the anchor small, and purges.
+ * the anchor small, and purges. {@code IdsAhead} has the coordinator remember the {@code Dates} of
+ * ids that a restore's horizon would not cover.
  */
 package dev.leasehold.postgres;

@@ -119,6 +119,10 @@ public final class Ledger {
     return inRow.get(id);
   }
 
+  Set<RequestId> idsInRow() {
+    return inRow.keySet();
+  }
+
   /** Returns the receipt that keeps a request from running, if no look-up is needed to find it. */
   public @Nullable Receipt find(RequestId id, long wallMillis, long retentionMillis) {
     Receipt receipt = inRow.get(id);

@@ -17,6 +17,7 @@ import dev.leasehold.store.Store;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,13 @@ public final class Receipts {
     return row.ledger().length == 0
         ? null
         : Ledger.decode(row.ledger(), Value.of(row.value())).inRow(id);
+  }
+
+  /** Returns the ids of the receipts that a row holds. */
+  public static Set<RequestId> idsInRow(Row row) {
+    return row.ledger().length == 0
+        ? Set.of()
+        : Ledger.decode(row.ledger(), Value.of(row.value())).idsInRow();
   }
 
   /**

@@ -4,6 +4,7 @@ import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.store.ClusterMemory;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
@@ -154,13 +155,14 @@ class ReportsTest {
       throws Exception {
     String pages = "select sum(heap_blks_hit + idx_blks_hit)::bigint from pg_statio_user_tables";
     Loads loads = new Loads(new RowAges(() -> 0), () -> TestServer.RETENTION);
+    IdsAhead idsAhead = new IdsAhead(ClusterMemory.NONE, new LocalAnchor(TestServer.RETENTION));
     long before = session.query(Long.class, pages);
     for (int version = firstVersion; version <= lastVersion; version++) {
       Key key = TestMember.key("bank");
       loads.send(session, List.of(Loads.claim(key, 1, claim -> {}), Loads.read(key, read -> {})));
       Commit commit = TestMember.commitOf(write("bank", 1, version, "x".repeat(500)));
       Commits.Pending pending = new Commits.Pending(commit, landed -> assertThat(landed).isTrue());
-      new Commits(new RowAges(() -> 0)).send(session, List.of(pending));
+      new Commits(new RowAges(() -> 0), idsAhead).send(session, List.of(pending));
       pending.deliver();
     }
     Upkeep.purge(session, TestServer.RETENTION, 0);

@@ -11,10 +11,16 @@ import dev.leasehold.RequestId;
 import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.RequestOutcome;
 import dev.leasehold.Table;
+import dev.leasehold.internal.receipt.Ledger;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.server.gateway.Gateway;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Row;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -103,6 +109,91 @@ class RestoreTest {
     assertThatThrownBy(() -> gold.put("ada", 2000L, order))
         .isInstanceOf(OutcomeUnknownException.class);
     assertThat(gold.get("ada")).isEqualTo(1000);
+  }
+
+  @Test
+  void aLostIdThatWasDatedAheadStaysUnknownWhileNewRequestsRun() throws Exception {
+    Instant ahead = Instant.now().plusSeconds(3300);
+    RequestId kept = RequestId.of("kept", ahead);
+    RequestId order = RequestId.of("order", ahead);
+    RequestId rounded = RequestId.of("order", ahead.truncatedTo(ChronoUnit.SECONDS));
+    try (Leasehold member = direct()) {
+      gold(member).put("ada", 1000L);
+      gold(member).put("cy", 1L, kept);
+      SERVER.postgres.backUp(backup);
+      gold(member).put("ada", 2000L, order);
+      gold(member).put("bo", 2000L, order);
+    }
+
+    for (int restores = 0; restores < 2; restores++) {
+      restore();
+      try (Leasehold member = direct()) {
+        Table<Long> gold = gold(member);
+        gold.put("new", 1L, RequestId.of("new", Instant.now()));
+        gold.put("new", 2L, RequestId.of("less ahead", ahead.minusSeconds(5 + 5L * restores)));
+        gold.put("new", 3L);
+
+        for (String key : List.of("ada", "bo")) {
+          assertThat(member.outcomeOf(order, gold.key(key))).isEqualTo(RequestOutcome.UNKNOWN);
+          assertThatThrownBy(() -> gold.put(key, 2000L, rounded))
+              .isInstanceOf(OutcomeUnknownException.class);
+        }
+        assertThat(gold.get("ada")).isEqualTo(1000);
+        assertThat(gold.get("bo")).isNull();
+        assertThat(member.outcomeOf(kept, gold.key("cy"))).isEqualTo(RequestOutcome.APPLIED);
+      }
+    }
+  }
+
+  @Test
+  void aLostIdInARowIsUnknownThoughTheRowHasALaterOneAndOtherMembersIdsAreNot() throws Exception {
+    TestMemory memory = new TestMemory();
+    long nowMillis = System.currentTimeMillis();
+    Receipt ahead = receipt(7, nowMillis + 1_000_000);
+    Ledger ledger = new Ledger();
+    ledger.add(receipt(8, nowMillis + 3_000_000), false, Value.ABSENT);
+    ledger.add(ahead, false, Value.ABSENT);
+    TestMember before = new TestMember(SERVER.connect(memory.of(store)));
+    before.claim("ada", 1).get();
+    SERVER.postgres.backUp(backup);
+    Row row = ledger.row(1, Value.ABSENT);
+    assertThat(before.commit(new Commit.Write(TestMember.key("ada"), 1, row, List.of())).get())
+        .isTrue();
+    before.client().store().close();
+    restore();
+
+    TestMember after = new TestMember(SERVER.connect(memory.of(store)));
+
+    long aheadMillis = ahead.id().issuedAtMillis();
+    assertThat(after.claim("ada", 2).get().horizonMillis()).isGreaterThanOrEqualTo(aheadMillis);
+    assertThat(after.findReceipt("ada", ahead).get().horizonMillis()).isEqualTo(aheadMillis);
+    assertThat(after.findReceipt("ada", receipt(9, aheadMillis)).get().horizonMillis())
+        .isLessThan(System.currentTimeMillis());
+  }
+
+  /** An open bug of the known issues. It says what should hold, and is expected to fail. */
+  @Test
+  void aLostIdThatWasDatedAheadWhenTheCoordinatorIsLostToo() throws Exception {
+    RequestId order = RequestId.of("order", Instant.now().plusSeconds(3300));
+    try (Leasehold member = direct()) {
+      gold(member).put("ada", 1000L);
+      SERVER.postgres.backUp(backup);
+      gold(member).put("ada", 2000L, order);
+    }
+    servers.rebuildCoordinator();
+    restore();
+    SERVER.sql("call leasehold.adopt(2)");
+
+    Leasehold member = direct();
+
+    assertThat(member.outcomeOf(order, gold(member).key("ada")))
+        .as("This now holds, so take it off the known issues: the outcome is unknown")
+        .isEqualTo(RequestOutcome.NOT_SO_FAR);
+  }
+
+  private static Receipt receipt(long member, long issuedMillis) {
+    return new Receipt(
+        new RequestId("", member, 1, issuedMillis), 0, Receipt.Outcome.APPLIED, null);
   }
 
   @Test
