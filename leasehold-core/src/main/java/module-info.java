@@ -24,7 +24,7 @@ module dev.leasehold {
       dev.leasehold.postgres;
   exports dev.leasehold.internal.protocol to
       dev.leasehold.postgres;
-  exports dev.leasehold.internal.receipt to
+  exports dev.leasehold.internal.row to
       dev.leasehold.postgres;
   exports dev.leasehold.internal.wire to
       dev.leasehold.postgres;

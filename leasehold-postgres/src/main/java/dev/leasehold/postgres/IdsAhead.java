@@ -3,16 +3,13 @@ package dev.leasehold.postgres;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Anchor;
 import dev.leasehold.internal.protocol.AnchorKeeper;
-import dev.leasehold.internal.receipt.Receipts;
-import dev.leasehold.internal.wire.MalformedException;
+import dev.leasehold.internal.row.RowIds;
 import dev.leasehold.store.ClusterMemory;
 import dev.leasehold.store.Commit;
-import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -80,7 +77,7 @@ final class IdsAhead {
     List<RequestId> ids = new ArrayList<>();
     for (Commit.Write write : writes) {
       if (write.row().newestRequestMillis() > coveredMillis) {
-        ids.addAll(idsIn(write.row()));
+        ids.addAll(RowIds.of(write.row()));
         write.archive().forEach(receipt -> ids.add(receipt.id()));
       }
     }
@@ -89,15 +86,6 @@ final class IdsAhead {
       synchronized (this) {
         update(note.lineage, ids);
       }
-    }
-  }
-
-  /** A store takes any bytes as a ledger. One that no owner can read answers for no request. */
-  private static Set<RequestId> idsIn(Row row) {
-    try {
-      return Receipts.idsInRow(row);
-    } catch (MalformedException e) {
-      return Set.of();
     }
   }
 
