@@ -320,13 +320,16 @@ final class Dispatcher {
   }
 
   /**
-   * A move voids the look-ups and the lambdas that are under way. If every call moves the key, it
-   * would void each try of theirs, so such a move waits for them while the queue goes on.
+   * A move voids the look-ups and the lambdas that are under way, and a lambda's result that has
+   * yet to run. If every call moves the key, it would void each try of theirs, so such a move waits
+   * for them while the queue goes on.
    */
   private static boolean isDue(KeyState.Heir heir, @Nullable Job next, KeyState state) {
     return (next == null || state.queue.passed() >= heir.afterJobs())
         && !(heir.reason() == Reason.ALWAYS_MOVE
-            && (state.queue.hasJobsAway() || state.awaitsResult()));
+            && (state.queue.hasJobsAway()
+                || state.awaitsResult()
+                || state.queue.startsWithResult()));
   }
 
   private boolean isReady(Job job, KeyState state) {

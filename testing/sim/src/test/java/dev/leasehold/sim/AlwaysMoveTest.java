@@ -8,6 +8,8 @@ import dev.leasehold.AsyncTable;
 import dev.leasehold.Codecs;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.shard.ShardMessages.Claimed;
+import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.World;
 import java.time.Instant;
@@ -52,6 +54,44 @@ class AlwaysMoveTest {
       }
       assertThat(put).isCompleted();
     }
+  }
+
+  @Test
+  void twoUpdatesThatNeedALookUpMoveTheirKeyOnceEach() {
+    for (int i = 0; i < 40; i++) {
+      succeeds(table(0).put("k", new byte[1], order("earlier" + i)));
+    }
+    cluster.network.delay(
+        packet -> packet.body() instanceof Claimed || packet.body() instanceof Verdict,
+        20 * MILLISECOND,
+        World.FOREVER);
+
+    for (int round = 0; round < 60; round++) {
+      long before = moves();
+      var first = table(0).update("k", AlwaysMoveTest::increment, fresh("first" + round));
+      world.runFor(round % 15 * MILLISECOND);
+      var second = table(1).update("k", AlwaysMoveTest::increment, fresh("second" + round));
+      List.of(first, second).forEach(this::succeeds);
+      assertThat(moves() - before).isLessThanOrEqualTo(2);
+    }
+
+    assertThat(moves()).isGreaterThan(60);
+    CompletableFuture<byte[]> sum = table(2).get("k");
+    succeeds(sum);
+    assertThat(sum.join()).containsExactly(120);
+  }
+
+  /** An older id may be a retry, whose lambda runs beside the engine. */
+  private RequestId fresh(String name) {
+    return RequestId.of(name, Instant.ofEpochMilli(Machine.START_MILLIS).plusNanos(world.now()));
+  }
+
+  private long moves() {
+    return cluster.services.stream().mapToLong(each -> each.leasehold().stats().moves()).sum();
+  }
+
+  private static byte[] increment(byte[] count) {
+    return new byte[] {(byte) (count[0] + 1)};
   }
 
   private static RequestId order(String name) {
