@@ -15,9 +15,7 @@ import dev.leasehold.internal.schema.ArgumentFields;
 import dev.leasehold.internal.value.Value;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -76,29 +74,8 @@ final class ArgumentState {
 
   /** Returns a digest that covers {@code transient} fields too, or {@link #UNKNOWN}. */
   long digestOfAllFields() {
-    return digestOfAllFields(objects);
-  }
-
-  /**
-   * Whether an earlier call's argument, which compares as equal to one of these, may differ in what
-   * a comparison passes over.
-   */
-  boolean mayDifferUnseen(Object earlier, int index) {
-    if (objects.isEmpty()
-        || !escapesComparison(
-            type ->
-                Structure.of(type).readable().stream()
-                    .filter(field -> !Structure.isLinkToOuter(field))
-                    .toArray(Field[]::new))) {
-      return false;
-    }
-    long digest = digestOfAllFields(earlier);
-    return digest == UNKNOWN || digest != digestOfAllFields(objects.get(index));
-  }
-
-  private long digestOfAllFields(@Nullable Object value) {
     try {
-      return Digest.ofAllFields(value, mostSteps).orElse(UNKNOWN);
+      return Digest.ofAllFields(objects, mostSteps).orElse(UNKNOWN);
     } catch (RuntimeException changedOrNotListable) {
       return UNKNOWN;
     }
@@ -145,33 +122,7 @@ final class ArgumentState {
 
   /** False if the application's code may have stored a field that the digest leaves out. */
   boolean isWhole() {
-    return Contents.find(objects, stored, this::hidesField) == null && !escapesComparison(stored);
-  }
-
-  /**
-   * Whether an application's codec may store what no comparison looks at: a field of a collection
-   * that keeps its own elements, or an outer object that only an inner one leads to.
-   */
-  private boolean escapesComparison(Function<Class<?>, Field[]> followed) {
-    if (!KeptCall.isOwn(codec)) {
-      return false;
-    }
-    Set<Object> met = Collections.newSetFromMap(new IdentityHashMap<>());
-    List<@Nullable Object> outers = new ArrayList<>();
-    Predicate<Object> keepsOwnElements =
-        part -> {
-          met.add(part);
-          Structure structure = Structure.of(part.getClass());
-          for (Field field : structure.readable()) {
-            if (structure.kind == Structure.Kind.OBJECT && Structure.isLinkToOuter(field)) {
-              outers.add(Structure.read(field, part));
-            }
-          }
-          return structure.keepsOwnElements;
-        };
-    return Contents.find(objects, followed, keepsOwnElements) != null
-        || outers.stream()
-            .anyMatch(outer -> outer != null && !(outer instanceof Codec) && !met.contains(outer));
+    return Contents.find(objects, stored, this::hidesField) == null;
   }
 
   /** Whether the same call could have filled some field otherwise, by a setting or the clock. */

@@ -19,7 +19,6 @@ import dev.leasehold.store.Receipt;
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -139,8 +138,10 @@ final class RetryCheck {
         return unshown.isEmpty() ? null : Verdict.UNCOMPARED;
       }
       for (int i = 0; i < first.values().size(); i++) {
-        int index = i;
-        verdicts.add(OwnCodecs.collecting(unshown, () -> compare(arguments.codec(), first, index)));
+        Value theirs = first.values().get(i);
+        Value ours = arguments.values().get(i);
+        verdicts.add(
+            OwnCodecs.collecting(unshown, () -> compare(arguments.codec(), first, theirs, ours)));
       }
     } catch (RuntimeException unreadable) {
       return unshown.isEmpty() ? null : Verdict.UNCOMPARED;
@@ -154,9 +155,7 @@ final class RetryCheck {
         .orElse(Verdict.RETRY);
   }
 
-  private <A> Verdict compare(Codec<A> codec, KeptCall first, int index) {
-    Value theirs = first.values().get(index);
-    Value ours = arguments.values().get(index);
+  private <A> Verdict compare(Codec<A> codec, KeptCall first, Value theirs, Value ours) {
     byte[] before = theirs.bytes();
     byte[] now = ours.bytes();
     boolean isSameForm = first.form() == own.form();
@@ -175,9 +174,6 @@ final class RetryCheck {
         Objects.requireNonNull(schemas.read(codec, theirs, (with, missed) -> unseen.add(missed)));
     if (Sameness.matches(codec, Value.encode(codec, earlier), Value.of(now), false)) {
       return unseen.stream().anyMatch(UnknownFields::ofAnotherBuild)
-              || (KeptCall.isOwn(codec)
-                  && !Arrays.equals(before, now)
-                  && ArgumentState.of(arguments).mayDifferUnseen(earlier, index))
           ? Verdict.UNCOMPARED
           : Verdict.RETRY;
     }

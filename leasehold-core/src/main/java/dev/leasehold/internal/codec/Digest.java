@@ -2,12 +2,9 @@ package dev.leasehold.internal.codec;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.leasehold.Codec;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.net.URI;
 import java.time.temporal.ChronoField;
 import java.util.ArrayList;
@@ -40,17 +37,14 @@ public final class Digest {
   /** A part that takes fewer steps is digested again whenever it is met. */
   private static final int STEPS_WORTH_KEEPING = 256;
 
-  /** So many bytes of a serial form or a message count as one step. */
-  private static final int BYTES_PER_STEP = 8;
-
   private final Function<Class<?>, Field[]> kept;
   private final int levels;
 
   /** The digests of the large parts met so far. */
   private final List<Map<Object, Long>> byDepth = new ArrayList<>(0);
 
-  /** The objects whose fields it is in the middle of, if it follows links to outer objects. */
-  private final List<Object> path = new ArrayList<>(0);
+  /** The same for large serial forms, which count as one step at any depth. */
+  private @Nullable Map<Object, Long> bySerialForm;
 
   /** How many objects, elements and characters it has met. */
   private long steps;
@@ -120,12 +114,12 @@ public final class Digest {
   }
 
   /**
-   * As {@link #ofState}, with {@code transient} fields, a collection's own, and captured values.
-   * They may lead to half the program, so it returns nothing past so many objects, elements and
-   * characters.
+   * As {@link #ofState}, with {@code transient} fields and those that a collection adds. They may
+   * lead to half the program, so it returns nothing past so many objects, elements and characters.
    */
   public static OptionalLong ofAllFields(@Nullable Object value, long mostSteps) {
-    Digest digest = new Digest(type -> Structure.of(type).fields, MAX_DEPTH);
+    Digest digest =
+        new Digest(type -> Structure.of(type).declared().toArray(Field[]::new), MAX_DEPTH);
     digest.takesFractionsByBits = true;
     digest.takesAddedFields = true;
     digest.mostSteps = mostSteps;
@@ -191,16 +185,11 @@ public final class Digest {
 
   private static long lengthOf(Object value, Structure structure) {
     return switch (structure.kind) {
-      case SCALAR -> value instanceof String text ? text.length() : bitsOf(value) / Long.SIZE;
+      case SCALAR -> value instanceof String text ? text.length() : 0;
       case OBJECT -> structure.fields.length;
       case OPAQUE, HOLDER -> value.getClass().isArray() ? Array.getLength(value) : 0;
       case SEQUENCE, SET, MAP -> Snapshots.sizeOf(value);
     };
-  }
-
-  private static int bitsOf(Object scalar) {
-    Object digits = scalar instanceof BigDecimal decimal ? decimal.unscaledValue() : scalar;
-    return digits instanceof BigInteger number ? number.bitLength() : 0;
   }
 
   @SuppressWarnings("JavaUtilDate") // Applications' values may hold one.
@@ -221,7 +210,6 @@ public final class Digest {
     }
     byte[] message = encodesMessages && structure.equalsIsComplete ? MessageBytes.of(value) : null;
     if (message != null) {
-      steps += message.length / BYTES_PER_STEP;
       return mix(ofText(value.getClass().getName()), ofText(new String(message, ISO_8859_1)));
     }
     if (structure.kind == Structure.Kind.OBJECT) {
@@ -232,7 +220,7 @@ public final class Digest {
     if (structure.kind != Structure.Kind.OPAQUE) {
       whole &= structure.compared.length == 0 || structure.ownClass == null;
       long parts = ofParts(value, Structure.parts(value), depth + 1);
-      return takesAddedFields && (structure.addsFieldsToCollection || structure.keepsOwnElements)
+      return takesAddedFields && structure.addsFieldsToCollection
           ? mix(parts, ofFields(value, depth))
           : parts;
     }
@@ -264,37 +252,32 @@ public final class Digest {
 
   private long ofFields(Object value, int depth) {
     long sum = ofText(nameOf(value.getClass()));
-    if (takesAddedFields) {
-      path.add(value);
-    }
     for (Field field : kept.apply(value.getClass())) {
       Object part = Structure.read(field, value);
-      if (takesAddedFields && field.isSynthetic() && addsNothing(part)) {
-        continue;
-      }
       if (!skipsUnset || !isUnset(field, part) || countsIfUnset.test(field)) {
         sum += mix(ofText(field.getName()), of(part, depth + 1));
       }
     }
-    if (takesAddedFields) {
-      path.remove(path.size() - 1);
-    }
     return sum;
-  }
-
-  /** An inner object mostly leads back to its holder, or to the codec that made it. */
-  private boolean addsNothing(@Nullable Object captured) {
-    return captured instanceof Codec || path.stream().anyMatch(holder -> holder == captured);
   }
 
   /** The JDK's other objects show their state only so, as they do to {@link HiddenState}. */
   private long ofSerialForm(Object value) {
+    Long known = bySerialForm == null ? null : bySerialForm.get(value);
+    if (known != null) {
+      return known;
+    }
     try {
-      long mostBytes = Math.min(mostSteps - steps, Integer.MAX_VALUE) * BYTES_PER_STEP;
-      byte[] bytes = new SerialForm(value, held -> true, mostBytes).bytes;
-      steps += bytes.length / BYTES_PER_STEP;
-      return ofText(Arrays.toString(bytes));
-    } catch (IOException notSerializableOrTooLarge) {
+      byte[] bytes = new SerialForm(value, held -> true).bytes;
+      long digest = ofText(Arrays.toString(bytes));
+      if (bytes.length >= STEPS_WORTH_KEEPING) {
+        if (bySerialForm == null) {
+          bySerialForm = new IdentityHashMap<>(2);
+        }
+        bySerialForm.put(value, digest);
+      }
+      return digest;
+    } catch (IOException notSerializable) {
       whole = false;
       return 0;
     }

@@ -7,7 +7,6 @@ import java.io.ObjectInputFilter;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.ObjectStreamClass;
-import java.io.OutputStream;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,29 +32,9 @@ final class SerialForm {
    * @throws IOException if it is not serializable
    */
   SerialForm(Object whole, Predicate<Object> own) throws IOException {
-    this(whole, own, Long.MAX_VALUE);
-  }
-
-  /** The same, but it also gives up with an {@link IOException} past so many bytes. */
-  SerialForm(Object whole, Predicate<Object> own, long mostBytes) throws IOException {
     ByteArrayOutputStream written = new ByteArrayOutputStream();
-    OutputStream bounded =
-        new OutputStream() {
-          @Override
-          public void write(int one) throws IOException {
-            write(new byte[] {(byte) one}, 0, 1);
-          }
-
-          @Override
-          public void write(byte[] more, int from, int length) throws IOException {
-            if (length > mostBytes - written.size()) {
-              throw new IOException("over " + mostBytes + " bytes");
-            }
-            written.write(more, from, length);
-          }
-        };
     try (ObjectOutputStream out =
-        new ObjectOutputStream(bounded) {
+        new ObjectOutputStream(written) {
           private boolean begun;
 
           {

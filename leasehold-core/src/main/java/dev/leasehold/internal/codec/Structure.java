@@ -99,9 +99,6 @@ public final class Structure {
    */
   public final boolean addsFieldsToCollection;
 
-  /** Whether it is any other collection with fields, of which some may be state and some not. */
-  public final boolean keepsOwnElements;
-
   final int shallowBytes;
 
   private Structure(Class<?> type) {
@@ -159,8 +156,6 @@ public final class Structure {
     ownClass = kind == Kind.HOLDER ? holderOf(type) : kind == Kind.OBJECT ? type : ownClass(type);
     addsFieldsToCollection =
         kind != Kind.OBJECT && !declared().isEmpty() && extendsWholeCollection(type);
-    keepsOwnElements =
-        kind != Kind.OBJECT && ownClass != null && fields.length > 0 && !addsFieldsToCollection;
     shallowBytes = (int) HeapSize.aligned(bytes);
   }
 
@@ -319,11 +314,6 @@ public final class Structure {
 
   private static boolean isState(Field field) {
     return !isTransient(field) && !field.isSynthetic() && !field.getType().getName().equals(LAZY);
-  }
-
-  /** Whether a field is an inner class's link to the object around it. */
-  public static boolean isLinkToOuter(Field field) {
-    return field.isSynthetic() && field.getName().startsWith("this$");
   }
 
   /**

@@ -21,7 +21,6 @@ import dev.leasehold.internal.call.EarlierReceipt.Verdict;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import java.time.Instant;
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -549,98 +548,37 @@ class RetryCheckTest {
     requireBothWays(UNCOMPARED, bag.apply("100"), bag.apply("500"));
   }
 
-  static final class Slots extends AbstractList<String> {
-    final transient String[] slots;
-    final transient String gold;
-
-    Slots(String text) {
-      gold = text.substring(0, 3);
-      slots = new String[] {text.substring(3)};
-    }
-
-    @Override
-    public String get(int index) {
-      return slots[index];
-    }
-
-    @Override
-    public int size() {
-      return slots.length;
-    }
-  }
-
-  /** Its bytes differ at each call, as a cipher's do. */
-  private static <V> void requireGoldToCount(Function<V, String> write, Function<String, V> read) {
-    Codec<V> codec =
-        new Text<>(
-            value -> UUID.randomUUID() + write.apply(value),
-            text -> read.apply(text.substring(36)));
-    for (String pad : PADS) {
-      Function<String, Arguments> call = gold -> ArgumentsTest.of(codec, read.apply(gold + pad));
-      requireBothWays(RETRY, call.apply("100"), call.apply("100"));
-      requireBothWays(UNCOMPARED, call.apply("100"), call.apply("500"));
-    }
-  }
-
-  @Test
-  void norDoesAFieldOfAListThatKeepsItsOwnElements() {
-    requireGoldToCount(bag -> bag.gold + bag.get(0), Slots::new);
-  }
-
-  static final class Vault {
-    final String gold;
-
-    Vault(String gold) {
-      this.gold = gold;
-    }
-
-    final class Door {
-      String gold() {
-        return gold;
-      }
-    }
-  }
-
-  static final class Wallet {
-    final String pad;
-    final transient Object gold;
-
-    Wallet(String text) {
-      pad = text.substring(3);
-      String captured = text.substring(0, 3);
-      gold =
-          new Object() {
-            @Override
-            public String toString() {
-              return captured + pad;
-            }
-          };
-    }
-  }
-
-  record Room(String pad, Vault.Door door) {}
-
-  @Test
-  void norDoesWhatAnObjectHasCaptured() {
-    requireGoldToCount(wallet -> wallet.gold.toString(), Wallet::new);
-    requireGoldToCount(
-        room -> room.door().gold() + room.pad(),
-        text -> new Room(text.substring(3), new Vault(text.substring(0, 3)).new Door()));
-  }
-
   static final class Walker {
     static final BitSet TERRAIN = BitSet.valueOf(LongStream.range(0, 1 << 18).toArray());
 
-    final String pad = LARGE;
-    final transient BitSet terrain = TERRAIN;
+    final transient BitSet terrain;
+
+    Walker(BitSet terrain) {
+      this.terrain = terrain;
+    }
+  }
+
+  private static long digestOfWalkers(BitSet first, BitSet second) {
+    Codec<List<Walker>> codec =
+        new Text<>(walkers -> LARGE, text -> List.of(new Walker(first), new Walker(second)));
+    return ArgumentState.of(ArgumentsTest.of(codec, List.of())).digestOfAllFields();
   }
 
   @Test
-  void aLargeObjectOfTheJdkCountsTowardsHowFarTransientFieldsLead() {
-    Codec<Walker> codec = new Text<>(walker -> walker.pad, text -> new Walker());
-    Arguments call = ArgumentsTest.of(codec, new Walker());
-    assertThat(ArgumentState.of(call).digestOfAllFields()).isEqualTo(ArgumentState.UNKNOWN);
-    requireBothWays(RETRY, call, ArgumentsTest.of(codec, new Walker()));
+  void aSharedObjectOfTheJdkHasTheDigestOfItsCopies() {
+    BitSet copy = (BitSet) Walker.TERRAIN.clone();
+    long shared = digestOfWalkers(Walker.TERRAIN, Walker.TERRAIN);
+    assertThat(digestOfWalkers(Walker.TERRAIN, copy)).isEqualTo(shared);
+    copy.flip(0);
+    assertThat(digestOfWalkers(Walker.TERRAIN, copy)).isNotEqualTo(shared);
+  }
+
+  /** An open bug of the known issues, which is expected to show. */
+  @Test
+  void anObjectOfTheJdkIsDigestedHoweverLargeItIs() {
+    assertThat(digestOfWalkers(Walker.TERRAIN, Walker.TERRAIN))
+        .as("This now holds, so take it off the known issues: the digest has a bound")
+        .isNotEqualTo(ArgumentState.UNKNOWN);
   }
 
   static final class Tech {
