@@ -6,6 +6,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 ## Members and their calls
 
 - ["Reused" is said only on proof](argument-forms.md), replaced by [A receipt keeps its argument](kept-arguments.md)
+- [Why a retry's check does not look into an own collection's fields](fields-of-own-collections.md)
 - [What callers do with their threads](callers-threads.md)
 - [Why waiting callbacks get no thread each](waiting-callbacks.md)
 - [Checks on the way to 0.9.0](checks-0.9.0.md)
