@@ -559,9 +559,10 @@ class RetryCheckTest {
   }
 
   private static long digestOfWalkers(BitSet first, BitSet second) {
+    List<Walker> walkers = List.of(new Walker(first), new Walker(second));
     Codec<List<Walker>> codec =
-        new Text<>(walkers -> LARGE, text -> List.of(new Walker(first), new Walker(second)));
-    return ArgumentState.of(ArgumentsTest.of(codec, List.of())).digestOfAllFields();
+        new Text<>(any -> LARGE, text -> List.of(new Walker(first), new Walker(second)));
+    return ArgumentState.of(ArgumentsTest.of(codec, walkers)).digestOfAllFields();
   }
 
   @Test
