@@ -44,7 +44,7 @@ public final class Digest {
   private final List<Map<Object, Long>> byDepth = new ArrayList<>(0);
 
   /** The same for large serial forms, which count as one step at any depth. */
-  private @Nullable Map<Object, Long> bySerialForm;
+  private @Nullable IdentityHashMap<Object, Long> bySerialForm;
 
   /** How many objects, elements and characters it has met. */
   private long steps;
