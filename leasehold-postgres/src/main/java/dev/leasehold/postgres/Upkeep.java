@@ -33,7 +33,7 @@ final class Upkeep {
   /** How many of the anchor's calls are looked for each second. Each costs a look-up. */
   private static final int CALLS_TAKEN_OVER = 32;
 
-  final RetentionClock clock = new RetentionClock(System.nanoTime());
+  final RetentionClock clock = new RetentionClock(System.currentTimeMillis(), System.nanoTime());
 
   private final Database database;
   private final Connections connections;

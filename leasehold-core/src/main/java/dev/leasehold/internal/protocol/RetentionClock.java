@@ -17,8 +17,6 @@ import dev.leasehold.store.Commit;
  * <p>So each witness can keep a receipt for one more retention, and neither refuses a request.
  */
 public final class RetentionClock {
-  private static final long UNKNOWN = Long.MIN_VALUE;
-
   /** A request's date, which shows the callers' time to have been at least that. */
   private record Dated(long issuedMillis, long writtenNanos) {
     long ageMillis(long nowNanos) {
@@ -36,7 +34,7 @@ public final class RetentionClock {
   private Dated last;
 
   /** How far the wall clock is believed to be ahead of the monotonic one. */
-  private long leadMillis = UNKNOWN;
+  private long leadMillis;
 
   /** The range of the leads that it has shown since it last agreed with that. */
   private long leastLeadMillis;
@@ -44,9 +42,13 @@ public final class RetentionClock {
   private long mostLeadMillis;
   private long agreedNanos;
 
-  public RetentionClock(long nowNanos) {
+  public RetentionClock(long wallMillis, long nowNanos) {
     last = new Dated(0, nowNanos);
     freshest = last;
+    leadMillis = wallMillis - nowNanos / Timing.MILLISECOND_NANOS;
+    leastLeadMillis = leadMillis;
+    mostLeadMillis = leadMillis;
+    agreedNanos = nowNanos;
   }
 
   public synchronized void wrote(Commit commit, long nowNanos) {
@@ -81,10 +83,9 @@ public final class RetentionClock {
     leastLeadMillis = Math.min(leastLeadMillis, shownMillis);
     mostLeadMillis = Math.max(mostLeadMillis, shownMillis);
     long nearestMillis = Math.max(leastLeadMillis, Math.min(leadMillis, mostLeadMillis));
-    if (leadMillis == UNKNOWN
-        || nearestMillis == leadMillis
+    if (nearestMillis == leadMillis
         || (nowNanos - agreedNanos) / Timing.MILLISECOND_NANOS >= retentionMillis) {
-      leadMillis = leadMillis == UNKNOWN ? shownMillis : nearestMillis;
+      leadMillis = nearestMillis;
       leastLeadMillis = shownMillis;
       mostLeadMillis = shownMillis;
       agreedNanos = nowNanos;

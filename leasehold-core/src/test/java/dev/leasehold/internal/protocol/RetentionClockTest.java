@@ -14,7 +14,7 @@ class RetentionClockTest {
 
   private long nowMillis = 1_700_000_000_000L;
   private long nanos = -Timing.SECOND_NANOS;
-  private final RetentionClock clock = new RetentionClock(nanos);
+  private RetentionClock clock = new RetentionClock(nowMillis, nanos);
 
   private void write(long aheadMillis) {
     Row row = new Row(1, nowMillis + aheadMillis, new byte[0], null);
@@ -68,6 +68,17 @@ class RetentionClockTest {
   }
 
   @Test
+  void aFollowerThatFirstReadsItAfterAStepDoesNotBelieveThat() {
+    pass(3 * RETENTION_MILLIS);
+    write(AHEAD_MILLIS);
+    assertThat(readAt(AHEAD_MILLIS)).isEqualTo(nowMillis);
+    pass(RETENTION_MILLIS - 1);
+    assertThat(readAt(AHEAD_MILLIS)).isEqualTo(nowMillis);
+    pass(1);
+    assertThat(readAt(AHEAD_MILLIS)).isEqualTo(nowMillis + AHEAD_MILLIS);
+  }
+
+  @Test
   void aClockThatWasBrieflyBehindHoldsNothingBack() {
     write(0);
     assertThat(readAt(0)).isEqualTo(nowMillis);
@@ -78,6 +89,7 @@ class RetentionClockTest {
   /** An open bug of the known issues, which is expected to show. */
   @Test
   void aClockThatIsAheadFromTheStartAlongWithACallers() {
+    clock = new RetentionClock(nowMillis + AHEAD_MILLIS, nanos);
     write(0);
     write(AHEAD_MILLIS);
     assertThat(readAt(AHEAD_MILLIS))

@@ -42,7 +42,7 @@ final class Rows {
       Clock clock,
       Audit audit) {
     this.archive = new Archive(storage, summary, names);
-    this.retentionClock = new RetentionClock(clock.nanos());
+    this.retentionClock = new RetentionClock(clock.wallMillis(), clock.nanos());
     this.storage = storage;
     this.summary = summary;
     this.heads = heads;
