@@ -10,4 +10,4 @@
 
 **Cost.** A replica whose clock was behind at its start keeps receipts for one more retention when it first leads.
 
-**Test.** `RetentionClockTest.aFollowerThatFirstReadsItAfterAStepDoesNotBelieveThat`, which fails without the fix, and the program.
+**Test.** `RetentionClockTest.aFollowerThatFirstReadsItAfterAStepDoesNotBelieveThat`, which always fails without the fix. It takes the place of the program, which passed once afterwards, but missed the bug in three runs of seven.
