@@ -200,4 +200,5 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [What the tests of 0.10.0 found](testers-0.10.0.md)
 - [What 0.10.0's fixes cost](figures-0.10.0.md)
 - [What 0.11.0's fixes cost](figures-0.11.0.md)
+- [What 0.11.1's fixes cost](figures-0.11.1.md)
 - [Scenarios on other seeds](scenario-seeds.md)

@@ -19,4 +19,4 @@ Leaving out only the reading of all pages gave 13,250 items in 100 s and still t
 With the short turn, the scripted handler waited up to 14 s at 1 to 1.5 s a page. It now waits 2 s at most.
 
 **What is left.** The storm still starts once pages queue for longer than a turn of 5 s, with the rule that 0.11.0 has too. The program's link is near that edge: at 2 Mbit/s, one run had pauses of 11 and 16 s.
-The scripted feed storms from 1.6 s a page. `ReadAheadTest.aShardOnAStillNarrowerLink` is expected to fail.
+So CI lists it with that open bug, and the JUnit case guards the undoing. The scripted feed storms from 1.6 s a page. `ReadAheadTest.aShardOnAStillNarrowerLink` is expected to fail.
