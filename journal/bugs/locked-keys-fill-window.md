@@ -11,6 +11,6 @@ That only returns sooner to the width of a calm cluster. Not counting every call
 
 **Cost.** A new leader with a stalled disk and an idle CPU is sent a member's backlog sooner, until it refuses some.
 
-**Limit.** The widest window is 4,096 calls. A member that has that many waiting for locks on one shard is still stopped there: see [the cases that remain](crowded-healthy-shard.md).
+**Limit.** The widest window is 4,096 calls. A member that has that many waiting for locks on one shard is still stopped there: see [the cases that remain](crowded-healthy-shard.md), and [a long outage](long-outage-fills-window.md).
 
 **Test.** `RpcTest.callsThatAnIdleNewLeaderHoldsKeepNoOthersOut`, which fails without the fix, and the program.
