@@ -1,6 +1,6 @@
 # Seven fast members stopped all writes after a restore
 
-**Found by** a model-run test of the fix for `RestoreRerunsIdDatedAhead`, which caused it, as `SevenFastMembersStopAllWrites`. **Open.**
+**Found by** two model-run tests of the fix for `RestoreRerunsIdDatedAhead`, which caused it, as `SevenFastMembersStopAllWrites`. **Open.**
 
 **How it showed.** Seven members whose clock was 40 s ahead wrote, and PostgreSQL was restored. A new member with a right clock heard "too old" for each plain put while the true time passed through those dates. One member that started nine times did the same.
 
