@@ -91,6 +91,9 @@ final class Export {
   private List<Item> unsent = new ArrayList<>();
   private long unsentBytes;
 
+  /** What the last {@link BeginUnder} has named. A server that has just started may name 0. */
+  private OptionalInt generation = OptionalInt.empty();
+
   private long session;
   private long pages;
   private long copied;
@@ -140,8 +143,13 @@ final class Export {
       return finish(now);
     } else if (!waiting && now < resumeNanos) {
       return resumeNanos;
+    } else if (state == State.OPENING && call != null && !generation.equals(memory.generation())) {
+      call.cancel();
+      call = null;
+      waiting = false;
+      return now;
     } else if (!waiting && state == State.OPENING) {
-      OptionalInt generation = memory.generation();
+      generation = memory.generation();
       send(
           generation.isPresent()
               ? new BeginUnder(generation.getAsInt(), nonce, move.to(), holdings.map())

@@ -18,6 +18,12 @@ class SimulationTest {
   }
 
   @Test
+  void aMoveEndsThoughItsSourceOpenedItBeforeKnowingItsGeneration()
+      throws ReflectiveOperationException {
+    assertThat(Main.run("--first", "10704659171", "--seeds", "1", "--expiry")).isZero();
+  }
+
+  @Test
   void aHistoryHoldsEveryAppliedWriteOnce() throws ReflectiveOperationException {
     assertThat(Main.run("--seeds", "500", "--history")).isZero();
     assertThat(Main.run("--first", "501", "--seeds", "300", "--history", "--expiry")).isZero();
