@@ -8,4 +8,4 @@
 
 **Fix.** [The change was undone](../fields-of-own-collections.md), which opens `SlotBagPassesAsRetry` again.
 
-**Test.** The program. It fails only if each of three retries holds other puts for 2 s, so that a busy machine does not fail it.
+**Test.** The program. It fails only if each of three retries holds other puts for 1 s, so that a busy machine does not fail it. Its first version failed at any one of them, so a stall of the first retry alone would now pass.

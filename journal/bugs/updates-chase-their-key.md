@@ -9,3 +9,5 @@
 **Fix.** Such a move also waits for the results at the head of the queue. The other policies are untouched. The program then had no failure in 174 calls.
 
 **Test.** `AlwaysMoveTest.twoUpdatesThatNeedALookUpMoveTheirKeyOnceEach`. In the simulation chance ended each chase before the timeout, after up to 58 moves, so the test counts moves: two calls make at most two.
+
+**Cost.** Under `ALWAYS_MOVE`, a move waits for those results.

@@ -76,7 +76,7 @@ public class RetryWalksWorldOnEngine {
             Rig.sleep(1000);
             least = Math.min(least, Long.parseLong(game.result("others").split(" ")[0]));
           }
-          return Edition.verdict(least > 2000, "a retry that holds no put for 2 s", least + " ms");
+          return Edition.verdict(least > 1000, "a retry that holds no put for 1 s", least + " ms");
         });
   }
 }
