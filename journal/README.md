@@ -201,4 +201,5 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [What 0.10.0's fixes cost](figures-0.10.0.md)
 - [What 0.11.0's fixes cost](figures-0.11.0.md)
 - [What 0.11.1's fixes cost](figures-0.11.1.md)
+- [The last check of 0.11.1](testers-0.11.1.md)
 - [Scenarios on other seeds](scenario-seeds.md)
