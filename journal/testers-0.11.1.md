@@ -20,10 +20,10 @@ Each run had 520 s of faults under a light load of four members, and one seed. N
     ./leasehold lab run tidewater --tuned --members 400 --keys 2000000 --rate 20000 --seconds 40 --faults mixed --seed 7412917 --history --feed --timers
 
 The check of 7.7 million operations found no violation, and none of 1,000 chains of timers broke. The seed drew an overload of five times the capacity, on a machine that also ran the servers.
-3.6 million calls failed, nearly all then, and 116 leases were lost falsely. Timers ran up to 111 s late, and changes came after 10 s in the median and 24 s at most. Neither delay was traced.
+3.6 million calls failed, nearly all then, and 116 leases were lost falsely. Timers ran up to 111 s late, and changes came after 10 s in the median and 24 s at most. A cut-off member's keys took no write for 6.1 s. None of these was traced.
 
-**The run failed its checks of history and of the feed, with 200 violations each.** By reading, those are the lab's. With `--tuned` and over 64 members, `Worker.rehearse` writes once to each of the last 200 keys before history is turned on.
-The count agrees, and each printed example is such a key that lacks its first write. The lab is not mended, and no control was run.
+**The run failed its checks of history and of the feed, with 200 violations each.** Those are the lab's. With `--tuned` and over 64 members, `Worker.rehearse` writes once to each of the last 200 keys before history is turned on.
+With no fault, 65 members give the same 200, and 64 give none. Those keys' later history went unchecked, and the lab is not mended.
 
 ## Seeds, releases and the README
 
