@@ -1,205 +1,214 @@
 # Journal
 
 Each entry is one design decision: its problem, the options with their numbers, and what failed. An entry tells of its own time, and a later one may
-replace its design. [docs/](../docs) describes the product as it is. [bugs/](bugs) has one file for each bug, and the patches here are designs that were not kept.
+replace its design. [docs/](../docs) describes the product as it is.
 
-## Members and their calls
+The decisions are in one folder for each area, and are listed below. [bugs/](bugs) has one file for each bug. [attempts/](attempts) has the patches of designs
+that were not kept, and [programs/](programs) has the programs that entries measured with.
 
-- ["Reused" is said only on proof](argument-forms.md), replaced by [A receipt keeps its argument](kept-arguments.md)
-- [Why a retry's check does not look into an own collection's fields](fields-of-own-collections.md)
-- [What callers do with their threads](callers-threads.md)
-- [Why waiting callbacks get no thread each](waiting-callbacks.md)
-- [Checks on the way to 0.9.0](checks-0.9.0.md)
-- [What no rule on clocks can mend](clocks-that-cannot-tell.md)
-- [The member sends each shard its part (not released)](direct-commit.md)
-- [The member's engine, rebuilt](engine.md)
-- [Which clock ends a key](expiry-clock.md)
-- [Expiry](expiry.md)
-- [The feed: the members' half](feed.md)
-- [Bounds on a feed's reads, and a cursor within a page](feed-bounds.md)
-- [How a shard keeps feeds and timers](feeds-and-timers-in-the-shard.md)
-- [The first touch of a key](first-touch.md)
-- [Refusing every change that is not known to be safe](forms.md)
-- [Changes of meaning that have a plain fact](plain-facts.md)
-- [Six stops in a deploy, and the codec's goals checked again](values-0.9.1.md)
-- [Forward or move](forward-or-move.md)
-- [What was built after 0.9.0's candidate, and held back](held-back.md)
-- [Leases, and what fences an old owner](lease-fencing.md)
-- [Reading a key while a transaction commits on it](loan-promises.md)
-- [Transfers among several busy keys](market.md)
-- [A caller's name is checked inside its commit (not released)](names-in-the-commit.md)
-- [Outcomes: never telling a caller what is not so](outcomes.md)
-- [Showing that a process cannot work](problems.md)
-- [One account of what a member can reach](reach.md)
-- [Three stalls that stay](stalls-that-stay.md)
-- [Copies of keys that everyone reads](read-copies.md)
-- [Receipts: where a write's outcome is kept](receipts.md)
-- [Shared loans: two hot keys, and many keys at once](shared-loans.md)
-- [Checking a history that fits on no host](split-check.md)
-- [1,000 members, 20 million keys and 2 million calls a second](thousand-members.md)
-- [Timers that apply once](timers.md)
-- [Transactions: lending, and the order of keys](transactions.md)
-- [A suspension that the wall clock hides](two-clocks.md)
-- [Watching a key](watches.md)
-- [One thread's writes keep their order](write-order.md)
+## Calls, transactions and retries
 
-## History
+- ["Reused" is said only on proof](calls/argument-forms.md), replaced by [A receipt keeps its argument](calls/kept-arguments.md)
+- [Why a retry's check does not look into an own collection's fields](calls/fields-of-own-collections.md)
+- [What callers do with their threads](calls/callers-threads.md)
+- [Why waiting callbacks get no thread each](calls/waiting-callbacks.md)
+- [The member sends each shard its part (not released)](calls/direct-commit.md)
+- [The member's engine, rebuilt](calls/engine.md)
+- [Reading a key while a transaction commits on it](calls/loan-promises.md)
+- [Transfers among several busy keys](calls/market.md)
+- [A caller's name is checked inside its commit (not released)](calls/names-in-the-commit.md)
+- [Outcomes: never telling a caller what is not so](calls/outcomes.md)
+- [Receipts: where a write's outcome is kept](calls/receipts.md)
+- [Shared loans: two hot keys, and many keys at once](calls/shared-loans.md)
+- [Transactions: lending, and the order of keys](calls/transactions.md)
+- [One thread's writes keep their order](calls/write-order.md)
 
-- [How a shard keeps history](history-in-the-shard.md)
-- [History on PostgreSQL](history-on-postgres.md)
-- [Each key's history: the members' half](key-history.md)
-- [What a record says of sends and timers](restore-and-other-sides.md)
+## Leases, owners and the directory
 
-## Values
-
-- [A new field stops only its own key](added-fields.md)
-- [A check of meaning in each value (not released)](check-in-each-value.md)
-- [Reading users' class files](class-files.md)
-- [A second look at the codec](codec-second-look.md)
-- [Checking the API, other libraries' versions and the manifests](compatibility.md)
-- [What a missing field and a stored constant mean](defaults.md)
-- [No guess about copies, and a hold on new fields](held-fields.md)
-- [Values that read back, in every build](json-codec.md)
-- [Code on large values](large-values.md)
-- [Arguments, results and events carry their own legend](legends.md)
-- [What deploys and decoding still get wrong, and why](limits-of-deploys.md)
-- [Objects that decoding has not made](shared-objects.md)
-- [Reading back with the same behaviour](read-back.md)
-- [A codec that stores state](stored-state.md)
-- [The cluster keeps each table's fields](table-entries.md)
-- [One rule for fields that a build does not know](unknown-fields.md)
-
-## PostgreSQL
-
-- [Recording every call to PostgreSQL](anchor.md)
-- [Feeds and timers on PostgreSQL](feeds-and-timers-on-postgres.md)
-- [Where a call through a gateway waits](gateway-batches.md)
-- [Gaps that grow with the batch](gateway-gaps.md)
-- [Sixteen busy members through a gateway](gateway-rate.md)
-- [Gateways at size](gateways-at-size.md)
-- [Store gateways](gateways.md)
-- [Only one server answers for a cluster](one-database.md)
-- [A cluster knows its own PostgreSQL database](own-database.md)
-- [The store on PostgreSQL](postgres-store.md)
-- [Losses on PostgreSQL that nobody can see](postgres-unseen-losses.md)
-
-## Replication and recovery
-
-- [Only an order begins a group](beginning.md)
-- [What servers get back after a repair](facts-after-repairs.md)
-- [Naming groups, and following `replace`](following-replace.md)
-- [Which coordinator is the cluster's](generations.md)
-- [Growing a group to six while it serves](growing.md)
-- [Reads with no quorum round](leader-lease.md)
-- [PostgreSQL under a long snapshot, and the age of a row](long-snapshots.md)
-- [A lost shard takes a few transfers' parts on healthy shards with it](lost-home.md)
-- [A group that has lost most of its disks](lost-majority.md)
-- [Spreading the leaders](preferred-leaders.md)
-- [The Raft library, and what had to be replaced in it](raft-library.md)
-- [What a round of replication costs](raft-rounds.md)
-- [Simulating lost disks](recovery-simulation.md)
-- [A replica that returns with an old or empty disk](restart-rule.md)
-- [Invariants in the servers](server-invariants.md)
-- [A shard and its own past](shard-identity.md)
-- [Bounding a shard's restart](shard-restart.md)
-- [Mistakes that went unnoticed](silent-losses.md)
-- [Six replicas, to survive a zone and a restart](six-replicas.md)
-- [Snapshots get a storage of their own](snapshot-storage.md)
-- [What `trust-disk` orders](trust-disk.md)
-- [A leader that one caller cannot reach](unreachable-leader.md)
-- [What a repair cannot see](unseen-by-repairs.md)
-- [The vote of a replica that is catching up](votes-while-catching-up.md)
-- [Members as witnesses of a group's log](witnesses.md)
-
-## The bundled store and the directory
-
-- [Cold rows: what a key's first touch costs a shard](cold-rows.md)
-- [What a commit costs a shard](commit-cost.md)
-- [Commits that span shards](cross-shard-commit.md)
-- [The directory](directory.md)
-- [A directory that is full](full-directory.md)
-- [Patches: writing less to the store's disk](patches.md)
-- [Changing the shape under load](reshaping.md)
-- [Our code against RocksDB's and Netty's source](rocksdb-and-netty.md)
-- [Scanning and importing](scan-and-import.md)
-- [The store's engine](store-engine.md)
-- [Commits that unrelated keys share](unshared-commits.md)
-- [When a shard's disk falls behind](write-backlog.md)
+- [What no rule on clocks can mend](ownership/clocks-that-cannot-tell.md)
+- [The first touch of a key](ownership/first-touch.md)
+- [Forward or move](ownership/forward-or-move.md)
+- [Leases, and what fences an old owner](ownership/lease-fencing.md)
+- [Copies of keys that everyone reads](ownership/read-copies.md)
+- [A suspension that the wall clock hides](ownership/two-clocks.md)
+- [The directory](ownership/directory.md)
+- [A directory that is full](ownership/full-directory.md)
+- [Many owners at once, and a rolling restart](ownership/mass-takeover.md)
 
 ## Overload
 
-- [Waiting must cost less than working](closed-loop.md)
-- [Where a cold fleet's calls fail](cold-fleet-traced.md)
-- [What a full machine wastes](full-machine.md)
-- [A fleet that starts cold at full rate](cold-fleet.md)
-- [Many owners at once, and a rolling restart](mass-takeover.md)
-- [Overload](overload.md)
+- [One account of what a member can reach](overload/reach.md)
+- [Three stalls that stay](overload/stalls-that-stay.md)
+- [Waiting must cost less than working](overload/closed-loop.md)
+- [Where a cold fleet's calls fail](overload/cold-fleet-traced.md)
+- [What a full machine wastes](overload/full-machine.md)
+- [A fleet that starts cold at full rate](overload/cold-fleet.md)
+- [Overload](overload/overload.md)
 - [Why an overrun shard never recovered](bugs/overrun-shard.md)
-- [Answers say how long they queued](queue-times.md)
-- [A fleet that is short of CPU](starved-fleet.md)
-- [A hot key that starved in a slow fleet](starved-keys.md)
+- [Answers say how long they queued](overload/queue-times.md)
+- [A fleet that is short of CPU](overload/starved-fleet.md)
+- [A hot key that starved in a slow fleet](overload/starved-keys.md)
 
-## Connections and releases
+## The bundled store
 
-- [Messages from their declarations](declared-messages.md)
-- [Why a clean restart lost calls](deploys.md)
-- [When names fail](host-names.md)
-- [Letting the wire evolve](levels.md)
-- [The cost of one message](message-cost.md)
-- [Small network faults that stopped the main job](network-faults.md)
-- [Refusing processes before 0.7.2](oldest-release.md)
-- [What TLS did to a fleet of 400](tls-at-size.md)
-- [The transport](transport.md)
+- [Cold rows: what a key's first touch costs a shard](store/cold-rows.md)
+- [What a commit costs a shard](store/commit-cost.md)
+- [Commits that span shards](store/cross-shard-commit.md)
+- [Patches: writing less to the store's disk](store/patches.md)
+- [Changing the shape under load](store/reshaping.md)
+- [Our code against RocksDB's and Netty's source](store/rocksdb-and-netty.md)
+- [The store's engine](store/store-engine.md)
+- [Commits that unrelated keys share](store/unshared-commits.md)
+- [When a shard's disk falls behind](store/write-backlog.md)
+
+## PostgreSQL
+
+- [Recording every call to PostgreSQL](postgres/anchor.md)
+- [Feeds and timers on PostgreSQL](postgres/feeds-and-timers-on-postgres.md)
+- [Where a call through a gateway waits](postgres/gateway-batches.md)
+- [Gaps that grow with the batch](postgres/gateway-gaps.md)
+- [Sixteen busy members through a gateway](postgres/gateway-rate.md)
+- [Gateways at size](postgres/gateways-at-size.md)
+- [Store gateways](postgres/gateways.md)
+- [Only one server answers for a cluster](postgres/one-database.md)
+- [A cluster knows its own PostgreSQL database](postgres/own-database.md)
+- [The store on PostgreSQL](postgres/postgres-store.md)
+- [Losses on PostgreSQL that nobody can see](postgres/postgres-unseen-losses.md)
+
+## Replication and recovery
+
+- [Only an order begins a group](replication/beginning.md)
+- [What servers get back after a repair](replication/facts-after-repairs.md)
+- [Naming groups, and following `replace`](replication/following-replace.md)
+- [Which coordinator is the cluster's](replication/generations.md)
+- [Growing a group to six while it serves](replication/growing.md)
+- [Reads with no quorum round](replication/leader-lease.md)
+- [PostgreSQL under a long snapshot, and the age of a row](replication/long-snapshots.md)
+- [A lost shard takes a few transfers' parts on healthy shards with it](replication/lost-home.md)
+- [A group that has lost most of its disks](replication/lost-majority.md)
+- [Spreading the leaders](replication/preferred-leaders.md)
+- [The Raft library, and what had to be replaced in it](replication/raft-library.md)
+- [What a round of replication costs](replication/raft-rounds.md)
+- [Simulating lost disks](replication/recovery-simulation.md)
+- [A replica that returns with an old or empty disk](replication/restart-rule.md)
+- [Invariants in the servers](replication/server-invariants.md)
+- [A shard and its own past](replication/shard-identity.md)
+- [Bounding a shard's restart](replication/shard-restart.md)
+- [Mistakes that went unnoticed](replication/silent-losses.md)
+- [Six replicas, to survive a zone and a restart](replication/six-replicas.md)
+- [Snapshots get a storage of their own](replication/snapshot-storage.md)
+- [What `trust-disk` orders](replication/trust-disk.md)
+- [A leader that one caller cannot reach](replication/unreachable-leader.md)
+- [What a repair cannot see](replication/unseen-by-repairs.md)
+- [The vote of a replica that is catching up](replication/votes-while-catching-up.md)
+- [Members as witnesses of a group's log](replication/witnesses.md)
+
+## Values
+
+- [Refusing every change that is not known to be safe](values/forms.md)
+- [Changes of meaning that have a plain fact](values/plain-facts.md)
+- [Six stops in a deploy, and the codec's goals checked again](values/values-0.9.1.md)
+- [A new field stops only its own key](values/added-fields.md)
+- [A check of meaning in each value (not released)](values/check-in-each-value.md)
+- [Reading users' class files](values/class-files.md)
+- [A second look at the codec](values/codec-second-look.md)
+- [What a missing field and a stored constant mean](values/defaults.md)
+- [No guess about copies, and a hold on new fields](values/held-fields.md)
+- [Values that read back, in every build](values/json-codec.md)
+- [Code on large values](values/large-values.md)
+- [Arguments, results and events carry their own legend](values/legends.md)
+- [What deploys and decoding still get wrong, and why](values/limits-of-deploys.md)
+- [Objects that decoding has not made](values/shared-objects.md)
+- [Reading back with the same behaviour](values/read-back.md)
+- [A codec that stores state](values/stored-state.md)
+- [The cluster keeps each table's fields](values/table-entries.md)
+- [One rule for fields that a build does not know](values/unknown-fields.md)
+
+## History, feeds, timers and tools for operators
+
+- [Which clock ends a key](features/expiry-clock.md)
+- [Expiry](features/expiry.md)
+- [The feed: the members' half](features/feed.md)
+- [Bounds on a feed's reads, and a cursor within a page](features/feed-bounds.md)
+- [How a shard keeps feeds and timers](features/feeds-and-timers-in-the-shard.md)
+- [Showing that a process cannot work](features/problems.md)
+- [Timers that apply once](features/timers.md)
+- [Watching a key](features/watches.md)
+- [How a shard keeps history](features/history-in-the-shard.md)
+- [History on PostgreSQL](features/history-on-postgres.md)
+- [Each key's history: the members' half](features/key-history.md)
+- [What a record says of sends and timers](features/restore-and-other-sides.md)
+- [Scanning and importing](features/scan-and-import.md)
+- [Fitting into someone else's service](features/adoption.md)
+- [Saying what went wrong](features/diagnosis.md)
+- [Looking into a running cluster](features/inspection.md)
+- [Latencies, outcomes, the dashboard and the alerts](features/metrics.md)
+
+## Connections and messages
+
+- [Messages from their declarations](network/declared-messages.md)
+- [Why a clean restart lost calls](network/deploys.md)
+- [When names fail](network/host-names.md)
+- [Letting the wire evolve](network/levels.md)
+- [The cost of one message](network/message-cost.md)
+- [Small network faults that stopped the main job](network/network-faults.md)
+- [Refusing processes before 0.7.2](network/oldest-release.md)
+- [What TLS did to a fleet of 400](network/tls-at-size.md)
+- [The transport](network/transport.md)
 
 ## Speed
 
-- [The baseline](baseline.md)
-- [What the JIT costs a cold member](compilation.md)
-- [What the fixes of 0.7.0 to 0.7.2 cost](cost-of-0.7.0.md)
-- [The figures of 0.3.0](figures-0.3.0.md)
-- [What limits one hot key](hot-keys.md)
-- [Idle keys and the garbage collector](idle-keys.md)
-- [Where the CPU goes, and the JVM's options](jvm.md)
-- [The peers, and what was tried to make them faster](peers.md)
-- [What keeps reads over 2 ms](read-tail.md)
-- [A new JVM's first second](rehearsal.md)
-- [Hundreds of members on separate machines](scale-out.md)
-- [A short common path](short-path.md)
-- [Fewer wake-ups](wake-ups.md)
+- [1,000 members, 20 million keys and 2 million calls a second](speed/thousand-members.md)
+- [The baseline](speed/baseline.md)
+- [What the JIT costs a cold member](speed/compilation.md)
+- [What limits one hot key](speed/hot-keys.md)
+- [Idle keys and the garbage collector](speed/idle-keys.md)
+- [Where the CPU goes, and the JVM's options](speed/jvm.md)
+- [The peers, and what was tried to make them faster](speed/peers.md)
+- [What keeps reads over 2 ms](speed/read-tail.md)
+- [A new JVM's first second](speed/rehearsal.md)
+- [Hundreds of members on separate machines](speed/scale-out.md)
+- [A short common path](speed/short-path.md)
+- [Fewer wake-ups](speed/wake-ups.md)
 
-## Checks and tools
+## How the project is tested
 
-- [Fitting into someone else's service](adoption.md)
-- [Why an audit that starts on 0.4.0 reports violations](audit-from-0.4.0.md)
-- [Trying to shrink the core](core-size.md)
-- [Saying what went wrong](diagnosis.md)
-- [Checking every operation of a run](history-checker.md)
-- [What the checks of 0.8.0 found](independent-check-0.8.0.md)
-- [The independent check](independent-check.md)
-- [Looking into a running cluster](inspection.md)
-- [Measuring a fleet from the cores that it runs on](lab-measurement.md)
-- [Latencies, outcomes, the dashboard and the alerts](metrics.md)
-- [Running the checks side by side](parallel-ci.md)
-- [A second reading of the tests that 0.8.0 changed](second-reading-0.8.0.md)
-- [A second reading of the tests that 0.9.0 changed](second-reading-0.9.0.md)
-- [The seeded simulation](simulation.md)
-- [What the testers found in 0.9.0](testers-0.9.0.md)
-- [The manual's steps, older data and fault programs, on 0.9.0](release-check-0.9.0.md)
+- [Checking a history that fits on no host](testing/split-check.md)
+- [Checking the API, other libraries' versions and the manifests](testing/compatibility.md)
+- [Trying to shrink the core](testing/core-size.md)
+- [Checking every operation of a run](testing/history-checker.md)
+- [Measuring a fleet from the cores that it runs on](testing/lab-measurement.md)
+- [Running the checks side by side](testing/parallel-ci.md)
+- [The seeded simulation](testing/simulation.md)
 - [How the simulation's checker missed an order](bugs/search-missed-an-order.md)
-- [A test of 0.9.0's late fixes](late-fixes-0.9.0.md)
+- [Scenarios on other seeds](testing/scenario-seeds.md)
+
+## Checks and figures of releases
+
+- [Checks on the way to 0.9.0](releases/checks-0.9.0.md)
+- [What was built after 0.9.0's candidate, and held back](releases/held-back.md)
+- [What the fixes of 0.7.0 to 0.7.2 cost](releases/cost-of-0.7.0.md)
+- [The figures of 0.3.0](releases/figures-0.3.0.md)
+- [Why an audit that starts on 0.4.0 reports violations](releases/audit-from-0.4.0.md)
+- [What the checks of 0.8.0 found](releases/independent-check-0.8.0.md)
+- [The independent check](releases/independent-check.md)
+- [A second reading of the tests that 0.8.0 changed](releases/second-reading-0.8.0.md)
+- [A second reading of the tests that 0.9.0 changed](releases/second-reading-0.9.0.md)
+- [What the testers found in 0.9.0](releases/testers-0.9.0.md)
+- [The manual's steps, older data and fault programs, on 0.9.0](releases/release-check-0.9.0.md)
+- [A test of 0.9.0's late fixes](releases/late-fixes-0.9.0.md)
 - [The last sweep of seeds for 0.9.0](bugs/seeds-of-0.9.0.md)
-- [The last check of 0.9.0](final-check-0.9.0.md)
-- [The requirements on identity and zones, checked](requirements-37-39.md)
-- [A second reading of the tests that 0.9.1 changed](second-reading-0.9.1.md)
-- [A second reading of the tests that 0.11.0 changed](second-reading-0.11.0.md)
-- [Mistakes that were planted to try the tests](planted-mistakes.md)
-- [Trying to break the five rules of identity](identity-test-0.9.1.md)
-- [Is 0.9.1 slower than 0.9.0?](figures-0.9.1.md)
-- [The last check of 0.9.1](final-check-0.9.1.md)
-- [Verdicts on the suspects of 0.9.1](verdicts.md)
-- [What the tests of 0.10.0 found](testers-0.10.0.md)
-- [What 0.10.0's fixes cost](figures-0.10.0.md)
-- [What 0.11.0's fixes cost](figures-0.11.0.md)
-- [What 0.11.1's fixes cost](figures-0.11.1.md)
-- [The last check of 0.11.1](testers-0.11.1.md)
-- [Scenarios on other seeds](scenario-seeds.md)
+- [The last check of 0.9.0](releases/final-check-0.9.0.md)
+- [The requirements on identity and zones, checked](releases/requirements-37-39.md)
+- [A second reading of the tests that 0.9.1 changed](releases/second-reading-0.9.1.md)
+- [A second reading of the tests that 0.11.0 changed](releases/second-reading-0.11.0.md)
+- [Mistakes that were planted to try the tests](releases/planted-mistakes.md)
+- [Trying to break the five rules of identity](releases/identity-test-0.9.1.md)
+- [Is 0.9.1 slower than 0.9.0?](releases/figures-0.9.1.md)
+- [The last check of 0.9.1](releases/final-check-0.9.1.md)
+- [Verdicts on the suspects of 0.9.1](releases/verdicts.md)
+- [What the tests of 0.10.0 found](releases/testers-0.10.0.md)
+- [What 0.10.0's fixes cost](releases/figures-0.10.0.md)
+- [What 0.11.0's fixes cost](releases/figures-0.11.0.md)
+- [What 0.11.1's fixes cost](releases/figures-0.11.1.md)
+- [The last check of 0.11.1](releases/testers-0.11.1.md)

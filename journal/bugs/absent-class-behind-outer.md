@@ -6,6 +6,6 @@
 
 **Cause.** The fix of `SlotBagPassesAsRetry` had the digest follow links to outer objects, and listing that class's fields throws.
 
-**Fix.** [The change was undone](../fields-of-own-collections.md), which opens `SlotBagPassesAsRetry` again.
+**Fix.** [The change was undone](../calls/fields-of-own-collections.md), which opens `SlotBagPassesAsRetry` again.
 
 **Test.** The program.

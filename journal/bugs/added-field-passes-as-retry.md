@@ -4,6 +4,6 @@
 
 **Cause.** Only the fields that both forms had were compared, though the added one was set.
 
-**Fix.** A call is a retry only if every added field is unset. Otherwise it is unverified, by an earlier release's receipt too. See [the design and its cost](../kept-arguments.md).
+**Fix.** A call is a retry only if every added field is unset. Otherwise it is unverified, by an earlier release's receipt too. See [the design and its cost](../calls/kept-arguments.md).
 
 **Tests.** `RetryCheckTest.aFieldThatOnlyOneBuildHasProvesNothingOnceItIsSet`.

@@ -47,7 +47,7 @@ If the function returns, its result commits, and its thread unwinds without touc
 Threads cannot be ended, so `LeftBehind` bounds them. Two stuck runs of a function bar the calls that have all that the two share, keys and argument. That is what `OneBadWalletBlocksGuild` asked for.
 We weighed running a suspect key's functions aside for good. That brings back `OneStallStarvesUpdates`, to save one more stall of 0.6 s.
 
-**Cost.** A compare-and-set and a few small objects for each run; [busy members' rates](../closed-loop.md#results) did not fall. A function that hangs on eight unrelated keys is refused at that member until it restarts.
+**Cost.** A compare-and-set and a few small objects for each run; [busy members' rates](../overload/closed-loop.md#results) did not fall. A function that hangs on eight unrelated keys is refused at that member until it restarts.
 The key on which it runs is held until its call's timeout. A function that spins keeps a core. A caller at another member often hears "unknown", and only that it waited for the owner.
 
 **Tests.** `BadCommandStopsFleet` and `BadTradeStopsFleet` each passed three times and were deleted. `StuckFunctionTest` has real threads, and `SideThreadTest` the bars. The simulation's `HANG_FUNCTION` abandons the real stack:

@@ -10,7 +10,7 @@ A cursor moved only by pages of 250 commits, and one commit can hold thousands o
 ## Fix
 
 The handler's thread reports to its worker between calls, and goes on only if the lease holds and no part is leaving. A cursor lists what is `Finished` beyond it, and that is saved with it.
-[The design](../feed-bounds.md) has the options.
+[The design](../features/feed-bounds.md) has the options.
 
 ## Cost
 

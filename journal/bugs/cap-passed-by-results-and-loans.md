@@ -1,6 +1,6 @@
 # Results and loans can take a member past `maxMemoryBytes`
 
-**Found by** reading, when [large transactions](../large-values.md#large-transactions-and-large-results) were bounded. Two programs showed it.
+**Found by** reading, when [large transactions](../values/large-values.md#large-transactions-and-large-results) were bounded. Two programs showed it.
 
 | Program | Cap | Held | Its control | Cause |
 |---|---|---|---|---|

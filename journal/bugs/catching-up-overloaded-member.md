@@ -10,7 +10,7 @@ Over 32 MiB then waited for the member at the server, which dropped its other an
 
 ## Fix
 
-A member's subscriptions take turns in `PageReads`. A read waits for its turn with no deadline, and then two minutes for its answer. [The design](../feed-bounds.md) has the options and what is left.
+A member's subscriptions take turns in `PageReads`. A read waits for its turn with no deadline, and then two minutes for its answer. [The design](../features/feed-bounds.md) has the options and what is left.
 
 ## Cost
 

@@ -4,6 +4,6 @@
 
 **Cause.** The constructor runs before the library is called, and the form had its instructions but not the static field that they read.
 
-**Fix.** A difference only in fields that their class fills by a setting is unverified. The library gets "Happy" and then "Happy bir", so it can know no more. See [the design and its cost](../kept-arguments.md).
+**Fix.** A difference only in fields that their class fills by a setting is unverified. The library gets "Happy" and then "Happy bir", so it can know no more. See [the design and its cost](../calls/kept-arguments.md).
 
 **Tests.** `RetryCheckTest.aFieldThatItsClassFillsByASettingProvesNothing`.

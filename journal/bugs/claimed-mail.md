@@ -4,8 +4,8 @@
 
 **Cause.** A whole value's unknown fields stayed with its key, and also went with the object into the result.
 
-**Fix.** [One rule](../unknown-fields.md) replaces the carrying of unknown fields. The old owner does not run the command, and its caller does.
+**Fix.** [One rule](../values/unknown-fields.md) replaces the carrying of unknown fields. The old owner does not run the command, and its caller does.
 
-**Cost.** Old builds refuse [nearly all writes](../unknown-fields.md#what-it-refuses) of values that have a new field.
+**Cost.** Old builds refuse [nearly all writes](../values/unknown-fields.md#what-it-refuses) of values that have a new field.
 
 **Test.** `GeneratedModelsTest`'s edit "result". On 0.6.0, 42 such writes in JSON and 39 in Protocol Buffers differed from the new build's.

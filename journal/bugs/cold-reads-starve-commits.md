@@ -1,6 +1,6 @@
 # Cold reads behind a full link make commits fail
 
-**Found by** runs of [gateways behind a slow link](../gateway-rate.md#cold-keys-behind-a-full-link). In `ColdReadsStarveCommits`, behind 20 Mbit/s, 250 to 380 of 1,000 small writes succeeded beside too many cold reads.
+**Found by** runs of [gateways behind a slow link](../postgres/gateway-rate.md#cold-keys-behind-a-full-link). In `ColdReadsStarveCommits`, behind 20 Mbit/s, 250 to 380 of 1,000 small writes succeeded beside too many cold reads.
 
 | Cause | Change | Writes that succeeded, with the rows above |
 |---|---|---|

@@ -9,6 +9,6 @@
 **Test.** `CallersThreadsTest.thousandsOfCallbacksCanWaitForACombinationOfCallsThatEndInTheirMidst`, and the program.
 
 **What is left.** A combination of derived stages still hangs: `CombinedStagesTakeEveryCallbackThread`. A future does not show which of its functions will wait, and `allOf` is static, so nothing leads from a waiting thread to its calls.
-[A thread for each waiting callback](../waiting-callbacks.md) ends the hang, but could be tens of thousands in the host's process.
+[A thread for each waiting callback](../calls/waiting-callbacks.md) ends the hang, but could be tens of thousands in the host's process.
 
 **Cost.** One volatile write for each stage.

@@ -9,7 +9,7 @@ Both facts were only in the lease group's log. Members put them there, and asked
 
 ## Fix
 
-Each shard says in its answers to the coordinator whether it has had history, events or timers, and the coordinator logs that. An older member that has joined by then is renewed no more. See [the design](../facts-after-repairs.md).
+Each shard says in its answers to the coordinator whether it has had history, events or timers, and the coordinator logs that. An older member that has joined by then is renewed no more. See [the design](../replication/facts-after-repairs.md).
 On PostgreSQL the coordinator cannot ask the store, so there the members still do. One that has no command now asks too, or no metric would show overdue timers.
 
 ## Cost

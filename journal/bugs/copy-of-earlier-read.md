@@ -4,7 +4,7 @@
 
 **Cause.** A copy was recognised only by a string or list that it shared with the original, and not at all if both were whole values.
 
-**Fix.** [One rule](../unknown-fields.md) replaces the carrying of unknown fields. A process that has read such an object writes and deletes nothing of its type.
+**Fix.** [One rule](../values/unknown-fields.md) replaces the carrying of unknown fields. A process that has read such an object writes and deletes nothing of its type.
 
 **Cost.** That lasts until the process restarts, and covers every key of the type.
 

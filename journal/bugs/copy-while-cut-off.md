@@ -1,6 +1,6 @@
 # A copy was admitted while the original's processes were cut off
 
-This was a known issue, and the control of `CopyAtCutOffIsServed` showed it. A process that cannot reach the coordinator [keeps its server](../one-database.md) and renews no mark. A start on a copy saw the mark stand still, and both databases answered.
+This was a known issue, and the control of `CopyAtCutOffIsServed` showed it. A process that cannot reach the coordinator [keeps its server](../postgres/one-database.md) and renews no mark. A start on a copy saw the mark stand still, and both databases answered.
 
 **Fix.** Such a process now leaves a note in the database, with the server's address, port and database. Every later copy has the note. A start on another server is refused while a note from another place is newer than the mark.
 A restart keeps its place, so it is not refused. A process that closes takes its note back, and one that runs on moves the mark itself.

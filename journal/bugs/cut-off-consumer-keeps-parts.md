@@ -6,7 +6,7 @@
 
 **Cause.** Only the end of a lease took parts from a worker. Subscriptions that stood by also looked only every 5 to 10 s.
 
-**Fix.** A worker offers the parts whose shards it has lost, and one that reaches them asks. All look at least once a second. See [the design](../reach.md).
+**Fix.** A worker offers the parts whose shards it has lost, and one that reaches them asks. All look at least once a second. See [the design](../overload/reach.md).
 
 **Test.** `UnfitMemberTest.aFeedsPartsLeaveAMemberWithNoStoreAndComeBackWithIt`, which fails without the fix.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Just after the offer the directory still named the owner, so its next read acquired the key anew, which voided the offer. A fence also began the wait of 2 s again, and after 5 s the member forgot that it was cut off.
 
-**Fix.** For a second after such an offer, calls go to the heir. The wait counts from the shard's last answer, and a member wants no key of a shard that owes it one. See [the design](../reach.md).
+**Fix.** For a second after such an offer, calls go to the heir. The wait counts from the shard's last answer, and a member wants no key of a shard that owes it one. See [the design](../overload/reach.md).
 
 **Test.** `UnfitMemberTest.aTransferTakesTwoSecondsThoughItsCutOffOwnerKeepsReading`, which fails without the fix.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only a late store or a slow clock made a runner unfit.
 
-**Fix.** So does finding two or more living members silent, and more than it hears; or getting no answer from any member that has a timer's command. See [the design](../reach.md).
+**Fix.** So does finding two or more living members silent, and more than it hears; or getting no answer from any member that has a timer's command. See [the design](../overload/reach.md).
 
 **Test.** `UnfitMemberTest.aRunnerThatReachesNoOtherMemberIsReplacedForAsLongAsThatLasts`, which fails without the fix.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Any busy key's transaction could join the member's crowd batch. That commit spanned both shards, and its locks waited for the dead one, which was to decide it.
 
-**Fix.** Only a transaction that needs every shard by itself joins the crowd. See [the design](../unshared-commits.md).
+**Fix.** Only a transaction that needs every shard by itself joins the crowd. See [the design](../store/unshared-commits.md).
 
 **Test.** `SpreadingOutageTest.aMarketOnTheHealthyShardSharesNoCommitWithAnother`, in which 199 transfers fail without the fix. The program passed in three runs of three, with 12 kills.
 

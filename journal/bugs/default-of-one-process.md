@@ -5,7 +5,7 @@
 **Cause.** The entry had only the default, so it could not tell other code from another JVM.
 
 **Fix.** It also has a digest of each creator that has made the first default. A process whose creator is one of those is admitted with any default. It always stores the field, and reads a missing one as the first did,
-as [one with another order](../defaults.md) already does. So a wrong guess changes no stored value.
+as [one with another order](../values/defaults.md) already does. So a wrong guess changes no stored value.
 
 **Left.** It is still refused if the first default was empty or 0, if Jackson itself writes the class, or until one process of a changed creator has drawn the first default.
 

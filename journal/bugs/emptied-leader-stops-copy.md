@@ -5,7 +5,7 @@ The follower gave up its copy from the sound new leader, and the shard stayed do
 
 **Cause.** A replica that is being filled counted the empty disks anew at every report. But the second disk was emptied after it had learnt all that it needed from it.
 
-**Fix.** Once a replica has found a leader that it may follow, later losses of disks do not stop it. The other empty one waits until it has finished. [The design](../votes-while-catching-up.md) has the proof.
+**Fix.** Once a replica has found a leader that it may follow, later losses of disks do not stop it. The other empty one waits until it has finished. [The design](../replication/votes-while-catching-up.md) has the proof.
 
 The proof showed a second fault. A replica that had polled an empty majority kept that poll's term as its floor, and so could follow a deposed leader once a peer had data again. The floor now rises until most disks have data. No run has shown it.
 

@@ -15,7 +15,7 @@
 | Two views | Refused only if one has the other inside it, or ends as the other begins |
 
 An empty `subList` of the bag and an empty one of a temporary list answer every public method alike, so one must be refused for the other to be. Three ways to tell them apart lost. Adding an element changes the user's list.
-`clear()` on the empty view changes only its list's count of changes, which an iterator shows; but it breaks every iterator and other view of that list. `Unsafe` [was rejected before](../read-back.md).
+`clear()` on the empty view changes only its list's count of changes, which an iterator shows; but it breaks every iterator and other view of that list. `Unsafe` [was rejected before](../values/read-back.md).
 
 **Cost.** A bean whose list is trimmed by `subList` is now refused while that list is empty, if it has another `ArrayList` of the same type of element. So is an empty `headSet` beside such a `TreeSet`. A copy mends both.
 Two trimmed lists are still refused if the record that ends one begins the other.

@@ -5,7 +5,7 @@
 **Cause.** All that said "this shard has run" lay in the data folders.
 
 **Fix.** A server also notes the started shards in `NAME.started`, beside its cluster file, and reads that at each start. The file is the one thing that it has when no volume is mounted.
-Lines carry the cluster's id, so a new `init` under the same name is not held back. One server with the note is enough, since servers trade what they know. A running member [is a witness too](../witnesses.md).
+Lines carry the cluster's id, so a new `init` under the same name is not held back. One server with the note is enough, since servers trade what they know. A running member [is a witness too](../replication/witnesses.md).
 
 | Option | Verdict |
 |---|---|

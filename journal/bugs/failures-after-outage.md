@@ -39,5 +39,5 @@ The fleet's runs shared their cores with other work and got unequal shares of th
 
 ## `Ration` is gone
 
-[Credit](../closed-loop.md) replaced it, and opens by one call for each answer. The program passed three times on four cores that it shared with other programs. [Queue times](../queue-times.md) then replaced credit, and a line that forms in a pause counts as a burst. On two cores with five busy loops the program passed three times, and was deleted.
+[Credit](../overload/closed-loop.md) replaced it, and opens by one call for each answer. The program passed three times on four cores that it shared with other programs. [Queue times](../overload/queue-times.md) then replaced credit, and a line that forms in a pause counts as a burst. On two cores with five busy loops the program passed three times, and was deleted.
 `LaneTest.onABusyMachineAPauseOfTheStoreFailsNoCall` failed without that rule.

@@ -4,7 +4,7 @@ It was a known limit, and a model-run test showed it as `FastClockDeletesSession
 
 **Cause.** Reads, scans, watches and the code of writes judged a key by their own machine's clock. A slow clock likewise wrote keys that ended early.
 
-**Fix.** A key is due only if the member's and the coordinator's clocks both say so, and a life counts from the later. [Which clock ends a key](../expiry-clock.md) has the design.
+**Fix.** A key is due only if the member's and the coordinator's clocks both say so, and a life counts from the later. [Which clock ends a key](../features/expiry-clock.md) has the design.
 `import` turned a line's time into a time to live and back, which would now have moved it on a slow machine. It stores the time itself.
 
 **Cost.** One small message with each renewal, in the same packet, and one a second from each following coordinator. A read of an expiring key reads the monotonic clock once more. A member's clock and environment are reached through one more object.

@@ -13,7 +13,7 @@ A scratch build counted every message by kind. At 10,000 calls a second nothing 
 - **The servers starve.** Linux shares the cores among processes. Once every member has work waiting, a leader gets as much as one member: the shard's thread had 0.08 of a core, against 0.38 in the run at 10,000.
 - **A slow call costs more than a quick one.** In the collapse the fleet sent 13,000 pings and as many pongs a second, 3,600 guesses at owners and 7,000 "not the leader", beside 3,500 forwarded reads. So the members stay busy.
 - **Nothing was shed.** `Admission`'s least window is 64 calls, and a call older than half a second takes no room in it. That is over 128 writes a second, and one of these members makes 90. The window was built for a few busy members.
-  The [pacer](../starved-fleet.md) of 0.3.0 went lower, and was [removed](../engine.md#admission) on the ground that lag shows in the calls' times.
+  The [pacer](../overload/starved-fleet.md) of 0.3.0 went lower, and was [removed](../calls/engine.md#admission) on the ground that lag shows in the calls' times.
 - **It ends in lapsed leases.** Reads that the heap had answered then become messages too: 12,000 "no lease" a second.
 
 It is not the [resends](resends-jam-link.md), since no link was full. Nor is it the lab's load. That is an open loop, and the only part that grows with failures is its repeats of unknown writes. Those travel with the reports, and writes stopped

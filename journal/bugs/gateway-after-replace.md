@@ -4,7 +4,7 @@
 
 **Cause.** A gateway announced itself to the coordinators of the file that it had started with.
 
-**Fix.** It announces itself to those of its [address book](../following-replace.md).
+**Fix.** It announces itself to those of its [address book](../replication/following-replace.md).
 
 **Cost.** One question a second from each gateway to each coordinator.
 

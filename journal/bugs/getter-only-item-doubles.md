@@ -3,7 +3,7 @@
 **Known** since 0.4.1 as a limit, and shown by a model-run test of the clients with `GetterOnlyItemDoubles`. One sword was in the hand and in the bag. After a read,
 `bag.remove(hand)` removed nothing, so selling it left a copy.
 
-**Cause.** One object in two places was refused only if it could change, and [a guess](../read-back.md#one-object-in-two-places) counted a `Date`, an `Arrays.asList` and a class with only getters as
+**Cause.** One object in two places was refused only if it could change, and [a guess](../values/read-back.md#one-object-in-two-places) counted a `Date`, an `Arrays.asList` and a class with only getters as
 unchanging. The question was wrong too. An object that has no `equals` is told from its copy by every list and map, whether it can change or not.
 
 **Fix.** An object may be in two places only if nothing tells it from its copy: all its fields are final and it has an `equals`, as a record does. One of the JDK's

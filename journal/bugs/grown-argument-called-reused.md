@@ -4,6 +4,6 @@
 
 **Cause.** A first argument in a form that no deploy changes was taken to prove any difference, though the codec itself may be replaced, and a message may gain fields.
 
-**Fix.** The receipt names its format, and arguments of two formats are unverified. Messages of two builds are reused only if they differ in a field that both have set. See [the design and its cost](../kept-arguments.md).
+**Fix.** The receipt names its format, and arguments of two formats are unverified. Messages of two builds are reused only if they differ in a field that both have set. See [the design and its cost](../calls/kept-arguments.md).
 
 **Tests.** `RetryCheckTest.anArgumentOfAnotherFormatProvesNothing` and `MessageRetryTest.aFieldThatOneBuildLacksProvesNothing`.

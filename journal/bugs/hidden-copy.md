@@ -1,6 +1,6 @@
 # A copy lost its new field behind a serializer, or in a second codec
 
-**Found by** a model-run test of the values, with `CopyIntoHiddenHolderDropsField` and `SecondCodecObjectDropsField`, in the first version of [the rule for unknown fields](../unknown-fields.md). An old build read an object without its new field, and stored it elsewhere.
+**Found by** a model-run test of the values, with `CopyIntoHiddenHolderDropsField` and `SecondCodecObjectDropsField`, in the first version of [the rule for unknown fields](../values/unknown-fields.md). An old build read an object without its new field, and stored it elsewhere.
 
 **Cause.** A write was judged by the types that its codec could name. Those leave out what is behind `@JsonValue` or registered with a mapper, and an application's codec names none.
 

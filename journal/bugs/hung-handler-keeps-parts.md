@@ -6,7 +6,7 @@
 
 **Cause.** A part was handed over only once its handler had finished with it.
 
-**Fix.** After 30 s, and four times its longest batch, the worker reports the hang and offers its parts. See [the design](../feed.md#a-handler-that-hangs).
+**Fix.** After 30 s, and four times its longest batch, the worker reports the hang and offers its parts. See [the design](../features/feed.md#a-handler-that-hangs).
 
 **Test.** `WorkerTest.aHungHandlersPartsLeaveAfterHalfAMinuteAndComeBackIfItReturns` and `anItemThatHangsEveryHandlerStopsOnlyTwoAndItsPart`.
 The test that a part stays with a handler for 600 s now first lets that handler finish a batch of 160 s. As it was, it demanded the bug.

@@ -6,7 +6,7 @@
 
 | Option | Verdict |
 |---|---|
-| Begin whenever the folders are empty | It is the guess that [the ticket](../beginning.md) replaced. With `--postgres` the data is elsewhere |
+| Begin whenever the folders are empty | It is the guess that [the ticket](../replication/beginning.md) replaced. With `--postgres` the data is elsewhere |
 | Delete a folder that never came up | A service that was waiting on the port may have written before the command said "up" |
 | **A file `never-up`, from before `init` until the coordinators have a leader** | Chosen. While it exists, each start issues the ticket again. Servers that have begun delete a ticket unused, so nothing is overwritten |
 

@@ -6,6 +6,6 @@
 
 **Cause.** The comparison sees only the elements of a collection that keeps its own.
 
-**Fix.** None. [The one for own codecs](../fields-of-own-collections.md) left JSON out, and did more harm than good.
+**Fix.** None. [The one for own codecs](../calls/fields-of-own-collections.md) left JSON out, and did more harm than good.
 
 **Test.** The program, which is expected to fail.

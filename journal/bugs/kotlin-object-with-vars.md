@@ -1,6 +1,6 @@
 # A Kotlin `object` with other stored `var`s no longer read
 
-**Found by** reading the fix of [shared objects](../shared-objects.md) in 0.10.0. A sealed class's `object` inherits a `var`. 0.9.1 stored it, and 0.10.0 failed the read unless the singleton had the same value.
+**Found by** reading the fix of [shared objects](../values/shared-objects.md) in 0.10.0. A sealed class's `object` inherits a `var`. 0.9.1 stored it, and 0.10.0 failed the read unless the singleton had the same value.
 
 **Cause.** No copy equals such an `object`, so that fix made none.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A value class's field holds its raw bits, and the entry had all of them as plain numbers.
 
-**Fix.** `Packing` takes the property's type from `kotlin.Metadata`. Every field has the result as a detail of its form, in entries and legends. [The design](../plain-facts.md) says why.
+**Fix.** `Packing` takes the property's type from `kotlin.Metadata`. Every field has the result as a detail of its form, in entries and legends. [The design](../values/plain-facts.md) says why.
 
 **Test.** `ValueClassesTest`, which also runs an unchanged class beside 0.9.1 and 0.10.0.
 

@@ -4,7 +4,7 @@
 
 **Cause.** JRaft's leader answers a failed read with EIO, and its follower takes EIO from a copy for a failure of its own disk.
 
-**Fix.** In [the new storage](../snapshot-storage.md) only a failure to write stops a follower. A leader that cannot read its snapshot hands over and exits. It never answers EIO, so a follower
+**Fix.** In [the new storage](../replication/snapshot-storage.md) only a failure to write stops a follower. A leader that cannot read its snapshot hands over and exits. It never answers EIO, so a follower
 of an earlier release survives too.
 
 **Cost.** None. A new follower of an old, damaged leader asks again and again, and logs which server fails it.

@@ -7,7 +7,7 @@
 **Fix.** A legend names the two kinds that take a text's or a list's JSON otherwise: bytes and sets. One more fact says that it does so, since those of 0.10.0 do not.
 That fact replaces the one which only Kotlin's classes had, so a change from a Java class to a value class now shows too. An empty text and a single element pass, as does a consumer's own class.
 
-**Left.** [Merged constants](../limits-of-deploys.md#merged-constants-in-a-payload).
+**Left.** [Merged constants](../values/limits-of-deploys.md#merged-constants-in-a-payload).
 
 **Tests.** `LegendTest.aKindThatReadsTheSameJsonOtherwiseIsRefused`, which failed before, and `ValueClassesTest.soTheyAreAfterAJavaClass`.
 

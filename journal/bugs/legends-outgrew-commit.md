@@ -5,7 +5,7 @@ so with 400 such fields its commit passed a message's 64 MiB, and the call ended
 
 **Cause.** The owner checked the size of the code that it ran itself. What a caller ran had been small by its other limits, which legends do not count against.
 
-**Fix.** `Effect` checks every run, wherever it is. Legends do not count against the 16 MiB. With them, the commit may be as large as the largest transaction's with history, 48 MiB. [Some bound must stay](../limits-of-deploys.md).
+**Fix.** `Effect` checks every run, wherever it is. Legends do not count against the 16 MiB. With them, the commit may be as large as the largest transaction's with history, 48 MiB. [Some bound must stay](../values/limits-of-deploys.md).
 
 **Test.** `DeployTableTest.legendsMayTakeTheRoomThatACommitHasAndNoMore`, whose two cases failed before.
 

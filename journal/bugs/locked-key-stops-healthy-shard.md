@@ -6,7 +6,7 @@
 
 **Cause.** It probed the shard with a read of the waiting call's own key, and that read waited for the lock.
 
-**Fix.** A probe reads a key that nobody uses, through [one account of the shards](../reach.md).
+**Fix.** A probe reads a key that nobody uses, through [one account of the shards](../overload/reach.md).
 
 **Test.** `SpreadingOutageTest.callsOnALockedKeyDoNotMakeItsShardSeemDown`, which fails if the probe reads the call's key again. The program passed in four runs of four.
 

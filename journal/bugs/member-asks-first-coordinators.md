@@ -4,7 +4,7 @@
 
 **Cause.** Only the lease keeper's calls went on while the member was idle, so only they followed the replicas' hints. `Routes`, `Expiry`, `GatewayStore` and `MemoryClient` each kept the layout of a lease.
 
-**Fix.** The keeper and the engine share one [address book](../following-replace.md), which the keeper refreshes. `MemoryClient.hasOwnedKeys` asks for the present partitions,
+**Fix.** The keeper and the engine share one [address book](../replication/following-replace.md), which the keeper refreshes. `MemoryClient.hasOwnedKeys` asks for the present partitions,
 where it went by the cluster file or the first layout.
 
 **Cost.** See [the replaced shard](member-loses-replaced-shard.md).

@@ -4,7 +4,7 @@
 
 **Cause.** `Routes` kept a group as long as a new map shared one address with the last, and never gave it the new addresses. The coordinator itself knew them only after a restart.
 
-**Fix.** A group tries the addresses of every map, and those of the [address book](../following-replace.md). The coordinator hears of a replacement from the shard's leader.
+**Fix.** A group tries the addresses of every map, and those of the [address book](../replication/following-replace.md). The coordinator hears of a replacement from the shard's leader.
 
 **Cost.** A member adds a question of a few bytes to every fourth renewal. It is answered only if there is news.
 

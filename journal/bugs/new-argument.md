@@ -4,7 +4,7 @@
 
 **Cause.** A JSON argument's unknown fields were checked after the code had run, and so not if it threw.
 
-**Fix.** [One rule](../unknown-fields.md) replaces the carrying of unknown fields. The argument is checked first, and the caller runs the command.
+**Fix.** [One rule](../values/unknown-fields.md) replaces the carrying of unknown fields. The argument is checked first, and the caller runs the command.
 
 **Cost.** An old owner no longer runs a command that only stores such an argument, which costs that call a round trip.
 

@@ -1,6 +1,6 @@
 # A new leader's clock deleted keys, or kept them
 
-**Found by** a model-run test of the fix to [expiry's clocks](../expiry-clock.md), with `OneFastMachineDeletesSessions` and `OneCoordinatorClockKeepsKeys`. One machine was a day ahead, and ran a coordinator and a member.
+**Found by** a model-run test of the fix to [expiry's clocks](../features/expiry-clock.md), with `OneFastMachineDeletesSessions` and `OneCoordinatorClockKeepsKeys`. One machine was a day ahead, and ran a coordinator and a member.
 Once that coordinator was elected, the member deleted 100 sessions that had an hour to live. Keys that others wrote just after the election lived for a day.
 
 **Cause.** A leader told its own time until two followers had answered it. After a leader's death only one follower is left, so that lasted. Two clocks of one machine then counted as two witnesses.

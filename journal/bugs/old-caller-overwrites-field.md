@@ -3,7 +3,7 @@
 A process on 0.7.2 or 0.8.0 read a player without `gems`, and a sword without its `rune`. It then called commands that emptied the purse and the bag. The owner, on 0.9.0 and with both fields, ran them: 500 gems and the rune were gone.
 `OldCallersTest` does this with both releases' jars, and failed for both.
 
-A caller on 0.9.0 names the fields that it has missed ([terms](../held-fields.md)). An earlier one cannot, so the owner guessed: it had missed those that the table's entry lists as added, and only their removal mattered.
+A caller on 0.9.0 names the fields that it has missed ([terms](../values/held-fields.md)). An earlier one cannot, so the owner guessed: it had missed those that the table's entry lists as added, and only their removal mattered.
 A field is not listed so if the wider build opened the table first, and Protocol Buffers have no entry.
 
 | Option | Verdict |

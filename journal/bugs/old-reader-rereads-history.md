@@ -4,7 +4,7 @@
 
 **Cause.** To make room for the mark that rules out timers, a whole value was written as a delta. So 0.9.1 began each page at the row.
 
-**Fix.** A whole value has its old form, and [its place is the mark](../restore-and-other-sides.md).
+**Fix.** A whole value has its old form, and [its place is the mark](../features/restore-and-other-sides.md).
 
 **Cost.** The places of whole values are now a part of the format.
 

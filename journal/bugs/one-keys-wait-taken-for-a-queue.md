@@ -1,6 +1,6 @@
 # A wait for one key was taken for a queue at its owner
 
-A model-run test of [queue times](../queue-times.md) found two faults that 0.8.0 did not have.
+A model-run test of [queue times](../overload/queue-times.md) found two faults that 0.8.0 did not have.
 
 | A caller | Its quick writes to other keys of a healthy owner |
 |---|---|

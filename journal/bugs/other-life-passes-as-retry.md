@@ -4,6 +4,6 @@
 
 **Cause.** The time to live was no part of a request.
 
-**Fix.** The receipt keeps it. A call that differs only in that is unverified, since a deploy may have changed its view. The program accepted only `RequestIdReusedException`, which that retry must not hear, and now accepts either. See [the design and its cost](../kept-arguments.md).
+**Fix.** The receipt keeps it. A call that differs only in that is unverified, since a deploy may have changed its view. The program accepted only `RequestIdReusedException`, which that retry must not hear, and now accepts either. See [the design and its cost](../calls/kept-arguments.md).
 
 **Tests.** `RetryTest.anotherTimeToLiveIsNeitherASuccessNorAnotherRequest`.

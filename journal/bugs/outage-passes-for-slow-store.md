@@ -1,6 +1,6 @@
 # A shard's outage passed for a slow store
 
-**Found by** tracing, in the simulation, why writes that need only healthy shards [fail in an outage's first seconds](../shared-loans.md#transfers-while-one-of-two-shards-is-down).
+**Found by** tracing, in the simulation, why writes that need only healthy shards [fail in an outage's first seconds](../calls/shared-loans.md#transfers-while-one-of-two-shards-is-down).
 
 **How it showed.** A key that was lent to a commit for the dead shard stayed lent for over 3 s, where it should come back after one. Transactions that waited for it held further keys.
 

@@ -29,7 +29,7 @@ The same test showed that with one shard such a `getAll` has always given up. `G
 
 ## The second fix
 
-[Each shard now has its own lines](../closed-loop.md), and the gate asks that of the call's first key. Both regressions have their own cure. The gate does not refuse a `getAll`'s reads for lack of room.
+[Each shard now has its own lines](../overload/closed-loop.md), and the gate asks that of the call's first key. Both regressions have their own cure. The gate does not refuse a `getAll`'s reads for lack of room.
 A transaction waits for any of its shards that is down before it is charged to one.
 
 `DeadShardTest` has the three cases. `GetAllGivesUpAfterShardPause` and `MixedTradesStopHealthyShard` each passed three times and were deleted.

@@ -1,6 +1,6 @@
 # An overrun shard never recovered
 
-**Found by** the simulation, while [a cold fleet was traced](../cold-fleet-traced.md#what-else-showed). It is J19.
+**Found by** the simulation, while [a cold fleet was traced](../overload/cold-fleet-traced.md#what-else-showed). It is J19.
 
 **How it showed.** Two shards' replicas share one core that carries 250 requests a second, and 24 members offer 600 reads. The leaders' turns grew to 1, 3, 11, 21 and 63 s.
 A minute after the load had fallen to 50 a second, nearly every call still failed.

@@ -4,6 +4,6 @@
 
 **Cause.** `Any.pack` writes a map in the order in which it was filled, and only the outer message was sorted.
 
-**Fix.** The receipt's digest is of bytes in which every listed packed type is sorted too. See [the design and its cost](../kept-arguments.md).
+**Fix.** The receipt's digest is of bytes in which every listed packed type is sorted too. See [the design and its cost](../calls/kept-arguments.md).
 
 **Tests.** `MessageRetryTest.thePackedMapsOrderDoesNotMatter`.

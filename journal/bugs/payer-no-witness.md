@@ -2,7 +2,7 @@
 
 **Found by** a model-run test of the servers, with `PayerIsNoWitnessOfOtherShard`. All store servers died just after a transfer, and one shard's disks all came back without it. The payer still ran, yet that shard served, and 500 gold were in both keys.
 
-**Cause.** A commit that spans shards is answered by its home alone, with the home's [mark](../witnesses.md). The other shards' marks were only in servers' memory, for up to a second.
+**Cause.** A commit that spans shards is answered by its home alone, with the home's [mark](../replication/witnesses.md). The other shards' marks were only in servers' memory, for up to a second.
 
 **Fix.** Just before it answers, the home sends the member the marks that came with the votes, in the message that already carries marks to the coordinators. The member tells them like its own.
 One from another leader than the member last heard is kept beside its own, and never in its place, since that may be the evidence of an earlier loss. Only members take them: a server that did would echo the coordinators' marks for ever.

@@ -4,7 +4,7 @@
 
 **Cause.** Only tables had an entry. Nothing recorded the writer's defaults, ordinals or formats for anything else.
 
-**Fix.** Each spells out its defaults and carries a [legend](../legends.md), and a reader that would take it in another sense refuses it. What earlier releases stored has none, and no design can add one.
+**Fix.** Each spells out its defaults and carries a [legend](../values/legends.md), and a reader that would take it in another sense refuses it. What earlier releases stored has none, and no design can add one.
 
 **Cost.** See that page.
 

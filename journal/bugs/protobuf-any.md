@@ -3,7 +3,7 @@
 **Found by** a model-run test of the clients, as a lead. `ProtobufAnyLosesNewField` then showed it on the servers: an old build unpacked an item and packed a changed copy. The update
 succeeded, and the new build's field was gone.
 
-**Cause.** To a parser an `Any` holds only bytes, so the rule on [unknown fields](../unknown-fields.md) never saw what was in them.
+**Cause.** To a parser an `Any` holds only bytes, so the rule on [unknown fields](../values/unknown-fields.md) never saw what was in them.
 
 **Fix.** `ProtobufCodec.of` takes the types that may be packed, and `PackedTypes` checks each `Any` as its type. One of an unlisted type counts as an unknown field.
 

@@ -4,8 +4,8 @@
 
 **Cause.** The message took its unknown fields along, and its key gave them to the empty message as well.
 
-**Fix.** [One rule](../unknown-fields.md) replaces the carrying of unknown fields. Both codecs now share it.
+**Fix.** [One rule](../values/unknown-fields.md) replaces the carrying of unknown fields. Both codecs now share it.
 
-**Cost.** Old builds refuse [nearly all writes](../unknown-fields.md#what-it-refuses) of values that have a new field.
+**Cost.** Old builds refuse [nearly all writes](../values/unknown-fields.md#what-it-refuses) of values that have a new field.
 
 **Test.** `GeneratedModelsTest`'s edit "move", of which 21 differed from the new build's on 0.6.0, and `ProtobufCodecTest.anOldBuildNeitherUsesNorReplacesAMessageWithNewFields`, which failed there.

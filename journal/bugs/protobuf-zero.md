@@ -4,7 +4,7 @@
 
 **Cause.** The check of what parsing gives back passed over a single field that holds its default.
 
-**Fix.** Only a build in which the field has presence stores that, so it now counts as an [unknown field](../unknown-fields.md).
+**Fix.** Only a build in which the field has presence stores that, so it now counts as an [unknown field](../values/unknown-fields.md).
 
 **Cost.** A build that takes `optional` off a field cannot write the values in which it is set to its default.
 

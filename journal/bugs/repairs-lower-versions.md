@@ -10,7 +10,7 @@ A feed's count of dropped periods went back with the disks too. A reader whose c
 
 ## Fix
 
-Both repairs take versions to the time in microseconds, by one rule in `VersionFloor`. The count of drops jumps with them. See [the design](../facts-after-repairs.md#versions).
+Both repairs take versions to the time in microseconds, by one rule in `VersionFloor`. The count of drops jumps with them. See [the design](../replication/facts-after-repairs.md#versions).
 
 ## Cost
 

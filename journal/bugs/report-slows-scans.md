@@ -2,7 +2,7 @@
 
 Found by a model-run test of PostgreSQL. In `ReportSlowsCalls` a scan took 1.4 s after 700,000 renewals beside an open snapshot, and claims waited 1.2 s for its connection.
 
-**Cause.** A look-up finds a key's [newest era first](../long-snapshots.md). A scan goes up the index, so it steps over every version since the snapshot.
+**Cause.** A look-up finds a key's [newest era first](../replication/long-snapshots.md). A scan goes up the index, so it steps over every version since the snapshot.
 
 **Fix.** A page ends once it has fetched 5,000 blocks beyond one for each row. A count of blocks, unlike a time, does not shorten pages on a busy machine. It needs `track_counts`, as autovacuum does.
 

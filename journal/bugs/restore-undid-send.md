@@ -4,7 +4,7 @@
 
 **Cause.** The command looked only at transactions' partners, and records held nothing else. `History.restore` looked at nothing.
 
-**Fix.** [Records say](../restore-and-other-sides.md) that a procedure left timers alone. `OtherSides` lists what a restore would not undo, for the command and for Java alike.
+**Fix.** [Records say](../features/restore-and-other-sides.md) that a procedure left timers alone. `OtherSides` lists what a restore would not undo, for the command and for Java alike.
 `restore` throws if that list is not empty, and `restoreOneSided` is `--one-sided`. Writes that the history no longer holds count too. A call whose version is out of date skips the check and cannot write, so a retry still gets its first outcome.
 
 **Cost.** A program that undoes trades with `restore` must now call `restoreOneSided`. A restore reads the records that it undoes.

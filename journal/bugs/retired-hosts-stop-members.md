@@ -25,4 +25,4 @@ So a rebuild on the first addresses, or a `replace` back to them, is still found
 
 **Test.** `RetiredHostsTest`: two cases fail without the fix, and three guard the ways back. The program showed the fault before, and not in three runs after.
 
-**Since 0.8.0** a member follows [only its own coordinator or a higher generation](../generations.md), which ends `CutOffMemberStaysWithRetired`. `RetiredHostsTest.aRivalOnOneOfTheLastKnownAddressesIsShunnedAndTheLeaseIsKept` took its place.
+**Since 0.8.0** a member follows [only its own coordinator or a higher generation](../replication/generations.md), which ends `CutOffMemberStaysWithRetired`. `RetiredHostsTest.aRivalOnOneOfTheLastKnownAddressesIsShunnedAndTheLeaseIsKept` took its place.

@@ -1,6 +1,6 @@
 # A retry ran twice while an upgraded shard indexed its receipts
 
-**Found by** a model's reading, when [receipts were first indexed by name](../receipts.md#a-name-runs-once). It was kept as a known limit.
+**Found by** a model's reading, when [receipts were first indexed by name](../calls/receipts.md#a-name-runs-once). It was kept as a known limit.
 
 **Cause.** A snapshot of 0.4.0 or earlier has no index, and a replica builds it in the background. Meanwhile a look-up found a receipt only by its exact time, and called a retry with a rounded time new.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The fix of `SlotBagPassesAsRetry` followed all fields with no bound, on the engine's thread.
 
-**Fix.** [The change was undone](../fields-of-own-collections.md), which opens `SlotBagPassesAsRetry` again.
+**Fix.** [The change was undone](../calls/fields-of-own-collections.md), which opens `SlotBagPassesAsRetry` again.
 
 **Test.** The program. It fails only if each of three retries holds other puts for 1 s, so that a busy machine does not fail it. Its first version failed at any one of them, so a stall of the first retry alone would now pass.

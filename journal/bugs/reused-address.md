@@ -6,7 +6,7 @@
 another home with "aborted". `Poll`, `Finish`, a scan, and a move's `Page`, `Adopt` and `Abandon` were taken in the same way. A shard also took a map of the partitions for one of the shards.
 
 **Fix.** Every `Request` and `Probe` names its group, and each server refuses another's before it looks inside. Only an attempt's home answers `Resolve`, whoever asks.
-A map of the other tier is ignored. [The design](../following-replace.md) has the options.
+A map of the other tier is ignored. [The design](../replication/following-replace.md) has the options.
 
 **Cost.** One byte and one small object for each call to a server; not measured. Level 0.7 on the wire. Calls from or to an earlier release have no name.
 

@@ -4,7 +4,7 @@
 
 **Cause.** `ServerMemory` sent a running shard's commit marks to the coordinators of the file that it had started with. Once all of those were gone, nobody heard them.
 
-**Fix.** It goes by the server's [address book](../following-replace.md), both for whom it tells and for whose answers it counts. Its requests name their group, so a shard
+**Fix.** It goes by the server's [address book](../replication/following-replace.md), both for whom it tells and for whose answers it counts. Its requests name their group, so a shard
 at an old coordinator's address does not count as one.
 
 **Cost.** None beyond the book's.

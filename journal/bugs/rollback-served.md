@@ -5,7 +5,7 @@ acknowledged 1000. In `CoordinatorRollbackGivesTwoOwners` the coordinators forgo
 
 **Cause.** Only servers held commit marks. They had not heard yet, had been rolled back too, or were silent.
 
-**Fix.** [Members, gateways and shards are witnesses](../witnesses.md) of each group that has answered them.
+**Fix.** [Members, gateways and shards are witnesses](../replication/witnesses.md) of each group that has answered them.
 
 **Cost.** A call to a server and its answer each grow by about 20 bytes, and a renewal by as much for each group. Each election logs one more entry. A group whose replicas have all restarted, and a new shard, wait a second longer.
 The effect on speed was not measured. It needs level 0.7.1 at both ends, and in the group.

@@ -4,6 +4,6 @@
 
 **Cause.** Keys were digested by `String.hashCode`, and arguments by 28 bits of a CRC.
 
-**Fix.** Each is now 64 bits of SHA-256. See [the design and its cost](../kept-arguments.md).
+**Fix.** Each is now 64 bits of SHA-256. See [the design and its cost](../calls/kept-arguments.md).
 
 **Tests.** `RetryCheckTest.keysWithOneHashCodeAreDifferentKeys` and `argumentsWithOneChecksumAreDifferentArguments`.

@@ -6,6 +6,6 @@
 
 **Cause.** The fix of `SlotBagPassesAsRetry` took an unknown digest for a difference, and there is none for an own collection with a field that is not `transient`.
 
-**Fix.** [The change was undone](../fields-of-own-collections.md), which opens `SlotBagPassesAsRetry` again.
+**Fix.** [The change was undone](../calls/fields-of-own-collections.md), which opens `SlotBagPassesAsRetry` again.
 
 **Test.** The program.

@@ -1,6 +1,6 @@
 # A second `trust-disk` let the last copy be overwritten
 
-A model-run test of the operator's tools found it with `SecondTrustDiskOverwritesLastCopy`, before [the new order](../trust-disk.md) was released. The host of the one whole disk froze just after its order.
+A model-run test of the operator's tools found it with `SecondTrustDiskOverwritesLastCopy`, before [the new order](../replication/trust-disk.md) was released. The host of the one whole disk froze just after its order.
 The second run went on with two empty replicas, and said that the absent folder was safe. When the host thawed it followed the new leader, and its folder had 0 of 200 keys.
 
 ## Cause

@@ -5,7 +5,7 @@
 **Cause.** A legend has the digest of a converter with all its settings, so each process had another form.
 
 **Fix.** The legend also has a digest of what the payload decoded to for its writer. A reader with another form goes on if it gets the same.
-[As a reason to refuse](../check-in-each-value.md), such a digest fails sound values. Here it can only lift a refusal.
+[As a reason to refuse](../values/check-in-each-value.md), such a digest fails sound values. Here it can only lift a refusal.
 
 **Test.** `DecodedStateTest`, and the program, which failed before.
 

@@ -4,7 +4,7 @@
 
 **Cause.** `PeerGroups` knew only the cluster file of the server's start.
 
-**Fix.** Each leader of a shard or partition keeps its server's [address book](../following-replace.md) up to date, and its calls go by that.
+**Fix.** Each leader of a shard or partition keeps its server's [address book](../replication/following-replace.md) up to date, and its calls go by that.
 
 **Cost.** Each second, two small messages from every leader to each coordinator, and one from the lease group's leader to every replica.
 

@@ -6,7 +6,7 @@
 
 **Cause.** After a commit of 0.5 s a member wanted no key for 5 s, not even one that was stuck.
 
-**Fix.** Once its call is overdue it wants the key, if the shard answers its probe and its own writes there are not stuck. See [the design](../reach.md).
+**Fix.** Once its call is overdue it wants the key, if the shard answers its probe and its own writes there are not stuck. See [the design](../overload/reach.md).
 
 **Test.** `UnfitMemberTest.aCallerWhoseCommitWasSlowTakesAKeyFromAnOwnerWithNoStore`, which fails without the fix.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Every member over 50 ms behind was equally unfit, and a sector passed only to a fit one.
 
-**Fix.** Unfitness has grades, each for eight times the lag, and a sector passes to a better grade. See [the design](../reach.md).
+**Fix.** Unfitness has grades, each for eight times the lag, and a sector passes to a better grade. See [the design](../overload/reach.md).
 
 **Test.** `UnfitMemberTest.ofTwoClocksThatAreBehindTheBetterOneRunsTheTimers`, which fails without the fix.
 

@@ -5,7 +5,7 @@ The same test read of the rename in JRaft's code, without showing it: the old sn
 
 **Cause.** JRaft closes both a copied file and the finished copy "quietly".
 
-**Fix.** [The new storage](../snapshot-storage.md) syncs each file through the descriptor that wrote it, then the folders, and renames last. Any failure stops the server, with its last snapshot whole.
+**Fix.** [The new storage](../replication/snapshot-storage.md) syncs each file through the descriptor that wrote it, then the folders, and renames last. Any failure stops the server, with its last snapshot whole.
 
 **Cost.** None.
 

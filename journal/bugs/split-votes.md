@@ -13,7 +13,7 @@ It only withholds pre-votes, on which no promise rests. A replica that can never
 
 ## Measured
 
-[LeaderKills.java](../LeaderKills.java): seven clusters at once on 32 cores, four with three replicas and three with six, each killed seven times. Two alternating pairs of such runs:
+[LeaderKills.java](../programs/LeaderKills.java): seven clusters at once on 32 cores, four with three replicas and three with six, each killed seven times. Two alternating pairs of such runs:
 
 | Build | Split votes in 49 kills | Longest write over 1 s | The longest |
 |---|---|---|---|

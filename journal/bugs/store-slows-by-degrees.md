@@ -1,6 +1,6 @@
 # A store that slows by degrees has calls refused
 
-**Found by** the simulation's [slow store](../simulation.md#a-slow-store). It is open, and two cases of `KnownOverloadIssuesTest` show it. These are failures of 2,500 calls in 10 s, on two seeds:
+**Found by** the simulation's [slow store](../testing/simulation.md#a-slow-store). It is open, and two cases of `KnownOverloadIssuesTest` show it. These are failures of 2,500 calls in 10 s, on two seeds:
 
 | The store's delay | Calls that failed |
 |---|---|
@@ -13,4 +13,4 @@
 
 **Not fixed.** No further attempt was made. The first is how a member notices overload.
 
-Since each shard has [its own window](../closed-loop.md), the first case fails no call at 250 a second on two shards. Its cause is unchanged, and it still shows at 500.
+Since each shard has [its own window](../overload/closed-loop.md), the first case fails no call at 250 a second on two shards. Its cause is unchanged, and it still shows at 500.

@@ -4,8 +4,8 @@
 
 **Cause.** A value's origin was guessed from the strings and lists that it shared. With none, the fields stayed with their keys.
 
-**Fix.** [One rule](../unknown-fields.md) replaces the carrying of unknown fields. The guess is gone, and the trade is refused.
+**Fix.** [One rule](../values/unknown-fields.md) replaces the carrying of unknown fields. The guess is gone, and the trade is refused.
 
-**Cost.** Old builds refuse [nearly all writes](../unknown-fields.md#what-it-refuses) of values that have a new field.
+**Cost.** Old builds refuse [nearly all writes](../values/unknown-fields.md#what-it-refuses) of values that have a new field.
 
 **Test.** `GeneratedModelsTest`'s edit "trade", of which 27 in Protocol Buffers differed from the new build's on 0.6.0.

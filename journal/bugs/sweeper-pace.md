@@ -1,6 +1,6 @@
 # Expired keys outgrew the sweeper
 
-**Found by** a model's reading of [the design](../expiry.md) (J62). In `ExpiredKeysOutgrowSweeper`, two members put 10,000 short-lived keys a second, and the table grew steadily.
+**Found by** a model's reading of [the design](../features/expiry.md) (J62). In `ExpiredKeysOutgrowSweeper`, two members put 10,000 short-lived keys a second, and the table grew steadily.
 
 **Cause.** The sweeper removed 128 keys at a time, and rested for as long as each page had taken. So a round trip set its pace, however idle the cluster was.
 

@@ -9,7 +9,7 @@ The command gave the settings back, and only in the run that gave the order. It 
 
 ## Fix
 
-The shard serves nothing in a history from `trust-disk` until the coordinator has given it the settings, of which that keeps a copy. [The design](../facts-after-repairs.md) has the options.
+The shard serves nothing in a history from `trust-disk` until the coordinator has given it the settings, of which that keeps a copy. [The design](../replication/facts-after-repairs.md) has the options.
 An emptied shard with a replica absent also stayed at a level that could log no setting, and no longer does.
 
 ## Cost

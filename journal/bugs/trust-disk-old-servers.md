@@ -1,6 +1,6 @@
 # `trust-disk` sent earlier servers an order that meant something else
 
-A model-run test of the operator's tools found two faults, before [the new order](../trust-disk.md) was released. In `TrustDiskOnOldServersOverwrites` the command said that the absent folder was safe, and servers of 0.6.0 overwrote it.
+A model-run test of the operator's tools found two faults, before [the new order](../replication/trust-disk.md) was released. In `TrustDiskOnOldServersOverwrites` the command said that the absent folder was safe, and servers of 0.6.0 overwrote it.
 In `TrustDiskHangsInRollingUpgrade` a group with one replica of each release elected nobody, and the command waited.
 
 ## Cause

@@ -1,6 +1,6 @@
 # `trust-disk` let the last good copy be overwritten
 
-It was a [known limit](../lost-majority.md), and a model-run test showed it on real processes with `TrustedDiskOverwritesSilentPeer`. The leader was silent, and the two others, one empty and one behind, were trusted. A running member went on showing a lost value, and the leader's folder was overwritten when it returned.
+It was a [known limit](../replication/lost-majority.md), and a model-run test showed it on real processes with `TrustedDiskOverwritesSilentPeer`. The leader was silent, and the two others, one empty and one behind, were trusted. A running member went on showing a lost value, and the leader's folder was overwritten when it returned.
 
 ## Cause
 
@@ -8,7 +8,7 @@ With a peer silent, the command took the disk for whole: it did not ask about me
 
 ## Fix
 
-Every order now counts as a loss; [the design](../trust-disk.md) has the reasons. No member may run, and a new history begins. A replica that has a log takes up no term of a later history without the order, from a request or from an answer. One that was only frozen exits when
+Every order now counts as a loss; [the design](../replication/trust-disk.md) has the reasons. No member may run, and a new history begins. A replica that has a log takes up no term of a later history without the order, from a request or from an answer. One that was only frozen exits when
 it hears the new leader, and is refused at its next start. `status` is degraded while two histories answer.
 
 ## Cost

@@ -10,7 +10,7 @@ The order raises a replica's term at once, and the command told histories apart 
 
 If the terms differ, the command asks for the terms of the last entries, and refuses only if those differ too.
 
-The command also had a second kind of order, for a shard that has a leader but has missed a move. That began no history, so the shard got neither its [settings nor a jump of versions](../facts-after-repairs.md). It now gets the same order as any other.
+The command also had a second kind of order, for a shard that has a leader but has missed a move. That began no history, so the shard got neither its [settings nor a jump of versions](../replication/facts-after-repairs.md). It now gets the same order as any other.
 
 ## Cost
 

@@ -11,7 +11,7 @@ still asked the old addresses for votes, since only a leader can change the list
 ## Fix
 
 One order, `BeginHistory`, goes to all that answer. It carries the cluster file's list of replicas, and says who must vote. The command refuses if no majority answers, if a new address is silent, or if a replica runs that the file lacks. It prints "Done" once there is a leader
-and every ordered replica has caught up. See [the design](../trust-disk.md).
+and every ordered replica has caught up. See [the design](../replication/trust-disk.md).
 
 ## Cost
 

@@ -12,4 +12,4 @@ All that this build can see is the same in both, so it does the same in both. A 
 Refusing both would stop every fleet that upgrades with no change to its classes, until its operator vouched for just that. There may be no old member left to ask, and 0.8.0 has no such message.
 
 The same argument holds for a pattern (2 January under `dd/MM` and 1 February under `MM/dd` are one text), a time zone, an ordinal and a serializer.
-So the first build on 0.9.0 is taken to have the classes of those before it, and the upgrade must not change them. From then on the entry has their [forms](../forms.md).
+So the first build on 0.9.0 is taken to have the classes of those before it, and the upgrade must not change them. From then on the entry has their [forms](../values/forms.md).

@@ -19,4 +19,4 @@ No member can call back what its socket holds. Closing that needs epochs that ne
 
 **Tests.** `UnownedWritesTest.anEpochThatWasNeverClaimedIsNotUsedALeaseLater`, and `oneThatWasClaimedIsUsedWhileTheCoordinatorIsAway` for what must go on working. The program read the stale value before, and not in three runs after.
 
-**Since 0.8.0** [the store grants the generation](../generations.md), which ends `LateClaimFencesNewOwner`. `ShardFenceTest`, `MandateTest` and the seeds with rebuilds took its place.
+**Since 0.8.0** [the store grants the generation](../replication/generations.md), which ends `LateClaimFencesNewOwner`. `ShardFenceTest`, `MandateTest` and the seeds with rebuilds took its place.

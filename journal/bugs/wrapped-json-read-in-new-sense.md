@@ -4,9 +4,9 @@
 
 **Cause.** Only a table that is opened with `Codecs.json` itself has an entry.
 
-**The first attempt** had [`encode` itself add a legend](../legends-in-encode.patch). That changed the bytes of a public method, and 133 of the codec's 627 tests failed.
+**The first attempt** had [`encode` itself add a legend](../attempts/legends-in-encode.patch). That changed the bytes of a public method, and 133 of the codec's 627 tests failed.
 
-**The second** [looked into the wrapper's fields](../entry-of-wrapped-codec.patch). If they held exactly one of the library's codecs, that one got an entry which only refused builds. It passed the program, and was taken out before any release.
+**The second** [looked into the wrapper's fields](../attempts/entry-of-wrapped-codec.patch). If they held exactly one of the library's codecs, that one got an entry which only refused builds. It passed the program, and was taken out before any release.
 A model-run test of deploys had found services that work on 0.10.0, and no longer did:
 
 | Service | What happened | Could it be mended? |

@@ -13,7 +13,7 @@ The log step `SetBack` lowers a time that is ahead while the horizon has not fol
 | Try | What went wrong |
 |---|---|
 | Set the horizon back to the present once a refused request's date agrees with the group's clock | A model-run test retried a deposit that was dated ahead, and got 200 gold for 100 (`RetryAfterSetBackRunsTwice`). With all clocks a year behind, one `status` made the shard keep its receipts for a year (`BriefEarlyClockKeepsReceipts`) |
-| [First read every row](../horizon-set-back.patch) for the latest date of any request, and go no further back | All three programs passed. But by the code, neither 0.9.1 nor a backup records the date of a request to a purged key, and a commit can land between the search and the step. Either could still run twice |
+| [First read every row](../attempts/horizon-set-back.patch) for the latest date of any request, and go no further back | All three programs passed. But by the code, neither 0.9.1 nor a backup records the date of a request to a purged key, and a commit can land between the search and the step. Either could still run twice |
 
 [The third try](stopped-shard-stays-stopped.md) is in 0.11.0.
 

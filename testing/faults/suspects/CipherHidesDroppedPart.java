@@ -2,7 +2,7 @@
 // gems, which the old build's converter passes over, so its write loses them. With "control", the
 // text is always the same, and the old build's write is refused.
 //
-// Promise: P8, whose known limits except it. See journal/limits-of-deploys.md.
+// Promise: P8, whose known limits except it. See journal/values/limits-of-deploys.md.
 public class CipherHidesDroppedPart {
   static final String GAME =
       """

@@ -5,7 +5,7 @@ import java.util.stream.IntStream;
 // each, but their legends pass what a commit can hold, and the run is refused. With "control", the
 // class has 100 fields.
 //
-// Promise: none. See journal/limits-of-deploys.md.
+// Promise: none. See journal/values/limits-of-deploys.md.
 public class LegendsOutgrowRun {
   static final String GAME =
       """

@@ -3,7 +3,7 @@
 // and
 // the write is refused.
 //
-// Promise: P8. See journal/limits-of-deploys.md.
+// Promise: P8. See journal/values/limits-of-deploys.md.
 public class OverlappingViewsReadBackApart {
   static final String GAME =
       """

@@ -2,7 +2,7 @@
 // others then changes the wallet that the program holds for Ada. With "control", the factory makes
 // each wallet.
 //
-// Promise: P8. No design can tell; see journal/shared-objects.md.
+// Promise: P8. No design can tell; see journal/values/shared-objects.md.
 public class PoolsObjectsAreFilled {
   static final String GAME =
       """

@@ -2,7 +2,7 @@
 // with
 // one that no build can read. With "control", the gold is a text, and `put` refuses it.
 //
-// Promise: none. See journal/limits-of-deploys.md.
+// Promise: none. See journal/values/limits-of-deploys.md.
 public class PutPassesWhatConstructorRefuses {
   static final String GAME =
       """

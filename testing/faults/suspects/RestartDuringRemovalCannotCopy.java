@@ -3,7 +3,7 @@
 // all along makes the copy.
 //
 // Promise: S7. No design can tell that instance from a build that brings the field back, whose
-// confirmed put would be dropped; see journal/limits-of-deploys.md.
+// confirmed put would be dropped; see journal/values/limits-of-deploys.md.
 public class RestartDuringRemovalCannotCopy {
   public static void main(String[] args) {
     Edition.check(

@@ -9,7 +9,7 @@
 //
 // Promise: P6, and the guide: "The order ... of a set or of a map does not matter, nor does a
 // cipher".
-// Cause: journal/fields-of-own-collections.patch, now undone, took an UNKNOWN digest for a
+// Cause: journal/attempts/fields-of-own-collections.patch, now undone, took an UNKNOWN digest for a
 // difference. Digest gives none for any own collection with a field that is not transient.
 import java.util.*;
 

@@ -2,7 +2,7 @@
 // ordinal. The table has no entry, so a sword reads as a dagger. With "control", the table has the
 // JSON codec itself, and the new build is refused.
 //
-// Promise: P8. See journal/limits-of-deploys.md.
+// Promise: P8. See journal/values/limits-of-deploys.md.
 public class WrappedJsonReadsInNewSense {
   static final String GAME =
       """

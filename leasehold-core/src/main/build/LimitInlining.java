@@ -16,7 +16,7 @@ import org.objectweb.asm.commons.CodeSizeEvaluator;
  * <p>A member's methods all become hot at the same time, so the optimizing compiler copies most of
  * the engine into each of a dozen callers, which takes it longer than all of a first minute's calls.
  * A library cannot set the JVM's options, but no method over 325 bytes is inlined. So unreachable
- * bytes are added after the end of each middling one. journal/compilation.md has the figures.
+ * bytes are added after the end of each middling one. journal/speed/compilation.md has the figures.
  */
 public final class LimitInlining {
   /** Methods up to this size are left alone. */

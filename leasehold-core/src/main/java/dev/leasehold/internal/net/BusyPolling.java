@@ -5,7 +5,7 @@ import dev.leasehold.internal.protocol.Timing;
 /**
  * Decides when a member keeps looking at its sockets between two turns, and does not sleep. A
  * thread that is woken may be queued behind another for milliseconds, and a forwarded read wakes
- * three. See journal/read-tail.md.
+ * three. See journal/speed/read-tail.md.
  *
  * <p>Only a node that already works half of the time does so, which bounds the cost at half a core.
  * Its turns must also be many. Few long ones may mean that it is short of CPU, or runs slow code.

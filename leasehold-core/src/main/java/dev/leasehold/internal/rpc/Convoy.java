@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Sends a member's requests to one replica of the directory: at once while its round trips are
  * quick, and otherwise together, with gaps between. A whole fleet's small requests meet at a few
  * machines, whose network links fill with packets long before their bytes or cores run out. No
- * server can report that queue, and it costs elections and leases. See journal/thousand-members.md.
+ * server can report that queue, and it costs elections and leases. See
+ * journal/speed/thousand-members.md.
  */
 final class Convoy {
   private static final long SLOW_NANOS = 80 * Timing.MILLISECOND_NANOS;

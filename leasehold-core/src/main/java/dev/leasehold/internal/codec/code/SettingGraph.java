@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Settings that may refer to each other in circles. Their digest depends neither on the order in
- * which they were found, nor on whether equal ones are one object. See journal/forms.md.
+ * which they were found, nor on whether equal ones are one object. See journal/values/forms.md.
  */
 final class SettingGraph {
   static final class Node {

@@ -5,7 +5,10 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The JVM options of {@code --tuned}, which are the same for every backend. See journal/jvm.md. */
+/**
+ * The JVM options of {@code --tuned}, which are the same for every backend. See
+ * journal/speed/jvm.md.
+ */
 public final class TunedJvm {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 

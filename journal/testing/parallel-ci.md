@@ -1,0 +1,86 @@
+# Running the checks side by side
+
+## The problem
+
+CI took 57 minutes on 32 cores, because it ran `mvn verify`, the examples and the fault programs one after another, with one JVM for each
+module's tests. The goal was 20 minutes, with no check dropped. All of the work is only 96 minutes of CPU: the tests mostly wait for leases
+and elections. The server's 82 classes alone take 18 minutes in a row.
+
+## Options
+
+Only the last was built, so the others have no timings.
+
+| Option | Verdict |
+|---|---|
+| `mvn -T` with `forkCount` | A module waits for the tests of those that it depends on, so most would wait for the server's. The simulation would take all cores from tests that have timeouts |
+| Five fixed lanes, with 8, 6, 6, 8 and 4 cores | A review's plan, which it estimated at 15 to 18 minutes. It fits one size of machine, and a lane that ends early leaves its cores idle |
+| Run the 49 `timing` programs after landing | It drops a check: that they compile |
+| **One queue of lanes, and a set of four cores for each worker** | It is one `xargs`, and the same code on 2 cores and on 32. Four cores are what a fault program needs |
+
+Three smaller choices:
+
+- **The network namespace is around each test JVM, not around Maven.** Surefire fetches its provider, Spring Boot 3 and the oldest Jackson only
+  when tests run. A Maven with no network would have needed a list of things to fetch first.
+- **Nothing lists what runs.** Modules come from the tree. Surefire's executions come from the log of the build, which skips exactly those that
+  `mvn verify` runs. Afterwards each test class must be in a report. The one list, of the five long lanes, decides only the order.
+  The same rule for fault programs found a helper, `Limited`, that nothing used.
+- **Old releases are built from the history** by `testing/jars`, for JUnit and the fault programs alike. They are in no public repository,
+  and jars in Git would add RocksDB's binaries for each release.
+
+## Figures
+
+Each is one run. The machine was shared with other builds and tests, and its load was 25 to 45 during the first run and up to 160 during the second.
+Both ran `.ci/run` in a fresh clone with an empty Maven repository. The serial count is of `mvn verify` on the first run's Java sources, which passed in 50:37 on four shared cores.
+
+| Lane | Tests in a row | Tests in lanes | Time on 32 cores | A later commit, on 28 cores |
+|---|---|---|---|---|
+| Build and lint | | | 2:04 | 1:41 |
+| `server` | 658 | 658 | 10:37 | 10:22 |
+| `postgres-tests` | 468 | 468 | 6:57 | 7:33 |
+| `lab` | 93 | 93 | 4:35 | 5:22 |
+| `sim` | 403 | 403 | 3:21 | 3:24 |
+| `testkit` | 232 | 232 | 1:43 | 1:37 |
+| `spring`, on two versions | 62 | 62 | 1:28 | 1:15 |
+| `compatibility`, with the oldest Jackson | 296 | 296 | 0:53 | 1:05 |
+| `core` | 515 | 515 | 0:43 | 1:14 |
+| `audit`, `protobuf`, `processes` | 69 | 69 | 0:15 | 0:22 |
+| `examples` | Not part of it | 14 | 2:39 | 4:12 |
+| 59 fault programs, added up | | | 36:12 | |
+| **All** | | **2,810** | **12:41** | **13:00** |
+
+Two of the lab's tests are skipped either way, since Valkey is not installed. The first run passed. The second had two failures, in
+`SlowStoreTest`, which runs on the simulated clock, and in a test of `TableTest` whose expected outcome a change to the engine had outdated.
+
+The build and the server's lane are the whole time. That lane's two JVMs were both busy to the end (1,209 s of classes in 637 s), so ordering
+its classes could gain half a minute at most. Splitting it could gain two minutes, since all lanes add up to 8.7 minutes for each of the eight sets.
+Neither was done. Split it first if CI nears 20 minutes again.
+
+On two cores the lanes run in a row, so expect more than their sum, which is 69 minutes on four cores each. No whole run was made there.
+On two shared cores, and not as root, the build (2:44), the examples (3:49) and the lab (7:33) passed, and so did three small modules.
+
+## The simulation's heap
+
+Before 0.9.0, the simulation's test JVMs reached 12 to 17 GB, and `SlowStoreTest` and `SlowingStoreTest` each overflowed a heap of 4 GB.
+The product did not leak. The checker's search made all successors of each position at once, and each had a copy of 1,500 keys' states.
+[Its replacement](../bugs/search-missed-an-order.md) had ended that by the release, but nobody had measured again.
+
+| Run, on two shared cores | Heap | Result |
+|---|---|---|
+| `SlowingStoreTest`, with the old search put back | 1 GB | Out of memory, with 160,298 positions and 965 MB of `int[]` |
+| Both tests, as they are | 1 GB | They pass. `SlowStoreTest` has at most 336 MB after a collection |
+| 128 seeds on 64 threads, as on a large machine | 2 GB | They pass, with at most 607 MB after a collection |
+| The `sim` lane | 2 GB | All 469 tests pass in 26:23. The JVM's resident memory peaks at 1.9 GiB |
+
+That module's test JVMs now get 2 GB. The other modules keep the JVM's default, and were not measured.
+
+## What went wrong
+
+- **The first run started no test.** Surefire sets `JAVA_HOME` to the folder of the `java` that it is given, so the script that makes the network
+  called itself for ever. It looked like a kernel that hangs in `exec`.
+- **Lint passed on code that fails it.** After a `-Dquick` build, Maven finds all classes up to date, and Error Prone sees none of them.
+  `mvn verify` has the same gap. `testing/check` cleans first.
+- **`-Dquick` did nothing in `MAVEN_OPTS`.** The JVM gives it the empty text, which Maven takes for unset.
+- **The first guard missed a planted class.** It searched the sources for `@Test`, and the class spelled out the annotation's package. It now reads
+  the compiled classes, which also shows an inner class without `@Nested`. These were planted too, and each fails its own lane alone: a failing test,
+  a JVM that halts with status 0, a test that hangs, a module that the parent does not name, and a script with an unquoted variable.
+- **One stack trace pushed its test's name out of the summary,** which kept only the last 100 lines. It now leaves out the frames instead.
