@@ -14,7 +14,7 @@
   <version>1</version>
 
   <properties>
-    <leasehold.version>0.11.1</leasehold.version>
+    <leasehold.version>0.12.0</leasehold.version>
   </properties>
 
   <dependencies>

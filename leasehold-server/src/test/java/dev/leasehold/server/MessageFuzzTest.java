@@ -39,7 +39,7 @@ class MessageFuzzTest {
 
   private static void fuzz(Message.Reader reader) {
     int messages = 0;
-    for (int tag = 0; tag < 256; tag++) {
+    for (int tag = 0; tag < Message.TAGS; tag++) {
       messages += fuzz(reader, tag);
     }
     assertThat(messages).as("inputs that were read as messages").isPositive();

@@ -9,7 +9,7 @@ final class Families implements Message.Reader {
   private final List<Message.Reader> readers = new ArrayList<>();
 
   /** Threads may race on it, since all of them would store the same reader. */
-  private final Message.@Nullable Reader[] byTag = new Message.Reader[1 << Byte.SIZE];
+  private final Message.@Nullable Reader[] byTag = new Message.Reader[Message.TAGS];
 
   Families(Message.Reader first, Message.Reader second) {
     for (Message.Reader reader : List.of(first, second)) {

@@ -16,13 +16,14 @@ public enum Level {
   V0_8,
   V0_9,
   V0_10,
-  V0_11;
+  V0_11,
+  V0_12;
 
   /** What every process can read, and so what is assumed of one that has not said. */
   public static final Level OLDEST = V0_7_1;
 
   /** This build's level. */
-  public static final Level CURRENT = V0_11;
+  public static final Level CURRENT = V0_12;
 
   /** Returns the level to use with a process that reports this one, which may be newer. */
   public static Level common(int ordinal) {

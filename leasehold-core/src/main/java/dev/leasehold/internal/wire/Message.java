@@ -8,14 +8,28 @@ import org.jspecify.annotations.Nullable;
  * <p>Most are records with a {@link Tag}, and are written in their {@link Form}. Those that every
  * call sends, or that have several forms, override {@link #tag} and {@link #write} instead.
  *
- * <p>Each family of messages has a range of tags: calls 1-15 and 224, members' peers 16-47,
- * coordinator 48-79, store 80-111 and 176-223, replication 112-143, operations 144-175.
+ * <p>Each family of messages has its ranges of tags. A tag below 255 takes one byte, and any other
+ * takes three. Logs store requests with their tags, so a released tag never changes.
+ *
+ * <ul>
+ *   <li>Calls: 1-15, 224 and 300-399.
+ *   <li>Members' peers: 16-47 and 400-499.
+ *   <li>The coordinator: 48-79 and 500-599.
+ *   <li>The store: 80-111, 176-223 and 600-799.
+ *   <li>Replication: 112-143 and 800-899.
+ *   <li>Operations: 144-175 and 900-999.
+ * </ul>
+ *
+ * <p>The families share 225-254.
  */
 public interface Message {
   /** The most bytes in one encoded message. */
   int MAX_BYTES = 64 << 20;
 
-  /** Returns the byte that tells this kind of message from all others. */
+  /** Every tag is less than this. */
+  int TAGS = 1000;
+
+  /** Returns the number that tells this kind of message from all others. */
   default int tag() {
     return Messages.tagOf(this);
   }

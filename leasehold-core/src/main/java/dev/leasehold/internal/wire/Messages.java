@@ -5,6 +5,9 @@ import java.util.Map;
 
 /** How a whole message is written: its tag, then its fields. */
 public final class Messages {
+  /** In place of a tag, this byte says that the tag is in the next two. */
+  private static final int WIDE = 255;
+
   private record Declared(int tag, Form form) {}
 
   private static final ClassValue<Declared> DECLARED =
@@ -22,13 +25,21 @@ public final class Messages {
   private Messages() {}
 
   public static void put(Buffer out, Message message) {
-    out.writeByte(message.tag());
+    int tag = message.tag();
+    if (tag < WIDE) {
+      out.writeByte(tag);
+    } else {
+      out.writeByte(WIDE).writeShort(tag);
+    }
     message.write(out);
   }
 
   public static Message get(Buffer in, Message.Reader reader) {
     int tag = in.readUnsignedByte();
-    Message message = reader.read(tag, in);
+    if (tag == WIDE) {
+      tag = in.readUnsignedByte() << Byte.SIZE | in.readUnsignedByte();
+    }
+    Message message = tag < Message.TAGS ? reader.read(tag, in) : null;
     if (message == null) {
       throw new MalformedException("a message with the unknown tag " + tag);
     }

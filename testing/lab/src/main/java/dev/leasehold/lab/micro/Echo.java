@@ -6,7 +6,7 @@ import dev.leasehold.internal.wire.Wire;
 
 /** A message that the far node sends back: whole if it is small, and without its body if not. */
 record Echo(long sentNanos, byte[] body, boolean mayBeOvertaken) implements Message {
-  private static final int TAG = 255;
+  private static final int TAG = 254;
 
   static final Message.Reader READER =
       (tag, in) -> tag == TAG ? new Echo(in.readLong(), Wire.getBytes(in), true) : null;
