@@ -1,0 +1,92 @@
+# Where the time goes at full size
+
+This entry keeps one table for each large run, so that each big change can be set beside the one before. The first is of 0.11.1 (4fb44e71), and chose the work for 0.12.0.
+
+## 0.11.1: 400 members on 87 machines
+
+These figures come from a model-written study of that release, and were not measured again for this entry. Each is from one run.
+
+The run was needed because one 32-core machine holds 400 members only at a fifteenth of Tidewater's rate, and has no network. It asked how far steady calls are
+from the floor, what the survivors of a zone's loss wait for, and what gives way first as the rate rises.
+
+| The set-up | |
+|---|---|
+| Machines | 87 virtual ones with 4 cores each: 66 for members, 18 for 12 shards of three replicas, and 3 for the coordinator, which had 3 partitions |
+| Load | `tidewater`, with 400 members, 2 million keys and 300,000 calls a second. 90 s of warm-up, then 120 s measured |
+| Leasehold | As shipped, with TLS. The [floor](baseline.md) has no TLS, and ran on the same machines 15 minutes later |
+| Network | Tunnels, which ran on the machines' own cores. A UDP round trip took 3.5 ms at the median and 61 ms at p99 |
+| Other tenants | They took 10% of the median member's machine, and two thirds of the worst |
+| Check | No violation in the 321 million operations of this run and the rising one below, with 13 ms allowed for the clocks |
+
+With such a network no system can show a p99 of 10 ms, so only the ratios to the floor carry over.
+
+### How long it took, beside the limit
+
+| | 0.11.1 | The limit | Ratio | How the limit was found |
+|---|---|---|---|---|
+| A typical read | 0.32 ms | 0.24 ms | 1.3 | The floor, measured. Leasehold's medians include the zone's loss |
+| The slowest 1% of reads | 44 ms | 38 ms | 1.2 | The floor, in the median second |
+| A typical write | 14 ms | 12 ms | 1.2 | The floor |
+| The slowest 1% of writes | 138 ms | 84 ms | 1.6 | The floor, in the median second |
+| Cores of members and servers | 54 and 11 | 30 and 3.6 | 1.9 | The floor. The tunnels took 49 and 44 more |
+| Failed calls in steady load | 213 in 100 s | None in 40 s | | The floor |
+| A lost zone's keys are all writable | 34.7 s | About 4.5 s | 7.7 | Counted: the lease of 3 s, and then 665,000 writes at the floor's 100 µs each on 50 spare cores |
+
+### The phases of a zone's loss
+
+133 members and a third of the servers were killed, and all 665,000 of their keys were asked for within a second. A host has finished when each orphaned key that it asked for has taken a write.
+The study timed this as one phase. Its first 3 s are the wait for the leases.
+
+| Of the 44 surviving hosts | The first | Half | 90% | The last | The long tail |
+|---|---|---|---|---|---|
+| Had finished after | 11.6 s | 16.8 s | 19.0 s | 34.7 s | 15.7 s |
+
+1.46 million calls failed. Of those, 720,000 belonged to the offered load, and the rest to players who reconnected. Over 1% of the calls on keys that had lost no owner failed too.
+
+### What the machines did
+
+| The median machine, in steady load | Computing | Kernel and network | On disk | Taken by other tenants | Idle |
+|---|---|---|---|---|---|
+| Members | 16% | 18% | 0% | 10% | 51% |
+| Store | 10% | 32% | 7% | 8% | 45% |
+| Coordinator | 6% | 24% | 6% | 35% | 28% |
+
+| Threads, from 2 s after the kill until 20 s, about when 90% had finished | Cores that ran | Cores' worth that waited for a core |
+|---|---|---|
+| Members: compilers, which took 7 cores before the kill | 38 | 227 |
+| Members: engines | 27 | 127 |
+| Members: tunnels | 25 | 102 |
+| Members: the lab's load and callbacks | 17 | 176 |
+| Members: collectors | 7 | 58 |
+| Members: handshakes | 3 | 29 |
+| Shards' roles. The busiest ran 0.44 | 4.4 | 4 |
+| Directory's roles. The busiest ran 0.51 | 1.1 | 1.5 |
+
+### Why the last were last
+
+They had slower machines. The last four hosts lost 25 to 41% of their CPU to other tenants, against 8% at the median. The same holds in steady load, where the tenth of the hosts that lost
+most had p99s of 65 ms for reads and 166 ms for writes. Some of the store's machines lost over a quarter, and no shard's lead moved away from them.
+
+### What gives way first
+
+A second run had 8 million keys, and raised the rate steadily to 1.6 million calls a second.
+
+| Calls a second | Failed | Write p99 of the median host |
+|---|---|---|
+| 470,000 | 0.03% | 570 ms |
+| 1,000,000 | 0.05% | 700 ms |
+| 1,600,000 | 0.13% | 2,000 ms, where the median write took 39 ms |
+
+At the top the members' machines were 70% busy and the busiest shard's thread 61%, so the writes waited for each other and not for hardware. A lambda reserves its key for a round trip,
+which then took 9 ms. The hottest key got 160 lambdas a second, and those need 1.4 s. How much of the 2 s that explains was not measured.
+
+### What follows from it
+
+| What the table shows | Its kind | The work for 0.12.0 |
+|---|---|---|
+| Steady load is within twice the floor | | None comes first |
+| After a zone's loss the survivors have no CPU left, and compilers take the largest share | Busy | Give them less to do: fewer messages for each orphan, and no compiling at that moment |
+| Calls on healthy keys fail behind the orphans | Waiting | One gate, with a share for each kind of work |
+| Writes wait 3 s for a lease, which is also their deadline | Waiting | A shorter lease, if large runs allow it |
+| The last hosts and the slowest calls are on machines that lost CPU | The tail | Move leads and busy keys away from a slow machine |
+| A hot key waits for lambdas' round trips while nothing is full | Waiting | Commands must not wait for lambdas. Measure every workload with a round trip added, since loopback hides this |
