@@ -106,13 +106,17 @@ final class ReserveCall extends PendingCall {
     }
   }
 
-  /** Returns each waiting lambda, and what waits behind it in its thread up to the last lambda. */
+  /**
+   * Returns each waiting lambda, and what waits behind it in its thread up to the last lambda. It
+   * takes only as many of a thread's writes as can be sent, since the rest would run for nothing.
+   */
   private List<WriteCall> chain() {
     List<WriteCall> chain = new ArrayList<>(waiting.size());
     for (WriteCall first : waiting) {
       int size = chain.size();
+      int end = size + WriteOrder.MOST_OUT_IN_A_LANE;
       for (WriteCall write = first;
-          write != null && !write.hasEnded() && write.canRunHere();
+          write != null && chain.size() < end && !write.hasEnded() && write.canRunHere();
           write = router.order.blockedBehind(write)) {
         chain.add(write);
         size = write.runsHere() ? chain.size() : size;

@@ -28,7 +28,7 @@ final class WriteOrder implements Lines.Line {
   static final long WAIT = -1;
 
   /** An owner that turns a write away turns away all that follow it, and all are sent again. */
-  private static final int MOST_OUT_IN_A_LANE = 1024;
+  static final int MOST_OUT_IN_A_LANE = 1024;
 
   /**
    * Each transaction on other keys than the last keeps one more lent. If many queue at one owner,

@@ -4,14 +4,16 @@ import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs that wait for one key. A job that has been answered stays until it is reached. */
 public final class JobQueue {
-  /** Everything but reads, in the order of arrival. */
+  /** Everything but reads and {@link #results}, in the order of arrival. */
   private final ArrayDeque<Job> jobs = new ArrayDeque<>(1);
+
+  /** Lambdas' results, which go before all that could void them; null if there are none. */
+  private @Nullable ArrayDeque<Job> results;
 
   /** Reads that came while the value could not be shown. */
   private List<Job> reads = List.of();
@@ -45,34 +47,44 @@ public final class JobQueue {
 
   /** Puts back a job that was away. */
   public void addFirst(Job job) {
-    jobs.addFirst(job);
+    (results != null && isResult(job) ? results : jobs).addFirst(job);
   }
 
   /** Adds a lambda's result behind those at the front, and before all that could void it. */
   public void addAfterResults(Job job) {
-    Deque<Job> results = new ArrayDeque<>();
-    while (startsWithResult()) {
-      results.push(jobs.remove());
+    results = results != null ? results : new ArrayDeque<>();
+    while (isResult(jobs.peek())) {
+      results.add(jobs.remove());
     }
-    jobs.addFirst(job);
-    results.forEach(jobs::addFirst);
+    results.add(job);
   }
 
   public boolean startsWithResult() {
-    return jobs.peek() != null && jobs.peek().ask() instanceof Ask.Swap swap && swap.after() != 0;
+    return isResult(front().peek());
+  }
+
+  private static boolean isResult(@Nullable Job job) {
+    return job != null && job.ask() instanceof Ask.Swap swap && swap.after() != 0;
+  }
+
+  private ArrayDeque<Job> front() {
+    return results != null ? results : jobs;
   }
 
   /** Returns the next job that has no answer yet. */
   public @Nullable Job first() {
-    while (!jobs.isEmpty() && jobs.element().isAnswered()) {
+    while (!front().isEmpty() && front().element().isAnswered()) {
       removeFirst();
     }
-    return jobs.peek();
+    return front().peek();
   }
 
   public void removeFirst() {
-    borrowers -= jobs.remove().ask().borrows() ? 1 : 0;
+    borrowers -= front().remove().ask().borrows() ? 1 : 0;
     passed++;
+    if (results != null && results.isEmpty()) {
+      results = null;
+    }
   }
 
   public boolean hasReads() {
@@ -113,12 +125,12 @@ public final class JobQueue {
 
   /** Returns how many jobs wait, apart from reads. */
   public int size() {
-    return jobs.size();
+    return jobs.size() + (results == null ? 0 : results.size());
   }
 
   /** Returns how many jobs have yet to run, wherever they wait. */
   public int backlog() {
-    return jobs.size() + away + outside;
+    return size() + away + outside;
   }
 
   /** Returns how many jobs have left the queue. */
@@ -133,8 +145,9 @@ public final class JobQueue {
 
   /** Whether a job waits that is no read, no transaction and no request for a loan. */
   public boolean hasOtherThanTransactions() {
-    return jobs.stream()
-        .anyMatch(job -> !job.isAnswered() && !job.isTransaction() && !job.ask().borrows());
+    return results != null
+        || jobs.stream()
+            .anyMatch(job -> !job.isAnswered() && !job.isTransaction() && !job.ask().borrows());
   }
 
   public boolean hasJobsAway() {
@@ -142,7 +155,7 @@ public final class JobQueue {
   }
 
   public boolean isEmpty() {
-    return jobs.isEmpty() && reads.isEmpty();
+    return results == null && jobs.isEmpty() && reads.isEmpty();
   }
 
   public boolean isIdle() {
@@ -152,6 +165,9 @@ public final class JobQueue {
   /** Returns a copy, which answering its jobs does not disturb. */
   public List<Job> all() {
     List<Job> all = new ArrayList<>(reads);
+    if (results != null) {
+      all.addAll(results);
+    }
     all.addAll(jobs);
     return all;
   }

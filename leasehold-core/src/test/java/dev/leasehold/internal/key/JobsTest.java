@@ -2,12 +2,14 @@ package dev.leasehold.internal.key;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.cluster.Peers;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Observer;
 import dev.leasehold.internal.member.TestEnv;
 import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Cause;
 import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
@@ -15,8 +17,11 @@ import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt.Outcome;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class JobsTest {
@@ -63,6 +68,27 @@ class JobsTest {
     assertThat(jobs.isInOrder(admit(3, 2))).isFalse();
   }
 
+  /** The work is counted in bytes allocated, since moving the earlier results takes a list. */
+  @Test
+  void aLambdasResultIsQueuedWithoutMovingThoseBeforeIt() {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    JobQueue queue = new JobQueue();
+    Job command = admit(10_000, 0);
+    queue.add(command);
+    List<Job> results = LongStream.rangeClosed(1, 4000).mapToObj(this::result).toList();
+
+    long before = threads.getCurrentThreadAllocatedBytes();
+    results.forEach(queue::addAfterResults);
+    long bytes = threads.getCurrentThreadAllocatedBytes() - before;
+
+    assertThat(bytes / results.size()).isLessThan(200);
+    for (Job result : results) {
+      assertThat(queue.first()).isSameAs(result);
+      queue.removeFirst();
+    }
+    assertThat(queue.all()).containsExactly(command);
+  }
+
   private static WeakReference<Value> runAside(Job job) {
     Value value = Value.of(new byte[1 << 20]);
     job.ranAside(List.of(value), Effect.failed("", List.of(value)));
@@ -70,7 +96,20 @@ class JobsTest {
   }
 
   private Job admit(long call, long after) {
-    Ask ask = new Ask.Erase(new Stamp(new RequestId("", 1, call, 1), false, 0));
+    return admit(call, after, new Ask.Erase(stamp(call)));
+  }
+
+  private Job result(long call) {
+    Value none = Value.ABSENT;
+    return admit(
+        call, 0, new Ask.Swap(stamp(call), 1, false, Outcome.APPLIED, none, none, Cause.UPDATE));
+  }
+
+  private static Stamp stamp(long call) {
+    return new Stamp(new RequestId("", 1, call, 1), false, 0);
+  }
+
+  private Job admit(long call, long after, Ask ask) {
     Forward forward =
         new Forward(call, 0, 1, 1, new Key("t", "k"), true, false, 0, 1000, ask, after, 0, false);
     return jobs.admit(context.env.self(), forward, keys.table("t"), 0, Timing.SECOND_NANOS);
