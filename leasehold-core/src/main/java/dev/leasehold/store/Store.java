@@ -167,8 +167,8 @@ public interface Store extends AutoCloseable {
   }
 
   /**
-   * Replies once every part of the store can take commits with timers or events. Until then, while
-   * a part runs an older release, such a commit may have to wait.
+   * Replies once every part of the store can take commits with timers or events. A member asks
+   * before its first such commit.
    */
   default Call expectTimers(Runnable reply) {
     throw new UnsupportedOperationException("This store cannot keep timers");

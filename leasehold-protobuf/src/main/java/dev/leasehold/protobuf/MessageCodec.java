@@ -25,8 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One type of message in its binary form. */
@@ -117,28 +115,6 @@ final class MessageCodec<M extends Message> implements Schema<M>, NumberedFields
         (message, number) ->
             fields.contains(UnknownNumbers.nameOf(message, number))
                 || inAny.contains("." + number));
-  }
-
-  @Override
-  public List<Setting> settingsBeyond(byte[] bytes, Predicate<String> isKnown) {
-    return settings(bytes, (message, number) -> !pathsOf(message, number).allMatch(isKnown));
-  }
-
-  /**
-   * A build that has a field may still lack one of its constants, or take its default for unset.
-   */
-  private static Stream<String> pathsOf(Message message, int number) {
-    String name = UnknownNumbers.nameOf(message, number);
-    FieldDescriptor field = message.getDescriptorForType().findFieldByNumber(number);
-    if (field == null || field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
-      return Stream.of(name);
-    }
-    Object value = message.getField(field);
-    if (field.getJavaType() == FieldDescriptor.JavaType.ENUM) {
-      return (value instanceof List<?> all ? all.stream() : Stream.of(value))
-          .map(constant -> name + "=" + constant);
-    }
-    return Stream.of(value.equals(field.getDefaultValue()) ? name + "=" : name);
   }
 
   private List<Setting> settings(byte[] bytes, BiPredicate<Message, Integer> isWanted) {

@@ -289,17 +289,6 @@ class ProtobufCodecTest {
   }
 
   @Test
-  void aBuildThatHasStoredOneMessageIsKnownToHaveOnlyItsFields() {
-    Schema<?> players = (Schema<?>) NEW.codec("Player");
-    List<String> known = new ArrayList<>();
-    assertThat(players.settingsBeyond(NEW.player("gold: 7").toByteArray(), known::add)).isEmpty();
-    byte[] titled = NEW.player("gold: 1 title: 'Countess'").toByteArray();
-    assertThat(players.settingsBeyond(titled, known::contains))
-        .extracting(Setting::field)
-        .containsExactly("Player.3");
-  }
-
-  @Test
   void aMessageThatCameWithUnknownFieldsFromElsewhereIsNotStored() throws Exception {
     DynamicMessage parsed =
         OLD.player("").getParserForType().parseFrom(NEW.player(ADA).toByteArray());

@@ -1,7 +1,6 @@
 package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.ListedServers;
@@ -56,7 +55,7 @@ final class GrowCommand implements Callable<Integer> {
       if (!growth.check(ELECTION)) {
         throw new IOException(name + " has no leader, so nothing was done. See status");
       }
-      requireUpgraded(client, cluster, growth.before());
+      requireRunning(client, cluster, growth.before());
       ReplicaChange.announce(cluster, first);
       if (!cluster.equals(read)) {
         read.edit(config.path, present -> edited(present).requireStill(first, config.path));
@@ -103,18 +102,13 @@ final class GrowCommand implements Callable<Integer> {
     return cluster.withZones(zones.addedTo(cluster.zones())).withServers(group, all);
   }
 
-  /** An earlier release refuses its own folder once its cluster file lists more servers. */
-  private static void requireUpgraded(ReplicaClient client, ClusterFile cluster, List<Address> kept)
+  private static void requireRunning(ReplicaClient client, ClusterFile cluster, List<Address> kept)
       throws IOException {
     Set<Address> running = ListedServers.ask(client, cluster.servers()).answers().keySet();
     List<Address> silent = kept.stream().filter(server -> !running.contains(server)).toList();
     if (!silent.isEmpty()) {
       throw new IOException(
           silent + " must run. Start or replace them, and run this command again");
-    }
-    List<Address> old = running.stream().filter(each -> !client.has(each, Level.V0_9)).toList();
-    if (!old.isEmpty()) {
-      throw new IOException(old + " run a release before 0.9.0. Upgrade every server first");
     }
   }
 

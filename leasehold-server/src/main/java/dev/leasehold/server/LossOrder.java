@@ -1,7 +1,6 @@
 package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.ListedServers;
@@ -103,7 +102,7 @@ final class LossOrder {
     List<Address> dropped = dropped(answers, registered);
     requireAbleToGoOn(answers);
     requireGone(dropped);
-    requireUpgraded(answers);
+
     requireRecord(registered);
     say(
         "%s: %s. Stop every member first. A lost transaction that spanned shards keeps its part on the others."
@@ -213,16 +212,6 @@ final class LossOrder {
       throw new IOException(
           "%s cannot go on without a majority, and %s do not answer. Start them, with empty folders if need be, or replace them"
               .formatted(group.name(), absent(answers)));
-    }
-  }
-
-  private void requireUpgraded(List<ReplicaStatus> answers) throws IOException {
-    List<Address> old =
-        addresses(answers).stream().filter(a -> !client.has(a, Level.V0_10)).toList();
-    if (!old.isEmpty()) {
-      throw new IOException(
-          "The replicas %s of %s run a release before 0.10.0, which would serve without the settings and versions that it has lost. Restart their servers on this release, with the folders that they have, and run this command again"
-              .formatted(old, group.name()));
     }
   }
 

@@ -3,8 +3,6 @@ package dev.leasehold.server;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.lease.CoordinatorMessages;
-import dev.leasehold.internal.lease.ExpiryMessages.ExpiryRefused;
-import dev.leasehold.internal.lease.ExpiryMessages.UseExpiry;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.RangeMap;
@@ -132,17 +130,6 @@ final class ShardCalls implements Backups.Shards, AutoCloseable {
       answers.put(shard, await(reply.getValue(), "Shard " + shard, cluster.shards().get(shard)));
     }
     return answers;
-  }
-
-  @Override
-  public void allowExpiry() throws IOException {
-    List<Address> replicas = cluster.coordinators();
-    if (await(send(replicas, LEASES, new UseExpiry("")), "The coordinator", replicas)
-        instanceof ExpiryRefused refused) {
-      throw new IOException(
-          "The backup has keys that expire, and %s must first run 0.6.0 or later. Then restore again"
-              .formatted(refused.behind()));
-    }
   }
 
   private CompletableFuture<Message> send(List<Address> replicas, int group, Message request) {

@@ -48,6 +48,11 @@ final class Network {
       }
 
       @Override
+      public boolean isConnected(Address peer) {
+        return env.isConnected(peer);
+      }
+
+      @Override
       public boolean isBackedUp(Address peer) {
         return env.isBackedUp(peer);
       }

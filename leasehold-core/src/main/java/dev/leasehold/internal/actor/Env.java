@@ -34,6 +34,11 @@ public interface Env extends Executor {
     return Level.CURRENT;
   }
 
+  /** Whether there is a connection to a peer. There is none to a process that has ended. */
+  default boolean isConnected(Address peer) {
+    return true;
+  }
+
   /**
    * Says that a follower has just named its leader. If that one cannot be reached from here, the
    * shell may connect to it through the follower. The actor sees no difference.

@@ -140,7 +140,7 @@ public final class RepairCheck {
       if (obstacle.isPresent()) {
         throw new CodecException(
             ("%s stays held, since %s. That member lists it in @Retired, and could drop what is"
-                    + " set, or it runs a release before 0.11.0. Replace it first")
+                    + " set. Replace it first")
                 .formatted(path, obstacle.get()),
             null);
       }

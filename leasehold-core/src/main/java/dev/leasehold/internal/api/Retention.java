@@ -1,9 +1,6 @@
 package dev.leasehold.internal.api;
 
-import dev.leasehold.NotAppliedException;
-import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.call.HistoryCall;
-import dev.leasehold.internal.call.HistoryPermitCall;
 import dev.leasehold.internal.history.Settings;
 import dev.leasehold.internal.log.Logs;
 import dev.leasehold.store.Call;
@@ -42,7 +39,7 @@ final class Retention {
 
   void keepFor(Duration time) {
     long keepMillis = Settings.keepMillis(time);
-    long keptMillis = keep(present -> Math.max(keepMillis, Settings.chosenMillis(present)));
+    long keptMillis = change(present -> Math.max(keepMillis, Settings.chosenMillis(present)));
     if (keptMillis > keepMillis) {
       LOG.warn(
           "The cluster goes on keeping {} for {}, not {}. Only shortenTo sets a shorter time",
@@ -56,45 +53,9 @@ final class Retention {
     long keepMillis = Settings.keepMillis(time);
     HistorySetting found = setting();
     if (found.keepMillis() > keepMillis) {
-      keep(present -> Math.min(keepMillis, present.keepMillis()));
+      change(present -> Math.min(keepMillis, present.keepMillis()));
     } else {
       confirm(found);
-    }
-  }
-
-  private long keep(ToLongFunction<HistorySetting> keepMillis) {
-    // This comes first, so that a store which cannot keep history shuts no member out.
-    requireWholeStoreRecords();
-    requireEveryMemberRecords();
-    return change(keepMillis);
-  }
-
-  /** This setting changes nothing, but only a store that could keep another one answers it. */
-  private void requireWholeStoreRecords() {
-    try {
-      set(HistorySetting.none(name));
-    } catch (NotAppliedException e) {
-      throw new NotAppliedException(
-          "%s. To keep %s, all of the store must be up, at 0.9.0 or later"
-              .formatted(e.getMessage(), subject));
-    }
-  }
-
-  private void requireEveryMemberRecords() {
-    List<Address> old =
-        gate.await(
-            new PreparedCall<List<Address>, List<Address>>(
-                name,
-                "history",
-                (router, done) -> new HistoryPermitCall(router, whole(), done),
-                Function.identity()));
-    if (!old.isEmpty()) {
-      throw new IllegalStateException(
-          "The cluster cannot keep %s until every member runs 0.9.0 or later. The one at %s does not%s"
-              .formatted(
-                  subject,
-                  old.get(0),
-                  old.size() == 1 ? "" : ", nor do " + (old.size() - 1) + " more"));
     }
   }
 

@@ -7,7 +7,6 @@ import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.HandOverMessages.Ability;
 import dev.leasehold.internal.peer.HandOverMessages.CanYouRun;
 import dev.leasehold.internal.protocol.Member;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -149,13 +148,8 @@ final class BuildSearch extends Timer implements FleetList.Asker {
       wave *= FIRST_WAVE;
     } else if ((unanswered.isEmpty() && !awaitsFleet)
         || nowNanos - askedNanos > Tuning.RESEND_NANOS) {
-      end(unanswered.keySet().stream().anyMatch(this::mayYetAnswer));
+      end(unanswered.keySet().stream().anyMatch(context.env::isConnected));
     }
-  }
-
-  /** A member of an earlier release is never sent the question, and a dead one has no level. */
-  private boolean mayYetAnswer(Address address) {
-    return context.env.level(address).has(Level.V0_8);
   }
 
   private void ask(Member member, boolean take, long nowNanos) {

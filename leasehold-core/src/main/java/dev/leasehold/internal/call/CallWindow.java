@@ -16,7 +16,7 @@ final class CallWindow {
   enum Cause {
     /** An engine that is short of CPU. */
     QUEUE,
-    /** The store, which has not said why. An older release's or a user's own never does. */
+    /** The store, which has not said why. A user's own never does. */
     STORE,
     /** Something that fewer calls would not hasten, such as one key. */
     OTHER

@@ -16,7 +16,6 @@ import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
-import dev.leasehold.internal.wire.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -173,15 +172,15 @@ final class Census extends Timer implements FleetList.Asker {
     }
   }
 
-  /** Whether the suspect was silent last time, and has no connection of this level now. */
+  /** Whether the suspect was silent last time, and has no connection now. */
   private boolean cannotAnswer(Address member) {
-    return wasSilent && !context.env.level(member).has(Level.V0_9);
+    return wasSilent && !context.env.isConnected(member);
   }
 
   private void holdForSilence(Address member) {
     suspect = member;
     wasSilent = true;
-    hold("the member at " + member + " is silent, or runs a release before 0.9.0");
+    hold("the member at " + member + " is silent");
   }
 
   /** The write passes this member's lines, which the writes that wait for it may fill. */

@@ -17,7 +17,7 @@ public final class CensusCall extends Inquiry<Optional<String>> {
     super(
         router,
         new Key(SchemaEntry.TABLE, table),
-        "every member to say whether it has a held field, which needs 0.9.0 or later",
+        "every member to say whether it has a held field",
         completion);
     question = new DoYouLack(table, path);
   }

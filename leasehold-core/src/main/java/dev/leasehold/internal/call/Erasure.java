@@ -46,7 +46,7 @@ public final class Erasure implements Completion<Value> {
 
   private void eraseArguments(long life, Value result) {
     if (life == 0) {
-      // The owner was of an earlier release, whose erasures land only while no history is kept.
+      // An earlier release has made this erasure, which landed only while no history was kept.
       caller.succeed(result);
       return;
     }

@@ -1,8 +1,7 @@
 package dev.leasehold.internal.call;
 
-import dev.leasehold.internal.lease.ExpiryMessages.ExpiryAllowed;
-import dev.leasehold.internal.lease.ExpiryMessages.ExpiryRefused;
-import dev.leasehold.internal.lease.ExpiryMessages.UseExpiry;
+import dev.leasehold.internal.lease.ExpiryMessages.OfferToSweep;
+import dev.leasehold.internal.lease.ExpiryMessages.SweepTurn;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
@@ -17,21 +16,16 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps asking the coordinator about each table that this process gives a time to live: whether the
- * cluster allows that, and whether it is this member's turn to {@linkplain Sweeper sweep}. A
- * process with no such table never asks.
+ * Keeps asking the coordinator about each table that this process gives a time to live: whether it
+ * is this member's turn to {@linkplain Sweeper sweep}. A process with no such table never asks.
  */
 public final class Expiry {
-  static final String AWAITED =
-      "the coordinator to allow expiry, which needs every coordinator and member at 0.6.0 or later";
 
   private final Router router;
   private final Context context;
   private final Map<String, Asking> tables = new HashMap<>();
   private @Nullable Supplier<ReplicaGroup> dial;
   private @Nullable ReplicaGroup coordinators;
-  private boolean allowed;
-  private @Nullable String behind;
 
   Expiry(Router router) {
     this.router = router;
@@ -40,10 +34,7 @@ public final class Expiry {
 
   public void joined(Rpc rpc, Layout layout) {
     dial = () -> rpc.group(GroupId.LEASES, layout.coordinators());
-    findTables();
-  }
 
-  private void findTables() {
     for (String table : router.host.keys.expiringTables()) {
       askAbout(table, spreadNanos());
     }
@@ -72,32 +63,14 @@ public final class Expiry {
     return tables.size() * Tuning.SWEEP_SPACING_NANOS;
   }
 
-  boolean isAllowed() {
-    return allowed || (context.joined() && context.incarnation().lease().allowsExpiry());
-  }
-
-  /** Deals with a write that brings a time to live before that is allowed. */
-  void holdBack(WriteCall write) {
-    if (behind == null) {
-      findTables();
-      router.backOff(write);
-    } else {
-      router.giveUp(
-          write,
-          "Keys cannot expire until every coordinator and member runs 0.6.0 or later, and "
-              + behind
-              + " does not");
-    }
-  }
-
   private final class Asking extends Timer {
     private final ReplicaGroup group;
-    private final UseExpiry question;
+    private final OfferToSweep question;
     private final Sweeper sweeper;
 
     Asking(ReplicaGroup group, String table) {
       this.group = group;
-      question = new UseExpiry(table);
+      question = new OfferToSweep(table);
       sweeper = new Sweeper(router, table);
     }
 
@@ -114,14 +87,9 @@ public final class Expiry {
       if (context.isAbandoned()) {
         return;
       }
-      long pauseNanos = Tuning.SWEEP_NANOS;
-      if (answer instanceof ExpiryAllowed terms) {
-        allowed = true;
-        sweeper.heard(terms);
-        pauseNanos = terms.sweeps() ? pauseNanos : Tuning.SWEEP_OFFER_NANOS;
-      } else if (answer instanceof ExpiryRefused refusal) {
-        behind = refusal.behind();
-      }
+      SweepTurn turn = (SweepTurn) answer;
+      sweeper.heard(turn);
+      long pauseNanos = turn.sweeps() ? Tuning.SWEEP_NANOS : Tuning.SWEEP_OFFER_NANOS;
       pauseNanos = sweeper.isInPass() ? pauseNanos : Math.max(pauseNanos, spreadNanos());
       context.timers.set(this, context.now() + pauseNanos);
     }

@@ -1,6 +1,6 @@
 package dev.leasehold.internal.call;
 
-import dev.leasehold.internal.lease.ExpiryMessages.ExpiryAllowed;
+import dev.leasehold.internal.lease.ExpiryMessages.SweepTurn;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
@@ -18,7 +18,7 @@ final class Sweeper extends Timer {
   private final Router router;
   private final Context context;
   private final String table;
-  private ExpiryAllowed terms = new ExpiryAllowed(false, 0);
+  private SweepTurn terms = new SweepTurn(false, 0);
   private @Nullable Page out;
   private @Nullable String after;
   private int limit = ScanCall.MOST_DUE;
@@ -51,7 +51,7 @@ final class Sweeper extends Timer {
     return terms.sweeps() && (out != null || after != null);
   }
 
-  void heard(ExpiryAllowed newest) {
+  void heard(SweepTurn newest) {
     terms = newest;
     asideUntilNanos = 0;
     if (out == null && !isSet()) {

@@ -6,7 +6,6 @@ import dev.leasehold.internal.peer.TrialMessage.Tried;
 import dev.leasehold.internal.peer.TrialMessage.TryToRead;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.schema.SchemaEntry;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has members decode some values, and gives the problems of each one that has the table's classes.
- * It passes over those of earlier releases, and those that are silent for half of its time.
+ * It passes over those that are silent for half of its time.
  */
 public final class TrialCall extends Inquiry<Map<Address, List<String>>>
     implements FleetList.Asker {
@@ -64,16 +63,11 @@ public final class TrialCall extends Inquiry<Map<Address, List<String>>>
   }
 
   private void askAll(Set<Address> members) {
-    members.removeIf(each -> isOfEarlierRelease(router.context.env.level(each)));
+
     members.forEach(each -> router.context.env.send(each, question));
     if (members.isEmpty()) {
       succeed(answers);
     }
-  }
-
-  /** A member to which there is no connection yet has the oldest level. */
-  private static boolean isOfEarlierRelease(Level level) {
-    return !level.equals(Level.OLDEST) && !level.has(Level.V0_11);
   }
 
   void heard(Address from, Tried answer) {

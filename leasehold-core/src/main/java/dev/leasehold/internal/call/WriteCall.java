@@ -24,7 +24,6 @@ import dev.leasehold.internal.value.FailureText;
 import dev.leasehold.internal.value.LikelySize;
 import dev.leasehold.internal.value.RefusalText;
 import dev.leasehold.internal.value.Value;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import java.util.ArrayList;
@@ -168,8 +167,7 @@ public final class WriteCall extends PendingCall {
     }
     if (!router.context.joined()) {
       router.backOff(this);
-    } else if (awaitsExpiry()) {
-      router.expiry.holdBack(this);
+
     } else if (earlier != null
         && ((runsHere && !borrowsAll()) || !router.order.areEarlierSent(this))) {
       block();
@@ -204,10 +202,6 @@ public final class WriteCall extends PendingCall {
       key = earlier.key;
       sentBackNanos = Math.max(sentBackNanos, earlier.sentBackNanos);
     }
-  }
-
-  private boolean awaitsExpiry() {
-    return !change.livesMillis().isEmpty() && !router.expiry.isAllowed();
   }
 
   private void dropSwap() {
@@ -405,8 +399,8 @@ public final class WriteCall extends PendingCall {
       finish(swap.outcome(), swap.result(), cause);
     } else if (result == Result.Plain.OK && change.plain() instanceof Ask.Swap) {
       finish(Receipt.Outcome.APPLIED, Value.ABSENT, null);
-    } else if (result == Result.Plain.AWAITS_UPGRADE || isTooNewForOwner(result)) {
-      refusal = Result.Plain.AWAITS_UPGRADE;
+    } else if (result == Result.Plain.AWAITS_PERMIT) {
+      refusal = Result.Plain.AWAITS_PERMIT;
       router.backOff(this);
     } else if (result == Result.Plain.TIMER_IN_DOUBT) {
       inDoubt = true;
@@ -427,8 +421,7 @@ public final class WriteCall extends PendingCall {
       sentBackNanos = router.context.now();
       attempt();
     } else if (result == Result.Plain.NO_PROCEDURE) {
-      router.giveUp(
-          this, "The store cannot erase " + key + ". If it is being upgraded, retry after that");
+      router.giveUp(this, "The store cannot erase " + key);
     } else if (result == Result.Plain.FORGOTTEN) {
       router.end(this);
       String reason = "The request is too old to tell whether it has run, so it was not run again";
@@ -447,15 +440,6 @@ public final class WriteCall extends PendingCall {
     } else {
       throw unexpected(result);
     }
-  }
-
-  /** An older owner is made to find a conflict, since it would drop the swap's intents. */
-  private boolean isTooNewForOwner(Result result) {
-    return result == Result.Plain.CONFLICT
-        && swap != null
-        && !swap.intents().isEmpty()
-        && peer() != null
-        && !router.context.env.level(peer().address).has(Level.V0_9);
   }
 
   /** Such a result is as good as lost on its way, and the next try gets it from the receipt. */
@@ -593,11 +577,9 @@ public final class WriteCall extends PendingCall {
 
   @Override
   String awaited() {
-    if (awaitsExpiry() && router.context.joined()) {
-      return Expiry.AWAITED;
-    }
-    if (refusal == Result.Plain.AWAITS_UPGRADE) {
-      return "the cluster to allow timers and events, which needs every server and member at 0.9.0 or later";
+
+    if (refusal == Result.Plain.AWAITS_PERMIT) {
+      return "the store and the coordinator to hear that timers or events are in use";
     } else if (refusal == Result.Plain.FUNCTION_STUCK) {
       return "earlier calls of its function, which have not returned";
     } else if ((afterAttempt != null && step() == Step.ACTIVE)

@@ -5,7 +5,6 @@ import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Lines;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.protocol.Member;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -267,7 +266,7 @@ final class WriteOrder implements Lines.Line {
       if (earlier == null
           || earlier.step() != Step.SENT
           || write.missed.contains(earlier.number())
-          || !(earlier.key.equals(write.key) || ordersAcrossKeys(write, owner))
+          || !(earlier.key.equals(write.key) || !write.borrowsAll())
           || !owner.equals(earlier.callee())
           || earlier.borrowsAll() != write.borrowsAll()
           || !(ownerKeepsOrder || write.isChainedTo(earlier))) {
@@ -288,10 +287,6 @@ final class WriteOrder implements Lines.Line {
     }
     write.afterNumber = after;
     return after;
-  }
-
-  private boolean ordersAcrossKeys(WriteCall write, Member owner) {
-    return !write.borrowsAll() && context.env.level(owner.address()).has(Level.V0_9);
   }
 
   private static boolean isFull(Lane lane, WriteCall write, WriteCall earlier) {

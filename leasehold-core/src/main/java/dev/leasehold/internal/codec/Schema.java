@@ -6,7 +6,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,14 +43,6 @@ public interface Schema<V> extends Codec<V> {
    */
   default List<Setting> settings(byte[] bytes, Collection<String> fields) {
     return List.of(new Setting("", HexFormat.of().formatHex(bytes)));
-  }
-
-  /**
-   * The same for all but the parts whose paths are known. It asks about the path of each field that
-   * is set, and of each constant. A build that has encoded one such part can read them all.
-   */
-  default List<Setting> settingsBeyond(byte[] bytes, Predicate<String> isKnown) {
-    return settings(bytes, List.of());
   }
 
   /** Encodes a value, whatever this process has read. */

@@ -1,21 +1,14 @@
 package dev.leasehold.internal.due;
 
 import dev.leasehold.internal.wire.Fixed;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.store.Timer;
-import org.jspecify.annotations.Nullable;
 
 /** How a member that has found a timer due has it run by one that has its command. */
 public sealed interface DelegateMessage extends Message {
   Message.Reader READER = Messages.declaredIn(DelegateMessage.class);
-
-  @Override
-  default @Nullable Message at(Level level) {
-    return level.has(Level.V0_9) ? this : null;
-  }
 
   /** Asks the receiver to run a timer. */
   @Tag(245)

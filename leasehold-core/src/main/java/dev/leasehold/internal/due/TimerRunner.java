@@ -71,7 +71,7 @@ public final class TimerRunner extends Timer {
   /** Hears that the member has a new lease. */
   public void joined() {
     writes.joinedAs(context.self().id());
-    // The coordinator asks the bundled store itself, once both run 0.10.0.
+    // The coordinator asks the bundled store itself.
     boolean asks = !commands.isEmpty() || !context.shards.areBundled();
     if (!permit.isLogged() && asks && context.store().keepsTimers()) {
       probe(false, null);

@@ -1,6 +1,5 @@
 package dev.leasehold.internal.history;
 
-import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.FeedQuery;
@@ -43,7 +42,6 @@ final class KeptTables {
   private final Question question;
   private final Map<String, Told> tables = new HashMap<>();
   private boolean anyWasKept;
-  private long remindedAs;
 
   private KeptTables(Context context, Predicate<Store> isOffered, Question question) {
     this.context = context;
@@ -118,18 +116,8 @@ final class KeptTables {
     if (setting.isOn()) {
       told.keptIn = setting.era();
       anyWasKept = true;
-      remindCoordinator();
     } else if (setting.era() > told.keptIn) {
       told.keptIn = 0;
-    }
-  }
-
-  /** One that is rebuilt, or serves a restored store, would admit members that cannot record. */
-  private void remindCoordinator() {
-    Locator locator = context.locator();
-    if (locator != null && context.joined() && remindedAs != context.self().id()) {
-      remindedAs = context.self().id();
-      locator.useHistory(tooOld -> {});
     }
   }
 }

@@ -5,11 +5,9 @@ import dev.leasehold.internal.protocol.AnchorKeeper;
 import dev.leasehold.internal.protocol.AnchorKeeper.Coordinator;
 import dev.leasehold.internal.protocol.AnchorKeeper.Stamp;
 import dev.leasehold.internal.protocol.AnchorKeeper.View;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
-import org.jspecify.annotations.Nullable;
 
 /** The calls of an {@link AnchorKeeper}, as the lease group's leader gets and answers them. */
 public final class AnchorMessages {
@@ -17,22 +15,14 @@ public final class AnchorMessages {
 
   private AnchorMessages() {}
 
-  /** A coordinator before 0.8.0 keeps no anchor, so it is not asked. */
-  private interface Question extends Message {
-    @Override
-    default @Nullable Message at(Level level) {
-      return level.has(Level.V0_8) ? this : null;
-    }
-  }
-
   /** See {@link AnchorKeeper#view}. */
   @Tag(214)
-  public record AskAnchor() implements Question {}
+  public record AskAnchor() implements Message {}
 
   /** See {@link AnchorKeeper#move}. Only the coordinator that it names obeys it. */
   @Tag(215)
   public record MoveAnchor(Coordinator coordinator, Anchor expected, Anchor next)
-      implements Question {}
+      implements Message {}
 
   /** Answers an {@link AskAnchor} or a {@link MoveAnchor}. */
   @Tag(216)
@@ -40,7 +30,7 @@ public final class AnchorMessages {
 
   /** See {@link AnchorKeeper#record}. */
   @Tag(217)
-  public record RecordCall(Anchor.Report report, Stamp before) implements Question {}
+  public record RecordCall(Anchor.Report report, Stamp before) implements Message {}
 
   /** Answers a {@link RecordCall}. */
   @Tag(218)

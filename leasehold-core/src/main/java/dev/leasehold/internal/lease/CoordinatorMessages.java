@@ -9,7 +9,6 @@ public final class CoordinatorMessages {
           .or(LeaseMessages::read)
           .or(MarkMessages.READER)
           .or(ExpiryMessages.READER)
-          .or(HistoryPermitMessages.READER)
           .or(TimerMessages.READER)
           .or(FleetMessages.READER)
           .or(GatewayMessages.READER);

@@ -2,13 +2,11 @@ package dev.leasehold.internal.lease;
 
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.wire.Fixed;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 
 /** How a member learns from the lease group who the other members are. */
 public final class FleetMessages {
@@ -19,10 +17,6 @@ public final class FleetMessages {
   /** Asks for the members, unless they still are those whose {@link FleetIs#digest} this is. */
   @Tag(62)
   public record AskFleet(@Fixed long known) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_8) ? this : null;
-    }
 
     public FleetIs answer(List<Member> members) {
       FleetIs all = new FleetIs(members);

@@ -1,7 +1,6 @@
 package dev.leasehold.internal.lease;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -29,14 +28,9 @@ public final class GatewayMessages {
   @Tag(165)
   public record Gateways(List<Address> serving, boolean expected) implements Message {}
 
-  /** Asks a gateway for {@link Followed}. One of an earlier release only shows that it runs. */
+  /** Asks a gateway for {@link Followed}. */
   @Tag(238)
-  public record AskFollowed() implements Message {
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_10) ? this : new ListGateways();
-    }
-  }
+  public record AskFollowed() implements Message {}
 
   /** The generation of the coordinator that a gateway follows, or 0 if it has met none. */
   @Tag(239)

@@ -12,9 +12,7 @@ public final class Lease {
   private volatile Until until = Until.PAST;
   private volatile boolean renewsEarly;
   private volatile boolean ended;
-  private volatile boolean allowsExpiry;
   private volatile boolean allowsTimers;
-  private volatile boolean allowsEvents;
   private volatile boolean mayFollowRepair;
   private volatile long retentionMillis;
 
@@ -59,15 +57,6 @@ public final class Lease {
     }
   }
 
-  /** Whether the coordinator has said, unasked, that keys may have a time to live. */
-  public boolean allowsExpiry() {
-    return allowsExpiry;
-  }
-
-  void allowExpiry() {
-    allowsExpiry = true;
-  }
-
   /** Whether the coordinator has said that the cluster has timers. */
   public boolean allowsTimers() {
     return allowsTimers;
@@ -75,15 +64,6 @@ public final class Lease {
 
   public void allowTimers() {
     allowsTimers = true;
-  }
-
-  /** Whether the coordinator has said that the cluster has events. */
-  public boolean allowsEvents() {
-    return allowsEvents;
-  }
-
-  void allowEvents() {
-    allowsEvents = true;
   }
 
   /** Whether trust-disk may ever have run, so that a shard may have gone back to an old disk. */

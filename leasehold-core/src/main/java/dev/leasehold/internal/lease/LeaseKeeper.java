@@ -4,7 +4,6 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
-import dev.leasehold.internal.lease.LeaseMessages.ExpiryInUse;
 import dev.leasehold.internal.lease.LeaseMessages.HistoriesAre;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
@@ -78,11 +77,7 @@ public final class LeaseKeeper implements Actor {
   private int requests;
   private @Nullable Runnable left;
 
-  /** The coordinator says so just before it grants a lease. */
-  private boolean expiryInUse;
-
   private boolean timersInUse;
-  private boolean eventsInUse;
 
   /** The shards that an admission names as repaired, until the list of histories has followed. */
   private final Set<GroupId> trusted = new HashSet<>();
@@ -144,22 +139,14 @@ public final class LeaseKeeper implements Actor {
     beginStep();
     if (message instanceof TimeIs time) {
       times.put(from, new TimeBetween(time.millis(), time.millis()));
-    } else if (message instanceof ExpiryInUse) {
-      expiryInUse = true;
-      if (held != null) {
-        held.lease.allowExpiry();
-      }
+
     } else if (message instanceof TimerMessages.TimersInUse) {
       timersInUse = true;
       if (held != null && !held.lease.allowsTimers()) {
         held.lease.allowTimers();
         membership.allowedTimers();
       }
-    } else if (message instanceof HistoryPermitMessages.EventsInUse) {
-      eventsInUse = true;
-      if (held != null) {
-        held.lease.allowEvents();
-      }
+
     } else if (message instanceof RetentionIs retention) {
       followed.onceAccepted(from, () -> told(retention));
     } else if (message instanceof CoordinatorIs coordinator) {
@@ -324,15 +311,11 @@ public final class LeaseKeeper implements Actor {
     Lease lease =
         new Lease(new Member(joined.member(), memberAddress), () -> env.execute(this::renewEarly));
     lease.renewed(sentNanos, sentWallMillis);
-    if (expiryInUse) {
-      lease.allowExpiry();
-    }
+
     if (timersInUse) {
       lease.allowTimers();
     }
-    if (eventsInUse) {
-      lease.allowEvents();
-    }
+
     if (heardOfRepair || followed.isRebuilt()) {
       lease.noteRepair();
     }
@@ -362,9 +345,9 @@ public final class LeaseKeeper implements Actor {
     lease.end();
     held = null;
     dueNanos = 0;
-    expiryInUse = false;
+
     timersInUse = false;
-    eventsInUse = false;
+
     membership.expired(lease);
   }
 

@@ -7,7 +7,6 @@ import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.ServerMessages.Sighting;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Fixed;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
@@ -95,10 +94,6 @@ public final class LeaseMessages {
   @Tag(169)
   public record TimeIs(long millis) implements Message {}
 
-  /** Comes with each lease once the cluster allows expiry, so that no write needs to ask. */
-  @Tag(171)
-  public record ExpiryInUse() implements Message {}
-
   /**
    * How long the cluster keeps receipts. It comes just before a store's mark, and before a renewal
    * from another leader than the one that admitted the member.
@@ -117,12 +112,7 @@ public final class LeaseMessages {
    * had keys.
    */
   @Tag(160)
-  public record HistoriesAre(List<Sighting> shards) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_11) ? this : null;
-    }
-  }
+  public record HistoriesAre(List<Sighting> shards) implements Message {}
 
   /** Sent in place of {@link TimeIs} while the leader knows only two clocks, and they differ. */
   @Tag(170)

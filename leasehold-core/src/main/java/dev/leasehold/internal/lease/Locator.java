@@ -1,13 +1,9 @@
 package dev.leasehold.internal.lease;
 
-import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.DirectoryMessages.Guess;
 import dev.leasehold.internal.lease.DirectoryMessages.Locate;
 import dev.leasehold.internal.lease.DirectoryMessages.Placed;
-import dev.leasehold.internal.lease.HistoryPermitMessages.TooOldForHistory;
-import dev.leasehold.internal.lease.HistoryPermitMessages.UseHistory;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.GroupId;
@@ -17,7 +13,6 @@ import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,17 +37,6 @@ public final class Locator {
   public Call locate(Key key, Consumer<@Nullable Placement> reply) {
     return partitions.call(
         key, new Locate(key), answer -> reply.accept(((Placed) answer).placement()));
-  }
-
-  /** Sends {@link UseHistory}. The reply names the members that are too old. */
-  public Call useHistory(Consumer<List<Address>> reply) {
-    return askLeases(
-        new UseHistory(), answer -> reply.accept(((TooOldForHistory) answer).members()));
-  }
-
-  /** Sends each replica of the lease group a message that needs no answer. */
-  public void tellLeases(Env env, Message news) {
-    leases().addresses().forEach(replica -> env.send(replica, news));
   }
 
   private ReplicaGroup leases() {

@@ -189,8 +189,7 @@ public final class MemoryClient implements ClusterMemory, AnchorKeeper, AutoClos
       }
       answer.cancel(false);
       throw new UncheckedIOException(
-          "The coordinator did not answer a question about the store. It needs a quorum, and for"
-              + " PostgreSQL all its servers must run 0.8.0 or later.",
+          "The coordinator did not answer a question about the store. It needs a quorum.",
           new IOException(e));
     }
   }

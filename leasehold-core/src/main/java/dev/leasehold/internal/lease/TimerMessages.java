@@ -2,12 +2,10 @@ package dev.leasehold.internal.lease;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.wire.Fixed;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How members learn from the lease group that the cluster has timers, and who looks for due ones.
@@ -22,20 +20,13 @@ public final class TimerMessages {
 
   private TimerMessages() {}
 
-  private interface Since09 extends Message {
-    @Override
-    default @Nullable Message at(Level level) {
-      return level.has(Level.V0_9) ? this : null;
-    }
-  }
-
   /** Comes with each lease once any member has offered to run timers. */
   @Tag(240)
-  public record TimersInUse() implements Since09 {}
+  public record TimersInUse() implements Message {}
 
   /**
-   * Says that the members and the store are ready for timers, and offers to run them. It is
-   * answered with {@link RunSectors}.
+   * Says that the store is ready for timers, and offers to run them. It is answered with {@link
+   * RunSectors}.
    *
    * @param held the sectors that the sender runs now
    * @param unfit the {@link Unfitness} of the sender for each
@@ -45,7 +36,7 @@ public final class TimerMessages {
   @Tag(241)
   public record OfferToRun(
       long member, int held, int unfit, @Fixed List<Integer> commands, @Fixed List<Integer> tables)
-      implements Since09 {}
+      implements Message {}
 
   /**
    * The sectors that the asker is to run.
@@ -57,7 +48,7 @@ public final class TimerMessages {
 
   /** Asks for members whose offers have both of these. It is answered with {@link AbleMembers}. */
   @Tag(243)
-  public record WhoCanRun(@Fixed int command, @Fixed int table) implements Since09 {}
+  public record WhoCanRun(@Fixed int command, @Fixed int table) implements Message {}
 
   /** Some of the members that can run a command on a table, and none only if none can. */
   @Tag(244)

@@ -15,7 +15,7 @@ enum Frame {
   RETIRE,
   /** The sender is shutting down. */
   LEAVE,
-  /** Asks for a host's addresses, by its name. From level 0.8; see {@link Whereabouts}. */
+  /** Asks for a host's addresses, by its name. See {@link Whereabouts}. */
   WHERE,
   /** The answer: that name, the sender's own end of the connection, and the addresses. */
   THERE;

@@ -30,11 +30,6 @@ record Hello(String clusterId, Address sender, String refusal, String release, L
     this(clusterId, sender, refusal, Release.NAME, Level.CURRENT);
   }
 
-  /** Whether the sender is older than {@link Release#OLDEST}, which shares its level with 0.7.1. */
-  boolean isTooOld() {
-    return !level.has(Level.OLDEST) || release.equals("0.7.1");
-  }
-
   void write(Buffer out) {
     out.writeInt(MAGIC);
     int start = out.writeByte(WIRE_VERSION).writeShort(0).writerIndex();

@@ -69,7 +69,7 @@ final class LinkTable {
   final Whereabouts whereabouts;
   final Set<Address> aliases;
   volatile String clusterId;
-  volatile Level leastLevel = Level.OLDEST;
+  volatile Level leastLevel = Level.V0_3;
   volatile @Nullable String lastProblem;
 
   /** A sentence for each detour that was in use at the last sweep. */
@@ -332,8 +332,8 @@ final class LinkTable {
     if (!other.refusal().isEmpty()) {
       return other.refusal();
     }
-    if (other.isTooOld()) {
-      return "release %s, at %s, cannot run beside %s; upgrade every server and member to %s first, or stop them all"
+    if (!other.level().has(settings.oldestLevel)) {
+      return "release %s, at %s, cannot run beside %s; stop every member, gateway and server that is older than %s, and then start them all on the new release, as docs/upgrading.md says"
           .formatted(other.release(), other.sender(), Release.NAME, Release.OLDEST);
     }
     if (!other.level().has(leastLevel)) {

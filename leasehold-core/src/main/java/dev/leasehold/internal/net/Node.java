@@ -224,6 +224,11 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
+    public boolean isConnected(Address peer) {
+      return peer.equals(self) || linkTable.helloOf(peer) != null;
+    }
+
+    @Override
     public List<String> detours() {
       return linkTable.detours;
     }

@@ -3,6 +3,7 @@ package dev.leasehold.internal.net;
 import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.util.Collection;
 import java.util.List;
@@ -28,6 +29,9 @@ public final class NodeSettings {
   Consumer<Throwable> onFailure = failure -> {};
   long halfReadBytes = Math.max(8 << 20, Runtime.getRuntime().maxMemory() / 32);
   long sweepNanos = 1000 * Timing.MILLISECOND_NANOS;
+
+  /** A process below this level is refused. */
+  Level oldestLevel = Level.OLDEST;
 
   /**
    * Starts the settings of one node.

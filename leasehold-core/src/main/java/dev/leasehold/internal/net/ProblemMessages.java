@@ -1,11 +1,9 @@
 package dev.leasehold.internal.net;
 
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** How {@code status} asks any process what is wrong with it. The {@link Node} itself answers. */
 public final class ProblemMessages {
@@ -15,12 +13,7 @@ public final class ProblemMessages {
 
   /** Asks for {@link Problems}. */
   @Tag(142)
-  public record AskProblems(long call) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_9) ? this : null;
-    }
-  }
+  public record AskProblems(long call) implements Message {}
 
   /** Sentences for an operator, which no program reads. There are none if all is well. */
   @Tag(143)

@@ -28,7 +28,7 @@ final class Unfitted {
     Message previous = null;
     Encoded encoded = null;
     for (Level level : Level.values()) {
-      Message form = level.has(Level.OLDEST) ? message.at(level) : null;
+      Message form = message.at(level);
       if (form != null) {
         if (!form.equals(previous)) {
           encoded = new Encoded(form.tag(), Wire.toBytes(form::write), form.mayBeOvertaken());

@@ -5,7 +5,6 @@ import dev.leasehold.internal.socket.Dial;
 import dev.leasehold.internal.socket.KnownHosts;
 import dev.leasehold.internal.socket.Poller;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import java.net.InetAddress;
@@ -13,6 +12,7 @@ import java.net.UnknownHostException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -72,7 +72,7 @@ final class Whereabouts {
         peers.stream()
             .filter(peer -> servers.contains(peer.address) && !peer.isOutOfReach(nowNanos))
             .map(peer -> peer.link)
-            .filter(link -> link != null && link.level().has(Level.V0_8))
+            .filter(Objects::nonNull)
             .toList();
     ThreadLocalRandom random = ThreadLocalRandom.current();
     int first = random.nextInt(lost.size());

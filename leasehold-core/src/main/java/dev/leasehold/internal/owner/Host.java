@@ -14,7 +14,6 @@ import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.Jobs;
 import dev.leasehold.internal.key.KeyState;
-import dev.leasehold.internal.key.OldCallers;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.key.Ownership;
@@ -92,15 +91,15 @@ public final class Host implements Directory.Listener {
     agenda = new Agenda(context, keys);
     jobs = new Jobs(context, keys, agenda, peers);
     ownership = new Ownership(context, keys, agenda, jobs, peers, hints, budgets, alarms);
-    OldCallers oldCallers = new OldCallers(context);
-    lender = new Lender(context, keys, agenda, ownership, peers, oldCallers);
+
+    lender = new Lender(context, keys, agenda, ownership, peers);
     mover = new Mover(context, keys, agenda, ownership);
     meetings = new Meetings(context, keys, agenda, ownership, mover, hints);
     evictor = new Evictor(context, keys, ownership, alarms);
     coldKeys = new ColdKeys(context, keys, ownership, hints);
     copyGrants = new CopyGrants(context, keys, agenda, mover::gather);
     inspector = new Inspector(context, keys, agenda, ownership, this::whenUnseen);
-    procedures = new Procedures(context.settings.procedures(), keys, oldCallers);
+    procedures = new Procedures(context.settings.procedures(), keys);
     recorder = new Recorder(context);
     timers = new TimerChanges(context);
     committer = new Committer(context, keys, agenda, jobs, ownership, budgets, recorder);

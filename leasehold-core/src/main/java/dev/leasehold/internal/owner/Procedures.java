@@ -2,16 +2,12 @@ package dev.leasehold.internal.owner;
 
 import dev.leasehold.Codec;
 import dev.leasehold.Procedure;
-import dev.leasehold.internal.key.Job;
-import dev.leasehold.internal.key.OldCallers;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.WrittenTables;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Terms;
 import dev.leasehold.internal.value.Logic;
-import dev.leasehold.internal.value.Value;
-import dev.leasehold.internal.wire.Level;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,11 +29,10 @@ final class Procedures {
   }
 
   private final OwnedKeys owned;
-  private final OldCallers oldCallers;
   private final Map<String, List<Registered>> byName = new HashMap<>();
 
-  Procedures(List<Procedure<?, ?>> registered, OwnedKeys owned, OldCallers oldCallers) {
-    this.oldCallers = oldCallers;
+  Procedures(List<Procedure<?, ?>> registered, OwnedKeys owned) {
+
     this.owned = owned;
     for (Procedure<?, ?> procedure : registered) {
       byName
@@ -65,7 +60,7 @@ final class Procedures {
   }
 
   /** Returns the code for a call that this process {@linkplain #canRun can run}. */
-  Logic logic(Ask.Run run, boolean isOwnCall, long caller, Level level) {
+  Logic logic(Ask.Run run, boolean isOwnCall) {
     if (run.logic() != null) {
       return run.logic();
     }
@@ -84,15 +79,8 @@ final class Procedures {
     Terms terms = run.procedure().terms();
     if (!isOwnCall && !terms.unseen().isEmpty()) {
       logic = logic.checkedBy(cells -> terms.requireUnseenKept(cells, tables.codecs()));
-    } else if (!isOwnCall && registered != null && !level.has(Level.V0_9)) {
-      logic = oldCallers.keepingUnproven(logic, caller, tables);
     }
     return tables.settingNoHeldField(logic).living(run.livesMillis());
-  }
-
-  /** See {@link OldCallers#stored}. */
-  void ranAtCaller(Job job, Value before, Value after) {
-    oldCallers.stored(job.caller(), job.table, before, after);
   }
 
   /** Whether a call's code may run in a turn that its caller's thread takes. */

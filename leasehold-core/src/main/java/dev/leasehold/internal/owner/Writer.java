@@ -205,9 +205,7 @@ final class Writer {
     }
     Effect effect = job.effectOn(values);
     if (effect == null) {
-      Logic logic =
-          procedures.logic(
-              run, context.isSelf(job.from), job.forward.fromMember(), context.env.level(job.from));
+      Logic logic = procedures.logic(run, context.isSelf(job.from));
       Invocation call = Invocation.of(logic.function(), run.keys(), run.argument(), run.stamp());
       if (sideThread.bars(call)) {
         jobs.answer(job, Result.Plain.FUNCTION_STUCK);
@@ -326,7 +324,7 @@ final class Writer {
       return;
     }
     Value value = swap.replace(draft.value);
-    procedures.ranAtCaller(job, draft.value, value);
+
     Effect effect = new Effect(swap.outcome(), List.of(value), swap.result(), null, swap.intents());
     job.leavesReceipt = swap.leavesReceipt();
     record(job, List.of(draft), effect, state, Result.Plain.OK);

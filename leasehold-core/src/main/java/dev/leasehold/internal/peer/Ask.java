@@ -83,9 +83,6 @@ public sealed interface Ask {
     Stamp stamp();
 
     Cause cause();
-
-    /** Returns the same write with another stamp. */
-    Write stamped(Stamp other);
   }
 
   /**
@@ -108,11 +105,6 @@ public sealed interface Ask {
       implements Write {
     static final int KIND = 64;
     static final int LIVING_KIND = 67;
-
-    @Override
-    public Write stamped(Stamp other) {
-      return new Run(other, procedure, argument, keys, loans, livesMillis, logic);
-    }
 
     @Override
     public Cause cause() {
@@ -151,14 +143,11 @@ public sealed interface Ask {
       implements Write {
     static final int KIND = 65;
 
-    /** It ends with its cause, since its values imply another. Only level 0.9 reads that. */
+    /** It ends with its cause, since its values imply another. */
     static final int CAUSED_KIND = 69;
 
-    /** It ends with its cause and its intents. Only level 0.9 reads that. */
+    /** It ends with its cause and its intents. */
     static final int INTENTS_KIND = 71;
-
-    /** No key's state has this name. */
-    private static final long NO_WRITE = Long.MAX_VALUE;
 
     private static final Value NO_RECEIPT = Value.of(new byte[0]);
 
@@ -175,7 +164,7 @@ public sealed interface Ask {
     }
 
     /**
-     * Returns the marks of an outcome other than applied. Up to 0.4.0, owners ignore them.
+     * Returns the marks of an outcome other than applied.
      *
      * @param leavesReceipt false for a failure that its id {@linkplain Stamp#outlives outlives}
      * @param foundDue whether the function was shown no value because its time was up
@@ -200,21 +189,6 @@ public sealed interface Ask {
         return value;
       }
       return value.size() > 0 ? Value.ABSENT : before;
-    }
-
-    /**
-     * Returns it as a member before level 0.9 can read it. That one must not commit a value without
-     * its intents, and so is made to find a conflict.
-     */
-    Swap withImpliedCause() {
-      long follows = intents.isEmpty() ? after : NO_WRITE;
-      return new Swap(
-          stamp, follows, endsReservation, outcome, value, result, implied(value, result));
-    }
-
-    @Override
-    public Write stamped(Stamp other) {
-      return new Swap(other, after, endsReservation, outcome, value, result, cause, intents);
     }
 
     private static Cause implied(Value value, Value result) {
@@ -256,17 +230,11 @@ public sealed interface Ask {
 
   /**
    * Sets stored bytes if the key is at this version, with the results of a {@code compareAndSet}.
-   * Only level 0.9 reads it.
    *
    * @param state says in the key's history where the bytes are from
    */
   record Restore(Stamp stamp, long version, Value value, Value state) implements Write {
     static final int KIND = 70;
-
-    @Override
-    public Write stamped(Stamp other) {
-      return new Restore(other, version, value, state);
-    }
 
     @Override
     public Cause cause() {
@@ -285,11 +253,6 @@ public sealed interface Ask {
   /** Deletes the value, and the results in the key's receipts. */
   record Erase(Stamp stamp) implements Write {
     static final int KIND = 66;
-
-    @Override
-    public Write stamped(Stamp other) {
-      return new Erase(other);
-    }
 
     @Override
     public Cause cause() {
@@ -314,11 +277,6 @@ public sealed interface Ask {
     @Override
     public Stamp stamp() {
       return NO_REQUEST;
-    }
-
-    @Override
-    public Write stamped(Stamp other) {
-      return this;
     }
 
     @Override

@@ -1,19 +1,12 @@
 package dev.leasehold.internal.peer;
 
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
-import org.jspecify.annotations.Nullable;
 
 /** How a member finds out whether any other uses a table without one of its fields. */
 public sealed interface CensusMessage extends Message {
   Message.Reader READER = Messages.declaredIn(CensusMessage.class);
-
-  @Override
-  default @Nullable Message at(Level level) {
-    return level.has(Level.V0_9) ? this : null;
-  }
 
   /** Asks whether the receiver has opened a table with a class that lacks the field at a path. */
   @Tag(45)

@@ -1,13 +1,11 @@
 package dev.leasehold.internal.peer;
 
 import dev.leasehold.internal.wire.Fixed;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.store.Key;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** How a member finds another whose build knows a field that its own lacks. */
 public final class HandOverMessages {
@@ -30,26 +28,11 @@ public final class HandOverMessages {
       Key key,
       @Fixed int fields,
       boolean take)
-      implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      if (!level.has(Level.V0_8)) {
-        return null;
-      }
-      return procedure.isBeyond(level)
-          ? new CanYouRun(search, Signature.NONE, keys, key, fields, take)
-          : this;
-    }
-  }
+      implements Message {}
 
   /** Answers {@link CanYouRun}. */
   @Tag(44)
-  public record AbilityIs(@Fixed long search, Ability ability) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_8) ? this : null;
-    }
-  }
+  public record AbilityIs(@Fixed long search, Ability ability) implements Message {}
 
   /** What a member can do about the call. The ordinals are sent. */
   public enum Ability {

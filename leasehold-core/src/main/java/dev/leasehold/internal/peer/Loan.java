@@ -17,7 +17,7 @@ import dev.leasehold.store.Row;
 public record Loan(Key key, long epoch, long id, Row row, long promisedMillis, boolean vacant) {
   /**
    * No key has this epoch. In its place it says that a promise comes first, or 0 for a vacant key,
-   * which has none. Only level 0.5 reads that.
+   * which has none.
    */
   private static final long TERMS = 0;
 

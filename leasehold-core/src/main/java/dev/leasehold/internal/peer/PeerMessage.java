@@ -5,10 +5,8 @@ import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.QueueTime;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Fixed;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
@@ -91,7 +89,7 @@ public sealed interface PeerMessage extends Message {
     /** The form that ends with the ask, which is all that most calls need. */
     static final int SHORT_TAG = 16;
 
-    /** The form with the last field. Only level 0.9 reads it. */
+    /** The form with the last field. */
     static final int LONG_TAG = 236;
 
     /** Makes one that follows one write at most. */
@@ -154,54 +152,6 @@ public sealed interface PeerMessage extends Message {
     }
 
     @Override
-    public @Nullable Message at(Level level) {
-      return !level.has(Level.V0_11) && ask instanceof Ask.Write write && write.stamp().supplied()
-          ? asking(write.stamped(write.stamp().forOlder(level))).withAskAt(level)
-          : withAskAt(level);
-    }
-
-    /** An owner that is asked for a procedure which nobody has leaves the call to its caller. */
-    private @Nullable Message withAskAt(Level level) {
-      if (level.has(Level.V0_9)) {
-        return this;
-      } else if (!alsoAfter.isEmpty()
-          || (ask instanceof Ask.Write write && write.stamp().timer() != null)) {
-        return null;
-      } else if (ask instanceof Ask.Run run && run.procedure().isBeyond(level)) {
-        return asking(
-            new Ask.Run(
-                run.stamp(),
-                Signature.NONE,
-                Value.ABSENT,
-                run.keys(),
-                run.loans(),
-                List.of(),
-                null));
-      } else if (ask instanceof Ask.Swap swap) {
-        return asking(swap.withImpliedCause());
-      }
-      return ask instanceof Ask.Restore ? null : this;
-    }
-
-    private Forward asking(Ask other) {
-      return new Forward(
-          call,
-          sequence,
-          fromMember,
-          toMember,
-          key,
-          confirmed,
-          wantsKey,
-          load,
-          budgetMillis,
-          other,
-          after,
-          startByMillis,
-          retry,
-          alsoAfter);
-    }
-
-    @Override
     public void write(Buffer out) {
       out.writeLong(call);
       Wire.putNumber(out, sequence);
@@ -245,17 +195,6 @@ public sealed interface PeerMessage extends Message {
     @Override
     public int tag() {
       return queuedMillis > 0 ? QUEUED_TAG : TAG;
-    }
-
-    @Override
-    public @Nullable Message at(Level level) {
-      if ((result == Result.Plain.FUNCTION_STUCK && !level.has(Level.V0_8))
-          || (result == Result.Plain.AWAITS_UPGRADE && !level.has(Level.V0_9))) {
-        return new Response(call, Result.Plain.OVERLOADED, clockMillis);
-      }
-      return queuedMillis == 0 || level.has(Level.V0_9)
-          ? this
-          : new Response(call, result, clockMillis);
     }
 
     @Override
@@ -319,12 +258,7 @@ public sealed interface PeerMessage extends Message {
    */
   @Tag(237)
   record Invitation(Key key, Member host, int uses, int company, @Nullable Key lead)
-      implements PeerMessage {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_9) ? this : null;
-    }
-  }
+      implements PeerMessage {}
 
   /** Tells a borrower that other calls are waiting for the key, so that it ends the loan soon. */
   @Tag(152)
@@ -340,12 +274,7 @@ public sealed interface PeerMessage extends Message {
 
   /** Tells an owner that the lambda for which it has reserved a key is still running. */
   @Tag(40)
-  record KeepReserved(Key key, long member) implements PeerMessage {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_8) ? this : null;
-    }
-  }
+  record KeepReserved(Key key, long member) implements PeerMessage {}
 
   /**
    * Asks a caller to look a key up, for a member that gets no answer from the directory. That may

@@ -64,7 +64,7 @@ public sealed interface Result {
     /** Earlier runs of its function have not returned here, and this one may not either. */
     FUNCTION_STUCK,
     /** The write has intents, and the cluster does not allow those yet. */
-    AWAITS_UPGRADE,
+    AWAITS_PERMIT,
     STORE_LACKS_TIMERS,
     /**
      * The write's timer may be gone, so it is tried again only if the store still shows it. Unlike

@@ -4,7 +4,6 @@ import dev.leasehold.Command;
 import dev.leasehold.Procedure;
 import dev.leasehold.Transfer;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Wire;
 import java.util.List;
 
@@ -43,11 +42,6 @@ public record Signature(String name, int version, Kind kind, Terms terms) {
   /** Whether a procedure of this name is the one that is asked for. */
   public boolean fits(Procedure<?, ?> procedure) {
     return procedure.version() == version && kind == Kind.of(procedure);
-  }
-
-  /** Whether a member of that level could not check its terms, and so is sent {@link #NONE}. */
-  boolean isBeyond(Level level) {
-    return !level.has(Level.V0_9) && !terms.isNone();
   }
 
   /** The kind goes above the version's 32 bits. */

@@ -7,7 +7,6 @@ import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Receipt;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param supplied the caller gave the id, so it may come again long after it was answered
  * @param fingerprint of the arguments if the id was supplied; see {@link Fingerprints}
- * @param timer null unless the write runs or postpones a timer. Only level 0.9 reads that.
+ * @param timer null unless the write runs or postpones a timer.
  * @param proof see {@link Receipt#proof}
  * @param call see {@link Receipt#call}
  * @param mark empty unless the id is from another key's record; see {@link RecordedIds}. An owner
@@ -100,11 +99,6 @@ public record Stamp(
 
   public int callBytes() {
     return call == null ? 0 : call.length;
-  }
-
-  /** Returns what an owner of a level before 0.11 can read. */
-  Stamp forOlder(Level level) {
-    return new Stamp(id, supplied, fingerprint, timer, level.has(Level.V0_9) ? proof : 0, null);
   }
 
   /** Whether it repeats a call whose outcome was unknown, under that exception's id. */

@@ -36,10 +36,7 @@ import org.jspecify.annotations.Nullable;
 public record Terms(long argument, List<String> unseen, List<String> namesakes) {
   public static final Terms NONE = new Terms(0, List.of());
 
-  /**
-   * Marks the namesakes, which are sent among the unseen fields. Release 0.9.0 takes each for a
-   * field that no value has, and so keeps all fields of the missed names.
-   */
+  /** Marks the namesakes, which are sent among the unseen fields. */
   private static final String NAMESAKES = "\0namesakes.";
 
   public Terms(long argument, List<String> unseen) {
@@ -111,7 +108,7 @@ public record Terms(long argument, List<String> unseen, List<String> namesakes) 
     return argument == 0 && unseen.isEmpty();
   }
 
-  /** Whether a member with these codecs may try the call. Earlier releases send no terms. */
+  /** Whether a member with these codecs may try the call. */
   public boolean admit(Codec<?> ownArgument, List<Codec<?>> tables) {
     OptionalLong own = digest(ownArgument, tables);
     return own.isPresent()
@@ -126,14 +123,8 @@ public record Terms(long argument, List<String> unseen, List<String> namesakes) 
    * it expire sooner.
    */
   public void requireUnseenKept(ScratchCells cells, List<Codec<?>> tables) {
-    requireKept(
-        cells,
-        (i, value) -> setIn(tables.get(i), value, i < namesakes.size() ? namesakes.get(i) : ""));
-  }
-
-  /** The same for whatever {@code settings} finds in the value of the key with an index. */
-  public static void requireKept(
-      ScratchCells cells, BiFunction<Integer, Value, List<Setting>> settings) {
+    BiFunction<Integer, Value, List<Setting>> settings =
+        (i, value) -> setIn(tables.get(i), value, i < namesakes.size() ? namesakes.get(i) : "");
     Map<Setting, List<Long>> expiries = new HashMap<>();
     for (int i = 0; i < cells.size(); i++) {
       Value value = cells.value(i);

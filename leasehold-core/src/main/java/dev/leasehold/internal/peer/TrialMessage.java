@@ -1,20 +1,13 @@
 package dev.leasehold.internal.peer;
 
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** How a tool, which has no classes, has a member decode values before it writes them. */
 public sealed interface TrialMessage extends Message {
   Message.Reader READER = Messages.declaredIn(TrialMessage.class);
-
-  @Override
-  default @Nullable Message at(Level level) {
-    return level.has(Level.V0_11) ? this : null;
-  }
 
   /** With no values, it only asks whether the receiver has the table's classes. */
   @Tag(122)

@@ -47,7 +47,6 @@ public final class Encodings {
         : new RequestId(Wire.getString(in), 0, 0, issuedAtMillis);
   }
 
-  /** Only level 0.9 can read one that has a proof, and only level 0.11 one that has a call. */
   public static void putReceipt(Buffer out, Receipt receipt) {
     putRequestId(out, receipt.id());
     Wire.putNumber(out, receipt.fingerprint());

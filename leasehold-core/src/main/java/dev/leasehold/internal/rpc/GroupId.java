@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  * @param code is what is sent
  */
 public record GroupId(int code) {
-  /** What a call from a release before 0.7 has, and one that is for a process and not a group. */
+  /** What a call has that is for a process and not a group. */
   public static final GroupId UNNAMED = new GroupId(0);
 
   public static final GroupId LEASES = new GroupId(1);

@@ -51,10 +51,8 @@ public record Reply(long call, Message body, @Nullable LogMark mark, int queuedM
   @SuppressWarnings("ReferenceEquality") // Saves a copy; equal bodies would be right too.
   public @Nullable Message at(Level level) {
     Message readable = body.at(level);
-    int told = level.has(Level.V0_9) ? queuedMillis : 0;
-    if (readable == body && told == queuedMillis) {
-      return this;
-    }
-    return readable == null ? null : new Reply(call, readable, mark, told);
+    return readable == body
+        ? this
+        : readable == null ? null : new Reply(call, readable, mark, queuedMillis);
   }
 }

@@ -26,7 +26,7 @@ public final class ShardHistories {
   private volatile @Nullable GroupId repaired;
   private volatile BooleanSupplier holdsLease = () -> false;
 
-  /** Coordinators before 0.11.1 tell a member that holds a lease of no added shard. */
+  /** Whether the coordinator has listed the shards while the member held a lease. */
   private volatile boolean isKeptInformed;
 
   ShardHistories() {}

@@ -31,6 +31,11 @@ record ClockedEnv(Env plain, Clock clock) implements Env {
   }
 
   @Override
+  public boolean isConnected(Address peer) {
+    return plain.isConnected(peer);
+  }
+
+  @Override
   public void offerDetour(Address leader, Address follower) {
     plain.offerDetour(leader, follower);
   }

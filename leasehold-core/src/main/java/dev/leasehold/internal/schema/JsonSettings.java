@@ -3,7 +3,6 @@ package dev.leasehold.internal.schema;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,17 +18,12 @@ import java.util.stream.Stream;
 
 /** Finds what a JSON value has set, at any depth and in any class. */
 public final class JsonSettings {
-  private record Part(Line line, String path, Span span) {}
 
   /** An entry holds only texts, so this keeps no codec alive. */
   private static final Map<JsonCodec<?>, SchemaEntry> ENTRIES =
       Collections.synchronizedMap(new WeakHashMap<>());
 
-  private final SchemaEntry entry;
-
-  public JsonSettings(JsonCodec<?> codec) {
-    entry = entryOf(codec);
-  }
+  private JsonSettings() {}
 
   private static SchemaEntry entryOf(JsonCodec<?> codec) {
     SchemaEntry known = ENTRIES.get(codec);
@@ -46,49 +40,6 @@ public final class JsonSettings {
    */
   public static String namesakes(JsonCodec<?> codec, Collection<String> missed) {
     return Namesakes.waysIn(entryOf(codec), missed);
-  }
-
-  /** See {@link dev.leasehold.internal.codec.Schema#settingsBeyond}. */
-  public List<Setting> beyond(byte[] bytes, Predicate<String> isKnown) {
-    List<Part> parts = new ArrayList<>();
-    StoredFields stored =
-        new StoredFields(entry, bytes, (line, path, span) -> parts.add(new Part(line, path, span)));
-    Set<Integer> unset = unsetIn(stored);
-    Set<Integer> unordered = new HashSet<>();
-    List<Part> unknown = new ArrayList<>();
-    int unsetUntil = 0;
-    for (Part part : parts) {
-      if (isUnordered(part.line)) {
-        unordered.add(part.span.start());
-      }
-      // A build of 0.8.0 stores the default of a field that it lacks, with all that is inside.
-      if (unset.contains(part.span.start())) {
-        unsetUntil = Math.max(unsetUntil, part.span.end());
-      } else if (part.span.start() >= unsetUntil
-          && (isOpaque(part) || !isKnown.test(pathOf(part)))) {
-        unknown.add(part);
-      }
-    }
-    return unknown.stream()
-        .map(part -> new Setting(part.line.name(), contentOf(part.span, unordered)))
-        .toList();
-  }
-
-  /** Whether only a class could tell what is inside it, so that builds may differ there unseen. */
-  private boolean isOpaque(Part part) {
-    return part.line.holds() == SchemaEntry.NOTHING
-        ? !part.span.parts().isEmpty()
-        : holds(part, Line.Step.PART);
-  }
-
-  private String pathOf(Part part) {
-    String path = part.line.step() == Line.Step.FURTHER ? part.path + part.span.name() : part.path;
-    return holds(part, Line.Step.CONSTANT) ? path + "=" + part.span.text() : path;
-  }
-
-  private boolean holds(Part part, Line.Step step) {
-    return part.line.holds() != SchemaEntry.NOTHING
-        && entry.at(part.line.holds()).stream().anyMatch(line -> line.step() == step);
   }
 
   private static boolean isUnordered(Line line) {

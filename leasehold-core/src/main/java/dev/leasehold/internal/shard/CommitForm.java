@@ -1,9 +1,7 @@
 package dev.leasehold.internal.shard;
 
-import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Attachment;
@@ -61,42 +59,6 @@ public enum CommitForm {
       case FLAGGED -> flagged;
       case ATTACHED -> attached;
     };
-  }
-
-  /** Whether a process or a group of this level knows the commit's form. */
-  public static boolean isReadable(Commit commit, Level level) {
-    return (level.has(Level.V0_9) || !commit.hasAttachments())
-        && OlderReceipts.areReadable(commit, level);
-  }
-
-  /**
-   * Whether a store that cannot read a commit's attachments may be given it without them. That
-   * store has no table whose history or changes are on, and so would drop those. Any other commit
-   * must wait.
-   */
-  public static boolean canDetach(Commit commit) {
-    return commit.writes().stream()
-        .flatMap(write -> write.attachments().stream())
-        .allMatch(
-            attachment ->
-                attachment instanceof Attachment.Records
-                    || (attachment instanceof Attachment.Published published
-                        && Feeds.tableOf(published.feed()) != null));
-  }
-
-  public static boolean canReduceTo(Level level, Commit commit) {
-    return level.has(Level.V0_9) || canDetach(commit);
-  }
-
-  /** Returns a commit without the attachments and the parts of receipts that a level lacks. */
-  public static Commit reducedTo(Level level, Commit given) {
-    Commit commit = OlderReceipts.at(level, given);
-    if (level.has(Level.V0_9)) {
-      return commit;
-    }
-    Invariant.check(canDetach(commit), "no event or timer is left out of a commit");
-    return commit.withOnly(
-        commit.writes().stream().map(write -> write.withOnly(List.of())).toList());
   }
 
   /** Writes a commit in its own form. */

@@ -1,7 +1,6 @@
 package dev.leasehold.internal.shard;
 
 import dev.leasehold.internal.protocol.RangeMap;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -20,10 +19,6 @@ public final class FeedMessages {
   /** Asks the shard that has the range's first position for {@link Store#readFeed}. */
   @Tag(230)
   public record ReadFeed(FeedQuery query, RangeMap map) implements Message {
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_9) ? this : HistoryMessages.emptyScan(map);
-    }
 
     /** Returns the answer of a server that has no feeds. Its cursor means the oldest entry. */
     public FeedQuery.Page nothing() {

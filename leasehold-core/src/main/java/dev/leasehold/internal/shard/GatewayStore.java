@@ -12,7 +12,6 @@ import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ScanMessages.KeysScanned;
 import dev.leasehold.internal.shard.ScanMessages.ScanKeys;
-import dev.leasehold.internal.shard.WitnessMessages.Landed;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
@@ -66,6 +65,11 @@ final class GatewayStore extends RemoteStore {
   @Override
   public boolean keepsTimers() {
     return true;
+  }
+
+  @Override
+  public Call expectTimers(Runnable reply) {
+    return call(new TimerMessages.ExpectTimers(), answer -> reply.run());
   }
 
   @Override
@@ -154,8 +158,7 @@ final class GatewayStore extends RemoteStore {
     public void accept(Message answer) {
       if (answer instanceof Probe) {
         send();
-      } else if (answer instanceof Landed) {
-        reply.accept(new ShardMessages.Verdict(true));
+
       } else {
         reply.accept(answer);
       }

@@ -4,7 +4,6 @@ import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.shard.HistoryMessages.HistorySettings;
 import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
 import dev.leasehold.internal.shard.HistoryMessages.ListHistory;
-import dev.leasehold.internal.shard.ScanMessages.KeysScanned;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.HistorySetting;
@@ -69,7 +68,7 @@ final class HistoryCalls {
   }
 
   private static List<HistorySetting> settingsIn(Message answer) {
-    return answer instanceof KeysScanned ? List.of() : ((HistorySettings) answer).settings();
+    return ((HistorySettings) answer).settings();
   }
 
   /** A call of several rounds, each of which starts in the reply of the one before. */

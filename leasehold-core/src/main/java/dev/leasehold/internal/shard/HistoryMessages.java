@@ -2,10 +2,7 @@ package dev.leasehold.internal.shard;
 
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.RangeMap;
-import dev.leasehold.internal.shard.ScanMessages.ScanKeys;
-import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -13,17 +10,12 @@ import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
-import dev.leasehold.store.Scan;
 import dev.leasehold.store.Store;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a member asks a shard or a gateway about history. A request with a map goes to every shard,
  * and is about the keys that this map gives it.
- *
- * <p>A server before 0.9.0 has no history. In place of a question it is sent a read or a scan,
- * whose answer says just that.
  */
 public final class HistoryMessages {
   static final Message.Reader READER = Messages.declaredIn(HistoryMessages.class);
@@ -32,12 +24,7 @@ public final class HistoryMessages {
 
   /** Asks for {@link Store#readHistory}. */
   @Tag(192)
-  public record ReadHistory(HistoryQuery query) implements Message {
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_9) ? this : new ReadKey(query.key());
-    }
-  }
+  public record ReadHistory(HistoryQuery query) implements Message {}
 
   /**
    * Answers a {@link ReadHistory}.
@@ -57,12 +44,7 @@ public final class HistoryMessages {
 
   /** Asks for {@link Store#setHistory}. */
   @Tag(194)
-  public record KeepHistory(HistorySetting setting, RangeMap map) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_9) ? this : null;
-    }
-  }
+  public record KeepHistory(HistorySetting setting, RangeMap map) implements Message {}
 
   /** Answers a {@link KeepHistory} with its table's setting, or a {@link ListHistory} with all. */
   @Tag(195)
@@ -70,25 +52,11 @@ public final class HistoryMessages {
 
   /** Asks for {@link Store#historySettings}. */
   @Tag(196)
-  public record ListHistory(RangeMap map) implements Message {
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_9) ? this : emptyScan(map);
-    }
-  }
+  public record ListHistory(RangeMap map) implements Message {}
 
   /** Asks for {@link Store#eraseArguments}. It is answered by a verdict. */
   @Tag(197)
-  public record EraseArguments(Key erased, long upToLife, RangeMap map) implements Message {
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_9) ? this : emptyScan(map);
-    }
-  }
-
-  static Message emptyScan(RangeMap map) {
-    return new ScanKeys(new Scan(RemoteStore.PROBE_KEY.table(), "", null, 1, false), map);
-  }
+  public record EraseArguments(Key erased, long upToLife, RangeMap map) implements Message {}
 
   /** A page, whose records are written as they are in a commit. */
   public record WirePage(HistoryQuery.Page page) {

@@ -4,6 +4,8 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.FeedMessages.FeedRead;
+import dev.leasehold.internal.shard.FeedMessages.ReadFeed;
 import dev.leasehold.internal.shard.HistoryMessages.EraseArguments;
 import dev.leasehold.internal.shard.HistoryMessages.HistoryRead;
 import dev.leasehold.internal.shard.HistoryMessages.ReadHistory;
@@ -15,7 +17,6 @@ import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
-import dev.leasehold.internal.shard.TimerMessages.ExpectTimers;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
@@ -106,15 +107,7 @@ public abstract class RemoteStore implements Store {
 
   @Override
   public Call readHistory(HistoryQuery query, Consumer<HistoryQuery.Page> reply) {
-    Key key = query.key();
-    return call(
-        key,
-        new ReadHistory(query),
-        m ->
-            reply.accept(
-                m instanceof KeyRead
-                    ? HistoryQuery.Page.none(key.table())
-                    : ((HistoryRead) m).page()));
+    return call(query.key(), new ReadHistory(query), m -> reply.accept(((HistoryRead) m).page()));
   }
 
   @Override
@@ -124,12 +117,17 @@ public abstract class RemoteStore implements Store {
 
   @Override
   public Call readFeed(FeedQuery query, Consumer<FeedQuery.Page> reply) {
-    return FeedCall.start(this, query, reply);
-  }
-
-  @Override
-  public Call expectTimers(Runnable reply) {
-    return callAll(ExpectTimers::new, answers -> reply.run());
+    byte[] after = query.after();
+    // An empty cursor is from a server that had no feeds yet.
+    FeedQuery asked =
+        after == null || after.length > 0
+            ? query
+            : new FeedQuery(query.feed(), query.from(), query.to(), null, query.limit());
+    return callAll(
+        query.from(),
+        query.from() + 1,
+        map -> new ReadFeed(asked, map),
+        answers -> reply.accept(((FeedRead) answers.get(0)).page()));
   }
 
   @Override

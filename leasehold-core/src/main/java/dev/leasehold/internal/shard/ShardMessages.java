@@ -4,7 +4,6 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.rpc.Perishable;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
@@ -13,7 +12,6 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
-import org.jspecify.annotations.Nullable;
 
 /** What members and the bundled store's shards say to each other. */
 public final class ShardMessages {
@@ -32,7 +30,6 @@ public final class ShardMessages {
 
   private static final Message.Reader DECLARED =
       ScanMessages.READER
-          .or(WitnessMessages.READER)
           .or(HistoryMessages.READER)
           .or(FeedMessages.READER)
           .or(TimerMessages.READER);
@@ -118,16 +115,6 @@ public final class ShardMessages {
     }
 
     @Override
-    public @Nullable Message at(Level level) {
-      if (CommitForm.isReadable(commit, level)) {
-        return this;
-      }
-      return CommitForm.canReduceTo(level, commit)
-          ? new CommitWrites(CommitForm.reducedTo(level, commit))
-          : null;
-    }
-
-    @Override
     public void write(Buffer out) {
       CommitForm.put(out, commit);
     }
@@ -195,11 +182,6 @@ public final class ShardMessages {
     @Override
     public int tag() {
       return RECEIPT_FOUND;
-    }
-
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_11) ? this : new ReceiptFound(OlderReceipts.at(level, lookup));
     }
 
     @Override

@@ -97,6 +97,13 @@ public final class ShardedStore extends RemoteStore {
     return true;
   }
 
+  /** Every shard is ready for them. */
+  @Override
+  public Call expectTimers(Runnable reply) {
+    reply.run();
+    return () -> {};
+  }
+
   @Override
   Call callAll(
       long from, long to, Function<RangeMap, Message> request, Consumer<List<Message>> reply) {

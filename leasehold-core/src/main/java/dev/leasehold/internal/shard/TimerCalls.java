@@ -33,9 +33,8 @@ final class TimerCalls {
             reply.accept(merge(answers.stream().map(TimerCalls::pageIn).toList(), due.limit())));
   }
 
-  /** Any other answer is that of a server which knows no timers. */
   private static TimerQuery.Page pageIn(Message answer) {
-    return (answer instanceof TimersRead read ? read : TimersRead.NONE).page();
+    return ((TimersRead) answer).page();
   }
 
   /** The page ends where the first of the shards stopped looking. */

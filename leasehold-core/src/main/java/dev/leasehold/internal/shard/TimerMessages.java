@@ -1,17 +1,14 @@
 package dev.leasehold.internal.shard;
 
 import dev.leasehold.internal.protocol.RangeMap;
-import dev.leasehold.internal.shard.ShardMessages.ReadKey;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.store.Store;
 import dev.leasehold.store.TimerQuery;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** What a member asks a shard or a gateway about timers. A server before 0.9.0 has none. */
+/** What a member asks a shard or a gateway about timers. */
 public final class TimerMessages {
   static final Message.Reader READER = Messages.declaredIn(TimerMessages.class);
 
@@ -19,21 +16,11 @@ public final class TimerMessages {
 
   /** Asks for {@link Store#readTimers}, about the keys that this map gives the shard. */
   @Tag(232)
-  public record ReadDueTimers(TimerQuery.Due query, RangeMap map) implements Message {
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_9) ? this : HistoryMessages.emptyScan(map);
-    }
-  }
+  public record ReadDueTimers(TimerQuery.Due query, RangeMap map) implements Message {}
 
   /** Asks a key's shard for {@link Store#readTimers}. */
   @Tag(233)
-  public record ReadKeyTimers(TimerQuery.OfKey query) implements Message {
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_9) ? this : new ReadKey(query.key());
-    }
-  }
+  public record ReadKeyTimers(TimerQuery.OfKey query) implements Message {}
 
   /** Answers either. */
   @Tag(234)
@@ -41,12 +28,7 @@ public final class TimerMessages {
     public static final TimersRead NONE = new TimersRead(new TimerQuery.Page(List.of(), null));
   }
 
-  /** Asks for {@link Store#expectTimers}. It is answered by a verdict. */
+  /** Asks a gateway for {@link Store#expectTimers}. It is answered by a verdict. */
   @Tag(235)
-  public record ExpectTimers(RangeMap map) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_9) ? this : null;
-    }
-  }
+  public record ExpectTimers() implements Message {}
 }

@@ -20,7 +20,7 @@ public enum Level {
   V0_12;
 
   /** What every process can read, and so what is assumed of one that has not said. */
-  public static final Level OLDEST = V0_7_1;
+  public static final Level OLDEST = V0_12;
 
   /** This build's level. */
   public static final Level CURRENT = V0_12;

@@ -6,7 +6,7 @@ public final class Release {
   public static final String NAME = "0.12.0";
 
   /** The oldest release that may run beside this one. */
-  public static final String OLDEST = "0.7.2";
+  public static final String OLDEST = "0.12.0";
 
   private Release() {}
 }

@@ -29,7 +29,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(120)
 class LevelsTest {
-  /** A message that 0.7.2 cannot read, and what it gets instead. */
+  private static final Level PREVIOUS = Level.V0_11;
+  private static final String STEP =
+      "stop every member, gateway and server that is older than 0.12.0";
+
+  /** A message that only this level can read, and what it gets instead. */
   private record Novel(Message older) implements Message {
     @Override
     public int tag() {
@@ -53,8 +57,15 @@ class LevelsTest {
     return outbox.takeFrames().toArray();
   }
 
+  /** Plays the release after this one, which still talks to the level before its own. */
+  private static Station rollingStation() throws IOException {
+    NodeSettings settings = Station.server();
+    settings.oldestLevel = PREVIOUS;
+    return new Station(settings);
+  }
+
   private static byte[] oldGreeting(Address sender) {
-    return Wire.toBytes(new Hello("one", sender, "", "0.7.2", Level.OLDEST)::write);
+    return Wire.toBytes(new Hello("one", sender, "", "0.11.1", PREVIOUS)::write);
   }
 
   /** It names no release and no level. */
@@ -90,7 +101,7 @@ class LevelsTest {
 
   @Test
   void anOldPeerGetsOnlyOldFormsInOrderBeforeAndAfterItsGreeting() throws Exception {
-    try (Station a = new Station(Station.server());
+    try (Station a = rollingStation();
         ServerSocket port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       Address old = new Address("127.0.0.1", port.getLocalPort());
       Message[] messages = {new Note(1), new Novel(null), new Novel(new Note(3)), new Note(5)};
@@ -104,14 +115,14 @@ class LevelsTest {
         assertThat(socket.getInputStream().readNBytes(expected.length)).isEqualTo(expected);
         a.send(old, messages);
         assertThat(socket.getInputStream().readNBytes(expected.length)).isEqualTo(expected);
-        assertThat(level(a, old)).isEqualTo(Level.OLDEST);
-        assertThat(a.node.releaseOf(old)).contains("0.7.2");
+        assertThat(level(a, old)).isEqualTo(PREVIOUS);
+        assertThat(a.node.releaseOf(old)).contains("0.11.1");
       }
     }
   }
 
   @Test
-  void aCallerOf030IsToldToGoThrough072AndIsNotHeard() throws Exception {
+  void aCallerOf030IsToldTheStepAndIsNotHeard() throws Exception {
     try (Station a = new Station(Station.server());
         Socket socket = new Socket(a.address().host(), a.address().port())) {
       ByteArrayOutputStream sent = new ByteArrayOutputStream();
@@ -120,7 +131,7 @@ class LevelsTest {
       sent.writeTo(socket.getOutputStream());
 
       Hello answer = Hello.read(new Buffer(64).writeBytes(socket.getInputStream().readAllBytes()));
-      assertThat(answer.refusal()).contains("release 0.3.0, at old:7000", "to 0.7.2 first");
+      assertThat(answer.refusal()).contains("release 0.3.0, at old:7000", STEP);
       assertThat(a.arrivals).isEmpty();
     }
   }
@@ -132,10 +143,13 @@ class LevelsTest {
     "0.5.0,V0_5",
     "0.6.0,V0_6",
     "0.7.0,V0_7",
-    "0.7.1,V0_7_1"
+    "0.7.2,V0_7_1",
+    "0.8.0,V0_8",
+    "0.9.1,V0_9",
+    "0.10.0,V0_10",
+    "0.11.1,V0_11"
   })
-  void aCallerBefore072IsToldToGoThroughItAndIsNotHeard(String release, Level level)
-      throws Exception {
+  void anOlderCallerIsToldTheStepAndIsNotHeard(String release, Level level) throws Exception {
     try (Station a = new Station(Station.server());
         Socket socket = new Socket(a.address().host(), a.address().port())) {
       ByteArrayOutputStream sent = new ByteArrayOutputStream();
@@ -145,7 +159,7 @@ class LevelsTest {
       sent.writeTo(socket.getOutputStream());
 
       Hello answer = Hello.read(new Buffer(64).writeBytes(socket.getInputStream().readAllBytes()));
-      assertThat(answer.refusal()).contains("release " + release, "to 0.7.2 first");
+      assertThat(answer.refusal()).contains("release " + release, STEP);
       assertThat(a.arrivals).isEmpty();
     }
   }
@@ -162,8 +176,7 @@ class LevelsTest {
             .isEqualTo(Wire.toBytes(new Hello("one", a.address(), "")::write));
       }
       assertThat(Station.next(a.losses)).isEqualTo(old);
-      assertThat(a.node.lastProblem().orElseThrow())
-          .contains("release 0.3.0, at " + old, "to 0.7.2 first");
+      assertThat(a.node.lastProblem().orElseThrow()).contains("release 0.3.0, at " + old, STEP);
     }
   }
 
@@ -172,12 +185,12 @@ class LevelsTest {
     Outbox outbox = new Outbox(new Buffers());
     outbox.add(new Novel(null), Level.CURRENT);
 
-    assertThat(outbox.fitTo(Level.OLDEST)).isFalse();
+    assertThat(outbox.fitTo(PREVIOUS)).isFalse();
     assertThat(outbox.bytes()).isZero();
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"V0_7_1", "V0_8"})
+  @EnumSource(names = {"V0_11", "V0_12"})
   void whatWaitedForAConnectionGoesAsItWasWhenSent(Level peer) {
     byte[] reused = {1, 2, 3};
     Outbox outbox = new Outbox(new Buffers());

@@ -6,7 +6,6 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.peer.Stamp.DueTimer;
 import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Wire;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
@@ -23,11 +22,11 @@ class StampTest {
   }
 
   @Test
-  void aCallersWriteFromLevel011() {
+  void aCallersWriteWithAProofOrACall() {
     Stamp stamp = new Stamp(ID, true, 5, null, 6, new byte[] {7});
     check(stamp, "010203050500000000000000060107");
-    check(stamp.forOlder(Level.V0_9), "01020303050000000000000006");
-    check(stamp.forOlder(Level.V0_8), "0102030105");
+    check(new Stamp(ID, true, 5, null, 6, null), "01020303050000000000000006");
+    check(new Stamp(ID, true, 5), "0102030105");
   }
 
   @Test
@@ -35,7 +34,6 @@ class StampTest {
     Stamp stamp =
         new Stamp(RecordedIds.named(RecordedIds.MARK, ID), true, 5, null, 6, new byte[] {7});
     check(stamp, "010203060500000000000000060107");
-    check(stamp.forOlder(Level.V0_9), "01020303050000000000000006");
   }
 
   @Test

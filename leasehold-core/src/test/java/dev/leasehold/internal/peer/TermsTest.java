@@ -8,13 +8,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
-import dev.leasehold.RequestId;
-import dev.leasehold.internal.peer.PeerMessage.Forward;
-import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Wire;
-import dev.leasehold.store.Key;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -59,17 +54,6 @@ class TermsTest {
     byte[] sample = HexFormat.of().parseHex("036275798180808090200000000000000007010178");
     assertThat(Wire.toBytes(out -> Signature.put(out, BUY))).isEqualTo(sample);
     assertThat(Signature.get(new Buffer(sample))).isEqualTo(BUY);
-  }
-
-  @Test
-  void anOwnerThatCouldNotCheckThemIsNotToldTheProcedure() {
-    Key key = new Key("t", "a");
-    Stamp stamp = new Stamp(new RequestId("", 1, 1, 1), false, 0);
-    Ask run = new Ask.Run(stamp, BUY, Value.ABSENT, List.of(key), List.of(), List.of(), null);
-    Forward call = new Forward(1, 1, 1, 2, key, false, false, 0, 9, run, 0, 9, false);
-    assertThat(call.at(Level.V0_9)).isSameAs(call);
-    assertThat(((Ask.Run) ((Forward) call.at(Level.V0_8)).ask()).procedure())
-        .isEqualTo(Signature.NONE);
   }
 
   @Test

@@ -8,7 +8,6 @@ import dev.leasehold.internal.rpc.LogMark;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Wire;
@@ -24,28 +23,22 @@ class QueueTimeFormsTest {
   void aServersReply() {
     check(
         new Reply(7, LANDED, MARK, 300),
-        "e000000000000000075301010000000000000001000000000000000203ac02",
-        new Reply(7, LANDED, MARK));
+        "e000000000000000075301010000000000000001000000000000000203ac02");
   }
 
   @Test
   void aGatewaysReply() {
-    check(new Reply(7, LANDED, null, 300), "e00000000000000007530100ac02", new Reply(7, LANDED));
+    check(new Reply(7, LANDED, null, 300), "e00000000000000007530100ac02");
   }
 
   @Test
   void anOwnersResponse() {
-    check(
-        new Response(7, Result.Plain.OK, 5, 300),
-        "2f00000000000000070005ac02",
-        new Response(7, Result.Plain.OK, 5));
+    check(new Response(7, Result.Plain.OK, 5, 300), "2f00000000000000070005ac02");
   }
 
-  private static void check(Message message, String hex, Message forOlderReleases) {
+  private static void check(Message message, String hex) {
     byte[] bytes = Wire.toBytes(out -> Messages.put(out, message));
     assertThat(HexFormat.of().formatHex(bytes)).isEqualTo(hex);
     assertThat(Messages.get(new Buffer(bytes), Engine.READER)).isEqualTo(message);
-    assertThat(message.at(Level.V0_9)).isEqualTo(message);
-    assertThat(message.at(Level.V0_8)).isEqualTo(forOlderReleases);
   }
 }

@@ -13,7 +13,6 @@ import dev.leasehold.internal.protocol.AnchorKeeper.Stamp;
 import dev.leasehold.internal.protocol.AnchorKeeper.View;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.fence.Generation;
@@ -130,7 +129,7 @@ final class AnchorPart implements LeasePart {
     if (!(body instanceof RecordCall || body instanceof AskAnchor || body instanceof MoveAnchor)) {
       return false;
     }
-    if (term == null || term.unanswered >= MAX_WAITING || !log.level().has(Level.V0_8)) {
+    if (term == null || term.unanswered >= MAX_WAITING) {
       caller.busy(env);
     } else {
       term.serve(caller, body);

@@ -2,7 +2,6 @@ package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.shard.HistoryForm;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.fence.FenceMessages.Resume;
@@ -33,7 +32,6 @@ final class FactsCopy implements LeasePart {
   private static final int MOST_SETTINGS_IN_ENTRY = 500;
 
   private final ReplicatedLog<Runnable> log;
-  private final LoggedFlag historyPermit;
   private final LoggedFlag timersInUse;
   private final Map<String, HistorySetting> settings = new TreeMap<>();
   private long versionFloor;
@@ -49,21 +47,21 @@ final class FactsCopy implements LeasePart {
     final Map<String, HistorySetting> settings = new TreeMap<>();
 
     long versionFloor;
-    boolean hasAttachments;
+
     boolean hasTimers;
     boolean complete;
     boolean logging;
   }
 
-  FactsCopy(ReplicatedLog<Runnable> log, LoggedFlag historyPermit, LoggedFlag timersInUse) {
+  FactsCopy(ReplicatedLog<Runnable> log, LoggedFlag timersInUse) {
     this.log = log;
-    this.historyPermit = historyPermit;
+
     this.timersInUse = timersInUse;
   }
 
   /** At the leader, takes a shard's facts. */
   void heard(StoreFacts facts) {
-    heard.hasAttachments |= facts.hasAttachments();
+
     heard.hasTimers |= facts.hasTimers();
     heard.versionFloor = Math.max(heard.versionFloor, facts.versionFloor());
     merge(heard.settings, facts.settings().stream().filter(each -> !isLogged(each)).toList());
@@ -85,14 +83,6 @@ final class FactsCopy implements LeasePart {
 
   private static void merge(Map<String, HistorySetting> into, Collection<HistorySetting> more) {
     more.forEach(each -> into.merge(each.table(), each, HistorySetting::newer));
-  }
-
-  /**
-   * At the leader, whether a shard has said that history, a feed or a timer has been used, or a
-   * member that there are timers.
-   */
-  boolean storeHasAttachments() {
-    return heard.hasAttachments || timersInUse.isSet();
   }
 
   /**
@@ -128,17 +118,13 @@ final class FactsCopy implements LeasePart {
   }
 
   private byte @Nullable [] nextEntry() {
-    if (!log.level().has(Level.V0_9)) {
-      return null;
-    } else if (heard.hasAttachments && !historyPermit.isSet()) {
-      return historyPermit.entry();
-    } else if (heard.hasTimers && !timersInUse.isSet()) {
+    if (heard.hasTimers && !timersInUse.isSet()) {
       return timersInUse.entry();
     }
     boolean changed = heard.versionFloor > versionFloor || !heard.settings.isEmpty();
     boolean completes =
         heard.complete && !complete && heard.settings.size() <= MOST_SETTINGS_IN_ENTRY;
-    return (changed || completes) && log.level().has(Level.V0_10)
+    return changed || completes
         ? entry(heard.versionFloor, heard.settings.values(), completes)
         : null;
   }

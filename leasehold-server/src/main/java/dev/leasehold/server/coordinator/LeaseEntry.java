@@ -30,10 +30,10 @@ record LeaseEntry(long wallMillis, List<Change> changes) {
   /** The member's lease ends, at its own request if {@code left}. */
   record End(long member, boolean left) implements Change {}
 
-  /** Replaces the external store's mark, if it is as expected. It needs the level of 0.4. */
+  /** Replaces the external store's mark, if it is as expected. */
   record ReplaceMark(byte[] expected, byte[] next) implements Change {}
 
-  /** Keys may expire, so no member of a release before 0.6.0 is admitted. It needs that level. */
+  /** Changes nothing. Earlier releases logged it to keep older members out. */
   record AllowExpiry() implements Change {}
 
   byte[] toBytes() {

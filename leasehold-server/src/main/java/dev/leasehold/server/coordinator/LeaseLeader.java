@@ -2,9 +2,8 @@ package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Env;
-import dev.leasehold.internal.lease.ExpiryMessages.ExpiryAllowed;
+import dev.leasehold.internal.lease.ExpiryMessages.SweepTurn;
 import dev.leasehold.internal.lease.LeaseKeeper;
-import dev.leasehold.internal.lease.LeaseMessages.ExpiryInUse;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;
@@ -216,9 +215,6 @@ final class LeaseLeader {
     if (time != null) {
       env.send(caller.address(), time);
     }
-    if (table.allowsExpiry()) {
-      env.send(caller.address(), new ExpiryInUse());
-    }
   }
 
   private void tellRetention(Caller caller) {
@@ -316,18 +312,9 @@ final class LeaseLeader {
     return table.holders().stream().map(each -> each.member.id()).toList();
   }
 
-  /** Allows expiry, for good, the first time that it is wanted. */
-  void useExpiry(Caller caller, String tableName) {
-    Runnable allow =
-        () -> {
-          boolean sweeps = sweepTurns.offer(tableName, caller.address(), env.clock().nanos());
-          caller.reply(env, new ExpiryAllowed(sweeps, env.clock().expiryMillis()));
-        };
-    if (table.allowsExpiry()) {
-      allow.run();
-      return;
-    }
-    propose(new LeaseEntry.AllowExpiry(), allow);
+  void offerToSweep(Caller caller, String tableName) {
+    boolean sweeps = sweepTurns.offer(tableName, caller.address(), env.clock().nanos());
+    caller.reply(env, new SweepTurn(sweeps, env.clock().expiryMillis()));
   }
 
   Members members(long renewals) {

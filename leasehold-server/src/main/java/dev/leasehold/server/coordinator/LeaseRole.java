@@ -3,7 +3,7 @@ package dev.leasehold.server.coordinator;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.CoordinatorMessages;
-import dev.leasehold.internal.lease.ExpiryMessages.UseExpiry;
+import dev.leasehold.internal.lease.ExpiryMessages.OfferToSweep;
 import dev.leasehold.internal.lease.FleetMessages.AskFleet;
 import dev.leasehold.internal.lease.GatewayMessages.Announce;
 import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
@@ -111,9 +111,9 @@ public final class LeaseRole implements Role<Runnable> {
     this.groupClock = new GroupClock(env.clock());
     this.applicants = new Applicants(env.clock());
     this.relay = new MarkRelay(env, this::layout);
-    LoggedFlag historyPermit = new LoggedFlag('H', "history-permit", "Leasehold history permit");
+
     LoggedFlag timersInUse = new LoggedFlag('T', "timers-in-use", "Leasehold timers in use");
-    FactsCopy facts = new FactsCopy(log, historyPermit, timersInUse);
+    FactsCopy facts = new FactsCopy(log, timersInUse);
     this.mandate =
         new Mandate(
             new PartContext(),
@@ -126,8 +126,6 @@ public final class LeaseRole implements Role<Runnable> {
     parts.add(mandate);
     parts.add(facts);
     parts.add(new AnchorPart(new PartContext()));
-    parts.add(new HistoryPermit(env, log, () -> table.holders(), historyPermit, facts));
-    parts.add(new EventsPermit(env, log, () -> table.holders()));
     parts.add(new TimerRunners(new PartContext(), timersInUse));
   }
 
@@ -272,8 +270,8 @@ public final class LeaseRole implements Role<Runnable> {
       leader.leave(caller, leave.identity());
     } else if (body instanceof SwapMark swap) {
       leader.swapMark(caller, swap);
-    } else if (body instanceof UseExpiry use) {
-      leader.useExpiry(caller, use.table());
+    } else if (body instanceof OfferToSweep use) {
+      leader.offerToSweep(caller, use.table());
     } else {
       // The caller wants another group's leader, and must go on looking for it.
       env.send(caller.address(), new NotLeader(caller.call(), null));
@@ -320,12 +318,19 @@ public final class LeaseRole implements Role<Runnable> {
 
   @Override
   public void apply(long index, byte[] entry, @Nullable Runnable attachment) {
-    if (!shape.apply(entry) && parts.stream().noneMatch(part -> part.apply(entry))) {
+    if (!isOldPermit(entry)
+        && !shape.apply(entry)
+        && parts.stream().noneMatch(part -> part.apply(entry))) {
       table.apply(LeaseEntry.of(entry), audit);
     }
     if (attachment != null) {
       attachment.run();
     }
+  }
+
+  /** Earlier releases logged that history or events were in use, which kept older members out. */
+  private static boolean isOldPermit(byte[] entry) {
+    return entry[0] == 'H' || entry[0] == 'V';
   }
 
   @Override

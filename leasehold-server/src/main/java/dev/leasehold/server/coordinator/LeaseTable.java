@@ -39,7 +39,6 @@ final class LeaseTable {
   private long expiries;
   private byte[] storeMark = {};
   private long storeMarkedMillis;
-  private boolean allowsExpiry;
 
   /** A member that has a lease. */
   static final class Holder {
@@ -79,8 +78,6 @@ final class LeaseTable {
           && Arrays.equals(mark.expected(), storeMark)) {
         storeMark = mark.next();
         storeMarkedMillis = entry.wallMillis();
-      } else if (change instanceof LeaseEntry.AllowExpiry) {
-        allowsExpiry = true;
       }
     }
     audit.flush();
@@ -145,10 +142,6 @@ final class LeaseTable {
     return storeMarkedMillis;
   }
 
-  boolean allowsExpiry() {
-    return allowsExpiry;
-  }
-
   Roster roster() {
     return new Roster(rosterVersion, nextMember, List.copyOf(holders.keySet()));
   }
@@ -164,9 +157,7 @@ final class LeaseTable {
       Wire.putNumber(out.writeLong(holder.nonce), holder.silentNanos);
       out.writeBoolean(holder.revoked);
     }
-    if (allowsExpiry) {
-      out.writeBoolean(true);
-    }
+
     Buffer mark = new Buffer(256);
     if (storeMark.length > 0) {
       Wire.putBytes(mark, storeMark);
@@ -199,7 +190,7 @@ final class LeaseTable {
         holder.revoked = in.readBoolean();
         table.add(holder);
       }
-      table.allowsExpiry = in.isReadable() && in.readBoolean();
+      // An earlier release may have left one more byte, which means nothing now.
       table.restoreMark(directory.resolve(MARK_FILE));
       return table;
     }

@@ -87,7 +87,6 @@ public final class Mandate implements LeasePart {
   private BooleanSupplier confirmedExternally = () -> false;
   private LongSupplier latestHistory = () -> 0;
   private Consumer<String> onSuperseded = reason -> {};
-  private final OlderShards olderShards;
   private State state = State.NONE;
   private @Nullable MandateLeader leader;
 
@@ -107,7 +106,6 @@ public final class Mandate implements LeasePart {
     this.hasShards = hasShards;
     this.leases = leases;
     this.heardMap = heardMap;
-    this.olderShards = new OlderShards(this);
   }
 
   /** Has a shard fenced, and so put to use, only once it passes this test. */
@@ -233,16 +231,13 @@ public final class Mandate implements LeasePart {
       }
       return true;
     }
-    return (leader != null && olderShards.receive(from, message, leader.shards))
-        || assurance.receive(message);
+    return assurance.receive(message);
   }
 
   @Override
   public long endTurn() {
     long nextNanos = leader == null ? Long.MAX_VALUE : leader.endTurn();
-    if (leader != null && isUpgrading()) {
-      nextNanos = Math.min(nextNanos, olderShards.endTurn(leader.shards));
-    }
+
     return canBeConfirmed() ? Math.min(nextNanos, assurance.endTurn(leader != null)) : nextNanos;
   }
 

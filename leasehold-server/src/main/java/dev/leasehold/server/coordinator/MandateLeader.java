@@ -3,7 +3,6 @@ package dev.leasehold.server.coordinator;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Rpc;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.coordinator.Mandate.Stage;
 import dev.leasehold.server.coordinator.Mandate.State;
 import dev.leasehold.server.fence.FenceMessages.Fence;
@@ -101,7 +100,7 @@ final class MandateLeader {
     List<Integer> open = shards.notYet(shard -> shard.fence().equals(own));
     if (!open.isEmpty()) {
       if (stage == Stage.FENCING) {
-        explain(now, "shards " + open + " are fenced, for which all their servers need 0.8.0");
+        explain(now, "shards " + open + " are fenced");
       }
       return;
     }
@@ -131,9 +130,7 @@ final class MandateLeader {
 
   /** A state that cannot be logged yet comes up again in a later turn. */
   private void log(State next) {
-    if (logging
-        || mandate.state().stage() == Stage.SUPERSEDED
-        || !context.log().level().has(Level.V0_8)) {
+    if (logging || mandate.state().stage() == Stage.SUPERSEDED) {
       return;
     }
     logging = true;

@@ -10,7 +10,6 @@ import dev.leasehold.internal.rpc.ServerMessages.HaveSeen;
 import dev.leasehold.internal.rpc.ServerMessages.Servers;
 import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
 import dev.leasehold.internal.rpc.ServerMessages.Sighting;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.RegistryMessages.AnnounceReplicas;
 import dev.leasehold.server.coordinator.RegistryMessages.BeginAgain;
@@ -271,7 +270,7 @@ public final class Registrar implements LeasePart {
   }
 
   private boolean mayLog() {
-    return !logging && log.level().has(Level.V0_8);
+    return !logging;
   }
 
   private void enter(List<Registration> changed, Runnable then) {

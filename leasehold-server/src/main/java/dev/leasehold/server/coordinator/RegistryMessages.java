@@ -2,7 +2,6 @@ package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.rpc.GroupId;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -21,11 +20,6 @@ public final class RegistryMessages {
   /** A call about one group. */
   public sealed interface RegistryCall extends Message {
     GroupId group();
-
-    @Override
-    default @Nullable Message at(Level level) {
-      return level.has(Level.V0_8) ? this : null;
-    }
   }
 
   /** Changes nothing. */
@@ -52,12 +46,7 @@ public final class RegistryMessages {
    */
   @Tag(141)
   public record BeginAgain(GroupId group, Registration seen, long term, List<Address> replicas)
-      implements RegistryCall {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_9) ? this : new AskRegistry(group).at(level);
-    }
-  }
+      implements RegistryCall {}
 
   /** Some groups' registrations. It is also the form in which they are logged and saved. */
   @Tag(137)

@@ -3,7 +3,6 @@ package dev.leasehold.server.coordinator;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -29,14 +28,9 @@ public final class RosterMessages {
   @Tag(54)
   public record Members(List<MemberAge> members, long renewals, long expiries) implements Message {}
 
-  /** Asks the leader for {@link Running}. One of 0.8.0 answers with {@link Members}. */
+  /** Asks the leader for {@link Running}. */
   @Tag(139)
-  public record ListRunning() implements Message {
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_9) ? this : new ListMembers();
-    }
-  }
+  public record ListRunning() implements Message {}
 
   /**
    * The members that hold a lease, and those that are asking for a new one.

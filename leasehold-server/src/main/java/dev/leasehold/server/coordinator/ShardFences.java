@@ -1,17 +1,14 @@
 package dev.leasehold.server.coordinator;
 
-import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Rpc;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.Mandate.Stage;
 import dev.leasehold.server.fence.FenceMessages.AcceptSettings;
 import dev.leasehold.server.fence.FenceMessages.AskFence;
-import dev.leasehold.server.fence.FenceMessages.AskShard;
 import dev.leasehold.server.fence.FenceMessages.AskToCopy;
 import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.server.fence.FenceMessages.FenceIs;
@@ -62,14 +59,6 @@ final class ShardFences {
 
   RangeMap map() {
     return map;
-  }
-
-  /**
-   * Returns where a shard's replicas may be now. A map lists them as they were when it was made.
-   */
-  List<Address> addressesOf(int number) {
-    Shard shard = shards.get(number);
-    return shard == null ? List.of() : shard.group.addresses();
   }
 
   /** Of a shard that was used before there were fences, only that much is known. */
@@ -241,9 +230,7 @@ final class ShardFences {
       boolean ours = last != null && !own.equals(Fence.NONE) && last.fence().equals(own);
       GroupClock.Reading time = mandate.clock.read(mandate.context.log().replicas());
       if (!ours || waitingIn == 0 || time == null || !hasHeardFacts() || mayLackSettings()) {
-        return mandate.context.log().level().has(Level.V0_11)
-            ? new AskToCopy(digest, copied)
-            : new AskShard(digest);
+        return new AskToCopy(digest, copied);
       }
       if (resumption == null || resumption.history() != waitingIn) {
         resumption = mandate.facts.resumption(waitingIn, time);
@@ -279,7 +266,7 @@ final class ShardFences {
         boolean neededFence = needsFence();
         heardFence(answer, askedNanos);
         if (neededFence && !mandate.facts.isComplete()) {
-          // It begins to serve, and may have had no level yet when it was last asked.
+          // It begins to serve.
           dueNanos = Long.MIN_VALUE;
         }
       }

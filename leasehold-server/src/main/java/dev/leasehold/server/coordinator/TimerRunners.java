@@ -10,7 +10,6 @@ import dev.leasehold.internal.lease.TimerMessages.WhoCanRun;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.rpc.Rpc;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.Role;
 import java.io.IOException;
@@ -82,7 +81,7 @@ final class TimerRunners implements LeasePart {
   }
 
   private void take(Caller caller, OfferToRun offer) {
-    if (!context.log().level().has(Level.V0_9) || !context.isMember(offer.member())) {
+    if (!context.isMember(offer.member())) {
       caller.busy(env);
     } else if (!inUse.isSet()) {
       context.log().append(inUse.entry(), () -> take(caller, offer));

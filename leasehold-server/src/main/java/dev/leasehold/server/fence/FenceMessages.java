@@ -2,7 +2,6 @@ package dev.leasehold.server.fence;
 
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.wire.Fixed;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -17,7 +16,7 @@ public final class FenceMessages {
 
   /** What an operator is told after the name of a shard that waits for a {@link Resume}. */
   public static final String AWAITS_RESUME =
-      "serves once the coordinator has given it the settings of history and feeds back. For that, its servers and the coordinators must run 0.10.0 or later, and so must another shard that is whole, or all of the others. If status does not name a command, none is needed.";
+      "serves once the coordinator has given it the settings of history and feeds back. For that, another shard that is whole must answer, or all of the others. If status does not name a command, none is needed.";
 
   /** The same, of one that is among {@link SettingsLeft#doubted}. */
   public static final String LACKS_SETTINGS =
@@ -26,16 +25,11 @@ public final class FenceMessages {
   private FenceMessages() {}
 
   /**
-   * Asks a shard for {@link FenceIs}. A follower of the lease group asks its leader the same, and
-   * is answered only while that knows the store's fence to be their own.
+   * Asks the lease group's leader for {@link FenceIs}. A follower is answered only while that knows
+   * the store's fence to be their own.
    */
   @Tag(210)
-  public record AskFence() implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_8) ? this : null;
-    }
-  }
+  public record AskFence() implements Message {}
 
   /**
    * The coordinator that a shard serves. As a request and as a log step, it replaces a fence of a
@@ -47,11 +41,6 @@ public final class FenceMessages {
   public record Fence(int generation, @Fixed long coordinator) implements Message {
     /** That of a shard which has never been fenced. */
     public static final Fence NONE = new Fence(0, 0);
-
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_8) ? this : null;
-    }
   }
 
   /**
@@ -66,18 +55,9 @@ public final class FenceMessages {
       Fence fence, int highest, boolean blank, RangeMap map, @Nullable Move sealed)
       implements Message {}
 
-  /**
-   * Asks a shard for {@link ShardIs}. One before 0.10.0 answers with {@link FenceIs}.
-   *
-   * @param heard the digest of the facts that it last told, or 0
-   */
+  /** Asks a shard for {@link ShardIs}, with its facts. */
   @Tag(251)
-  public record AskShard(@Fixed long heard) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_10) ? this : new AskFence().at(level);
-    }
-  }
+  public record AskShard() implements Message {}
 
   /**
    * How a shard stands, and what it knows.
@@ -91,18 +71,13 @@ public final class FenceMessages {
 
   /**
    * An {@link AskShard} from a coordinator that says what it has logged, so that the shard
-   * acknowledges no setting before that. A shard whose leaders will all wait so answers with {@link
-   * WaitsForCopy}.
+   * acknowledges no setting before that. It is answered with {@link WaitsForCopy}.
    *
+   * @param heard the digest of the facts that the shard last told, or 0
    * @param copied the {@link StoreFacts#settingsDigest} of the shard's that it last logged, or 0
    */
   @Tag(153)
-  public record AskToCopy(@Fixed long heard, @Fixed long copied) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_11) ? this : new AskShard(heard).at(level);
-    }
-  }
+  public record AskToCopy(@Fixed long heard, @Fixed long copied) implements Message {}
 
   /** Each setting that the shard acknowledges is in this answer, or is first copied. */
   @Tag(154)
@@ -110,12 +85,7 @@ public final class FenceMessages {
 
   /** Has the coordinator ask the shard at once, since a caller waits. It has no answer. */
   @Tag(155)
-  public record CopyIsDue(int shard) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_11) ? this : null;
-    }
-  }
+  public record CopyIsDue(int shard) implements Message {}
 
   /**
    * An operator's word that a shard which waits in this history may serve with the {@link
@@ -125,11 +95,6 @@ public final class FenceMessages {
   public record AcceptSettings(int shard, long history) implements Message {
     /** Accepts nothing, and so only asks. */
     public static final AcceptSettings NONE = new AcceptSettings(0, 0);
-
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_11) ? this : null;
-    }
   }
 
   /**
@@ -151,10 +116,5 @@ public final class FenceMessages {
   @Tag(253)
   public record Resume(
       long history, long versionFloor, long timeMillis, List<HistorySetting> settings)
-      implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_10) ? this : new AskFence().at(level);
-    }
-  }
+      implements Message {}
 }

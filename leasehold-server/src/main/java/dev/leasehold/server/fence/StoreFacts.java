@@ -7,17 +7,15 @@ import java.util.List;
  * What holds of the whole store, and must outlast the disks of any one shard and those of the
  * coordinator. Every part of it only ever rises.
  *
- * @param hasAttachments whether history, a feed or a timer has been used
  * @param versionFloor a key that has no record is at this version, or a lower one
  * @param settings those of history, changes and topics that have ever been set
  */
-public record StoreFacts(
-    boolean hasAttachments, boolean hasTimers, long versionFloor, List<HistorySetting> settings) {
+public record StoreFacts(boolean hasTimers, long versionFloor, List<HistorySetting> settings) {
   private static final long MIX = 0x9E3779B97F4A7C15L;
 
   /** Returns a number that differs between facts that do. It is never 0. */
   public long digest() {
-    return withSettings(mix(mix(hasAttachments ? 1 : 0, hasTimers ? 1 : 0), versionFloor));
+    return withSettings(mix(mix(1, hasTimers ? 1 : 0), versionFloor));
   }
 
   /** Does the same for the settings alone. */

@@ -31,8 +31,6 @@ import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
-import dev.leasehold.internal.shard.WitnessMessages.Held;
-import dev.leasehold.internal.shard.WitnessMessages.HoldTo;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.store.Call;
@@ -140,13 +138,7 @@ public final class GatewayRole implements Actor {
         tellFollowed(from, request.call());
       } else if (store == null || leaving) {
         env.send(from, new NotLeader(request.call(), null));
-      } else if (request.body() instanceof HoldTo) {
-        // Without its database, it must not seem to the member to be a gateway that answers.
-        env.send(
-            from,
-            isServing()
-                ? new Reply(request.call(), new Held(true))
-                : new NotLeader(request.call(), null));
+
       } else {
         admit(store, new Caller(from, request.call()), request.body());
       }

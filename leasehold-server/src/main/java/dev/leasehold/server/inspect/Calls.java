@@ -21,7 +21,6 @@ import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Routes;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardMessages;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
@@ -175,13 +174,7 @@ final class Calls implements AutoCloseable {
         process.toString(),
         List.of(process),
         PATIENCE,
-        (id, reply) -> {
-          if (node.env().level(process).has(Level.V0_9)) {
-            node.env().send(process, new AskProblems(id));
-          } else {
-            reply.accept(new Problems(id, List.of()));
-          }
-        });
+        (id, reply) -> node.env().send(process, new AskProblems(id)));
   }
 
   /** Returns the release that a process runs, if it has just answered. */

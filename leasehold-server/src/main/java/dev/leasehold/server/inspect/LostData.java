@@ -209,7 +209,7 @@ public final class LostData {
   }
 
   private static Optional<ShardIs> describe(Calls calls, Group shard) {
-    return answer(calls.leader(shard, new AskShard(0)), ShardIs.class);
+    return answer(calls.leader(shard, new AskShard()), ShardIs.class);
   }
 
   private static <T> Optional<T> answer(Calls.Pending asked, Class<T> type) {

@@ -145,7 +145,7 @@ public final class SchemaCommand extends MemberCommand {
     SchemaEntry entry = SchemaEntry.of(member.table(SchemaEntry.TABLE, Codecs.bytes()).get(table));
     if (entry.equals(SchemaEntry.NONE)) {
       throw new IOException(
-          "The table '%s' has no entry. It gets one when a member of 0.8.0 or later opens it with Codecs.json"
+          "The table '%s' has no entry. It gets one when a member opens it with Codecs.json"
               .formatted(table));
     }
     if (retired != null) {

@@ -34,7 +34,7 @@ public final class ServerSurvey implements AutoCloseable {
     return ask(
         cluster.gateways(),
         new AskFollowed(),
-        answer -> Optional.of(answer instanceof Followed followed ? followed.generation() : 0));
+        answer -> Optional.of(((Followed) answer).generation()));
   }
 
   private <T> Map<Address, T> ask(

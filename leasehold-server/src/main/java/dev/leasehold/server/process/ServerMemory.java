@@ -278,7 +278,7 @@ public final class ServerMemory implements GroupMemory, Actor {
     if (!agreement.check(facts(), heard)) {
       return false;
     }
-    // Retired hosts of 0.7.2 begin with no order. A shard must not pass their marks on.
+    // A shard must not pass on the marks of a retired coordinator's hosts.
     boolean ofOurCoordinator =
         coordinator || !Collections.disjoint(heard.coordinators(), book.coordinators());
     for (CommitMark mark : heard.marks()) {

@@ -30,14 +30,18 @@ final class GroupLevel {
   private static final long LONGEST_PAUSE_NANOS = 1000 * Timing.MILLISECOND_NANOS;
 
   private final Env env;
+  private final Level oldest;
   private final Consumer<Level> raised;
   private Level level = Level.V0_3;
   private List<Address> leftOut = List.of();
-  private Level proposed = Level.OLDEST;
+  private Level proposed;
   private long pauseNanos;
   private long probeNanos;
 
-  GroupLevel(Env env, Consumer<Level> raised) {
+  /** Takes the level below which no replica can connect. */
+  GroupLevel(Env env, Level oldest, Consumer<Level> raised) {
+    this.oldest = oldest;
+    this.proposed = oldest;
     this.env = env;
     this.raised = raised;
   }
@@ -51,10 +55,10 @@ final class GroupLevel {
    * into the log before any role's entry, so that an older release refuses the folder.
    */
   void startedLeading(Consumer<byte[]> append) {
-    if (!level.has(Level.OLDEST)) {
-      append.accept(entry(Level.OLDEST));
+    if (!level.has(oldest)) {
+      append.accept(entry(oldest));
     }
-    proposed = Level.OLDEST;
+    proposed = oldest;
     pauseNanos = FIRST_PAUSE_NANOS;
     probeNanos = 0;
   }

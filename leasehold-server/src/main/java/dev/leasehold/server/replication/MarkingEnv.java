@@ -45,6 +45,11 @@ record MarkingEnv(Env plain, LossWatch watch) implements Env {
   }
 
   @Override
+  public boolean isConnected(Address peer) {
+    return plain.isConnected(peer);
+  }
+
+  @Override
   public void offerDetour(Address leader, Address follower) {
     plain.offerDetour(leader, follower);
   }

@@ -6,7 +6,6 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
@@ -144,14 +143,6 @@ final class RaftMessages {
     @Override
     public int tag() {
       return outgoing.isEmpty() ? REPORT : REPORT_OF_TWO_LISTS;
-    }
-
-    /** A peer that is told only one of two lists must not count on this replica. */
-    @Override
-    public Message at(Level level) {
-      return outgoing.isEmpty() || level.has(Level.V0_8)
-          ? this
-          : new Report(nonce, false, leading, term, lastIndex, replicas);
     }
 
     @Override

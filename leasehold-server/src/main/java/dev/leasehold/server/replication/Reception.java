@@ -16,7 +16,6 @@ import dev.leasehold.internal.rpc.ServerMessages.Halted;
 import dev.leasehold.internal.rpc.ServerMessages.HaveSeen;
 import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
 import dev.leasehold.internal.rpc.ServerMessages.Sighting;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.ServerFacts.AskFacts;
 import dev.leasehold.server.replication.ServerFacts.BeginGroup;
@@ -118,7 +117,7 @@ final class Reception implements Actor {
   }
 
   private static boolean isForFacts(Message body) {
-    return body instanceof ServerFacts || body instanceof AskFacts || body instanceof StartedGroups;
+    return body instanceof ServerFacts || body instanceof AskFacts;
   }
 
   private void hold(Address from, Message call) {
@@ -182,15 +181,11 @@ final class Reception implements Actor {
     }
   }
 
-  /** The command of an earlier release has not entered the new history in the registry. */
   private void obey(Address from, long call, BeginHistory order) {
-    if (env.level(from).has(Level.V0_8)) {
-      memory.acceptLoss();
-      beginHistory.accept(order);
-      env.send(from, new Reply(call, host.status()));
-    } else {
-      LOG.warn("{} obeys only a trust-disk of release 0.8.0 or later", host.group());
-    }
+
+    memory.acceptLoss();
+    beginHistory.accept(order);
+    env.send(from, new Reply(call, host.status()));
   }
 
   private void obey(ReplicaOrder order, Runnable answer) {

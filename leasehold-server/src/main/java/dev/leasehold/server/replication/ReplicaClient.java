@@ -7,7 +7,6 @@ import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.io.IOException;
 import java.time.Duration;
@@ -112,12 +111,6 @@ public final class ReplicaClient implements AutoCloseable {
   public void beginHistory(long term, List<Address> replicas, List<Address> present)
       throws IOException {
     order(present, new BeginHistory(term, replicas, present));
-  }
-
-  /** Whether a replica that has just answered is of a release that has this level. */
-  public boolean has(Address replica, Level least) {
-    var level = CompletableFuture.supplyAsync(() -> node.env().level(replica), node.env());
-    return node.await(level, ORDER) && level.join().has(least);
   }
 
   /** Sends them all the order before it waits for any. */

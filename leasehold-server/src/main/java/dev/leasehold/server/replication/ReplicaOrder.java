@@ -1,7 +1,6 @@
 package dev.leasehold.server.replication;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -12,7 +11,7 @@ import java.util.List;
  *
  * @param replicas the group's new replicas, for {@link Kind#SET_REPLICAS}. For {@link Kind#STATUS},
  *     any that may be leaving: in the middle of a change, the answer has the older list if that
- *     names one. Releases before 0.9.1 always answer with the newer.
+ *     names one.
  */
 @Tag(116)
 public record ReplicaOrder(Kind kind, List<Address> replicas) implements Message {
@@ -35,10 +34,5 @@ public record ReplicaOrder(Kind kind, List<Address> replicas) implements Message
      * Asks for the status with the term of the last entry, since an order may have raised its own.
      */
     LAST_ENTRY
-  }
-
-  @Override
-  public Message at(Level level) {
-    return kind == Kind.LAST_ENTRY && !level.has(Level.V0_10) ? STATUS : this;
   }
 }

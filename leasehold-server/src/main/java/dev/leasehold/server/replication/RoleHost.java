@@ -68,7 +68,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
       ReplicaDisk disk,
       Consumer<Level> levelRaised,
       Consumer<Throwable> onFailure) {
-    this.groupLevel = new GroupLevel(env, levelRaised);
+    this.groupLevel = new GroupLevel(env, Level.OLDEST, levelRaised);
     this.env = env;
     this.settings = settings;
     this.raft = raft;

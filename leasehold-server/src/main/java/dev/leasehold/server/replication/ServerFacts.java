@@ -5,7 +5,6 @@ import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.wire.Fixed;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -33,9 +32,8 @@ public record ServerFacts(
     List<CommitMark> marks,
     @Nullable RangeMap shardMap)
     implements Message {
-  /** Reads the messages of this file, and their form in release 0.7.2. */
-  public static final Message.Reader READER =
-      Messages.declaredIn(ServerFacts.class).or(StartedGroups.READER);
+
+  public static final Message.Reader READER = Messages.declaredIn(ServerFacts.class);
 
   /**
    * The numbers of a cluster file that no folder may outlive. The last two decide where keys begin.
@@ -47,12 +45,7 @@ public record ServerFacts(
 
   /** Asks a server for its facts, and tells it nothing. */
   @Tag(132)
-  public record AskFacts() implements Message {
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_8) ? this : new StartedGroups(List.of());
-    }
-  }
+  public record AskFacts() implements Message {}
 
   /**
    * The order without which no empty replica begins its group's log. It has no answer.
@@ -67,29 +60,16 @@ public record ServerFacts(
     public Request request() {
       return new Request(0, group, this);
     }
-
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_8) ? this : null;
-    }
   }
 
-  /** Returns the facts in a message of this release or of 0.7.2, if it has any. */
+  /** Returns the facts in a message, if it has any. */
   public static Optional<ServerFacts> in(Message message) {
-    if (message instanceof ServerFacts facts) {
-      return Optional.of(facts);
-    }
-    return message instanceof StartedGroups lines ? lines.facts() : Optional.empty();
+    return message instanceof ServerFacts facts ? Optional.of(facts) : Optional.empty();
   }
 
   /** Whether these facts show that the coordinator of a cluster file's generation has begun. */
   public boolean showBeginningOf(int generation) {
     return (isCoordinator && hasLog && file.generation() >= generation)
         || (generation == 1 && (hasLog || !marks.isEmpty()));
-  }
-
-  @Override
-  public Message at(Level level) {
-    return level.has(Level.V0_8) ? this : StartedGroups.of(this);
   }
 }

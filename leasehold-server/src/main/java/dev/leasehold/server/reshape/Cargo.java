@@ -1,7 +1,6 @@
 package dev.leasehold.server.reshape;
 
 import dev.leasehold.internal.protocol.RangeMap;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,11 +24,6 @@ public interface Cargo {
    * @param before the map up to that step
    */
   void adopt(byte[] floors, RangeMap before);
-
-  /** Returns the level that a target needs in order to take its records and floors. */
-  default Level neededLevel() {
-    return Level.OLDEST;
-  }
 
   /** Whether the group has never served a key. */
   boolean isBlank();

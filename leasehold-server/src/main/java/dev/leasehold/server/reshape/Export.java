@@ -3,14 +3,11 @@ package dev.leasehold.server.reshape;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.ReplicaGroup;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.reshape.MoveMessages.Abandon;
 import dev.leasehold.server.reshape.MoveMessages.Adopt;
 import dev.leasehold.server.reshape.MoveMessages.Begin;
 import dev.leasehold.server.reshape.MoveMessages.BeginUnder;
-import dev.leasehold.server.reshape.MoveMessages.ExpectHistory;
-import dev.leasehold.server.reshape.MoveMessages.ExpectLevel;
 import dev.leasehold.server.reshape.MoveMessages.Learn;
 import dev.leasehold.server.reshape.MoveMessages.Page;
 import dev.leasehold.server.reshape.MoveMessages.Seal;
@@ -84,9 +81,6 @@ final class Export {
 
   /** Whether a page of the scan is. The scan reads ahead while the target takes the page before. */
   private boolean scanning;
-
-  /** The level that the target has been asked for. Nothing follows until it answers. */
-  private Level announced = Level.OLDEST;
 
   private List<Item> unsent = new ArrayList<>();
   private long unsentBytes;
@@ -166,15 +160,7 @@ final class Export {
   }
 
   private void copy(boolean scanned) {
-    if (mustAnnounceLevel()) {
-      announced = cargo.neededLevel();
-      LOG.info(
-          "The move from group {} goes on once all servers of group {} run {} or later",
-          move.from(),
-          move.to(),
-          announced);
-      send(announced == Level.V0_9 ? new ExpectHistory() : new ExpectLevel(announced));
-    } else if (unsentBytes >= LEAST_PAGE_BYTES || (scanned && !unsent.isEmpty())) {
+    if (unsentBytes >= LEAST_PAGE_BYTES || (scanned && !unsent.isEmpty())) {
       sendPage(unsent);
       unsent = new ArrayList<>();
       unsentBytes = 0;
@@ -192,10 +178,6 @@ final class Export {
       restBytes = Math.min(restBytes + REST_GROWTH_BYTES, MOST_REST_BYTES);
       sendPage(changes.take(null, Math.max(PAGE_BYTES, restBytes)));
     }
-  }
-
-  private boolean mustAnnounceLevel() {
-    return !announced.has(cargo.neededLevel());
   }
 
   private void readAhead(Cargo.Scan records) {
@@ -221,9 +203,8 @@ final class Export {
 
   private long finish(long now) {
     Predicate<Key> moving = move::takes;
-    if (!cargo.isUnsettled(moving)
-        && !mustAnnounceLevel()
-        && changes.bytes() <= 2 * restBytes + PAGE_BYTES) {
+    if (!cargo.isUnsettled(moving) && changes.bytes() <= 2 * restBytes + PAGE_BYTES) {
+
       state = State.DECIDING;
       send(
           new Adopt(

@@ -7,7 +7,6 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What the two groups of a move say to each other, and what they log. */
 public final class MoveMessages {
@@ -35,30 +34,15 @@ public final class MoveMessages {
     Begin begin() {
       return new Begin(nonce, target, base);
     }
-
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_11) ? this : begin();
-    }
   }
 
-  /** Changes nothing. It is answered only once all of the target's replicas can keep history. */
+  /** Changes nothing. Only the logs of earlier releases have it. */
   @Tag(105)
-  public record ExpectHistory() implements Order {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_9) ? this : null;
-    }
-  }
+  public record ExpectHistory() implements Order {}
 
-  /** Changes nothing. It is answered only once the target's group has this level. */
+  /** The same. */
   @Tag(254)
-  public record ExpectLevel(Level needed) implements Order {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(needed) ? this : null;
-    }
-  }
+  public record ExpectLevel(Level needed) implements Order {}
 
   /** Carries records. The pages of a session are numbered from zero. */
   @Tag(179)

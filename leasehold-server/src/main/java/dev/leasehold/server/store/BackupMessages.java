@@ -1,13 +1,11 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.wire.Fixed;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.server.store.Storage.Entry;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What the backup and restore commands ask of a shard. A refusal is a negative verdict. */
 final class BackupMessages {
@@ -73,14 +71,5 @@ final class BackupMessages {
 
   /** Gives a shard that is loading a backup its tables' settings, before any record of history. */
   @Tag(198)
-  record LoadHistory(@Fixed long backup, HistoryTables tables) implements Message {
-    Level neededLevel() {
-      return tables.hasLosses() || tables.arrivals().isSplit() ? Level.V0_10 : Level.V0_9;
-    }
-
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(neededLevel()) ? this : null;
-    }
-  }
+  record LoadHistory(@Fixed long backup, HistoryTables tables) implements Message {}
 }

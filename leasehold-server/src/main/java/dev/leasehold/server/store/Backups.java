@@ -161,12 +161,6 @@ public final class Backups {
     /** Sends each numbered shard its request, all at once, and waits for their answers. */
     Map<Integer, Message> call(Map<Integer, Message> requests) throws IOException;
 
-    /**
-     * Has their coordinator, if they have one, turn away every member that would take an expiry
-     * time for part of a value.
-     */
-    default void allowExpiry() throws IOException {}
-
     /** Returns the history in which a shard is led. Only {@code trust-disk} begins another. */
     default long historyOf(int shard) throws IOException {
       return 0;

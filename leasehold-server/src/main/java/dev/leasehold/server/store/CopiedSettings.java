@@ -1,13 +1,10 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.fence.FenceMessages.AskToCopy;
 import dev.leasehold.server.fence.FenceMessages.CopyIsDue;
-import dev.leasehold.server.fence.FenceMessages.ShardIs;
 import dev.leasehold.server.fence.FenceMessages.WaitsForCopy;
 import dev.leasehold.server.fence.StoreFacts;
-import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.store.HistorySetting;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,13 +20,12 @@ final class CopiedSettings {
   private static final int MOST_HELD = 4096;
 
   private final int shard;
-  private final ReplicatedLog<?> log;
   private final Resumption resumption;
   private final Map<String, HistorySetting> copied = new HashMap<>();
   private final Map<Caller, Held> held = new LinkedHashMap<>();
 
-  /** False if the cluster has no coordinator that says what it has copied. */
-  private boolean isCopied;
+  /** False if the cluster has no coordinator. */
+  private final boolean isCopied;
 
   private @Nullable Address coordinator;
 
@@ -38,9 +34,9 @@ final class CopiedSettings {
 
   private record Held(List<HistorySetting> settings, Runnable answer) {}
 
-  CopiedSettings(int shard, ReplicatedLog<?> log, Resumption resumption, boolean hasCoordinator) {
+  CopiedSettings(int shard, Resumption resumption, boolean hasCoordinator) {
     this.shard = shard;
-    this.log = log;
+
     this.resumption = resumption;
     this.isCopied = hasCoordinator;
   }
@@ -62,17 +58,12 @@ final class CopiedSettings {
   private boolean mustWait(HistorySetting setting) {
     HistorySetting copy = copied.get(setting.table());
     return isCopied
-        && everyLeaderWaits()
         && setting.revision() > 0
         && (copy == null || !copy.newer(setting).equals(copy));
   }
 
-  private boolean everyLeaderWaits() {
-    return log.level().has(Level.V0_11);
-  }
-
   void answer(Caller caller, AskToCopy ask) {
-    isCopied = true;
+
     coordinator = caller.address();
     if (told != null && told.settingsDigest() == ask.copied()) {
       noteCopied(told);
@@ -81,19 +72,12 @@ final class CopiedSettings {
     if (told.settingsDigest() == ask.copied()) {
       noteCopied(told);
     }
-    ShardIs answer = resumption.describe(ask.heard());
-    caller.reply(everyLeaderWaits() ? new WaitsForCopy(answer) : answer);
+    caller.reply(new WaitsForCopy(resumption.describe(ask.heard())));
   }
 
   private void noteCopied(StoreFacts facts) {
     facts.settings().forEach(each -> copied.put(each.table(), each));
     told = null;
-    release();
-  }
-
-  /** Hears from a coordinator whose group has a release before 0.11.0. */
-  void heardOlderCoordinator() {
-    isCopied = false;
     release();
   }
 

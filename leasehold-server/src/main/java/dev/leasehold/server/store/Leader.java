@@ -4,7 +4,6 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Rpc;
-import dev.leasehold.internal.shard.CommitForm;
 import dev.leasehold.internal.shard.FeedMessages.ReadFeed;
 import dev.leasehold.internal.shard.HistoryMessages.EraseArguments;
 import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
@@ -19,12 +18,9 @@ import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
-import dev.leasehold.internal.shard.TimerMessages.ExpectTimers;
 import dev.leasehold.internal.shard.TimerMessages.ReadDueTimers;
 import dev.leasehold.internal.shard.TimerMessages.ReadKeyTimers;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
-import dev.leasehold.server.fence.FenceMessages.AskFence;
 import dev.leasehold.server.fence.FenceMessages.AskShard;
 import dev.leasehold.server.fence.FenceMessages.AskToCopy;
 import dev.leasehold.server.fence.FenceMessages.Fence;
@@ -35,8 +31,6 @@ import dev.leasehold.server.reshape.Handovers;
 import dev.leasehold.server.reshape.Leadership;
 import dev.leasehold.server.reshape.MapMemory;
 import dev.leasehold.server.reshape.MoveMessages;
-import dev.leasehold.server.reshape.MoveMessages.ExpectHistory;
-import dev.leasehold.server.reshape.MoveMessages.ExpectLevel;
 import dev.leasehold.server.reshape.PlanMessages.Survey;
 import dev.leasehold.server.reshape.Reshaping;
 import dev.leasehold.server.store.BackupMessages.Load;
@@ -128,8 +122,7 @@ final class Leader implements Leadership {
             new Verdict(false));
     this.proposals = new Proposals(log);
     this.resumption = new Resumption(state, log, proposals, env.clock().nanos());
-    this.copiedSettings =
-        new CopiedSettings(state.holdings.group(), log, resumption, hasCoordinator);
+    this.copiedSettings = new CopiedSettings(state.holdings.group(), resumption, hasCoordinator);
     this.lockWaits = new LockWaits(state, proposals, handovers, env.clock());
     this.attempts =
         new Attempts(state, proposals, lockWaits, handovers, rpc.book().sightings(), env);
@@ -162,8 +155,7 @@ final class Leader implements Leadership {
   }
 
   void handle(Caller caller, Message request) {
-    if (request instanceof AskFence
-        || request instanceof Fence
+    if (request instanceof Fence
         || request instanceof AskShard
         || request instanceof AskToCopy
         || request instanceof Resume) {
@@ -172,8 +164,7 @@ final class Leader implements Leadership {
       caller.busy();
     } else if (resumption.holdsBack(request)) {
       caller.busy();
-    } else if (log.level() != Level.CURRENT && !log.level().has(levelFor(request))) {
-      caller.busy();
+
     } else if (request instanceof Reshaping reshaping) {
       reshape(caller, reshaping);
     } else if (request instanceof Resolve resolve) {
@@ -203,8 +194,7 @@ final class Leader implements Leadership {
       queries.add(caller, () -> timers.readDue(caller, read));
     } else if (request instanceof ReadKeyTimers read) {
       queries.add(caller, () -> timers.readOfKey(caller, read.query()));
-    } else if (request instanceof ExpectTimers expect) {
-      timers.expect(caller, expect);
+
     } else if (request instanceof ListHistory list) {
       queries.add(caller, () -> history.list(caller, list));
     } else if (proposals.isFull() || state.storage.congested()) {
@@ -251,19 +241,13 @@ final class Leader implements Leadership {
     }
   }
 
-  /**
-   * A blank shard serves nobody until a coordinator has taken it for the cluster's. One that still
-   * has a server of 0.7.2 cannot be fenced, and is served as that release would.
-   */
+  /** A blank shard serves nobody until a coordinator has taken it for the cluster's. */
   private boolean awaitsFence() {
-    return hasCoordinator
-        && !state.summary.fence.isSet()
-        && state.cargo.isBlank()
-        && log.level().has(Level.V0_8);
+    return hasCoordinator && !state.summary.fence.isSet() && state.cargo.isBlank();
   }
 
   private void fence(Caller caller, Message request) {
-    if (handovers.awaitsMap() || (request instanceof Fence && !log.level().has(Level.V0_8))) {
+    if (handovers.awaitsMap()) {
       caller.busy();
     } else if (request instanceof Fence) {
       proposals.propose(request, outcome -> caller.reply(state.describeFence()));
@@ -271,39 +255,9 @@ final class Leader implements Leadership {
       resumption.resume(caller, order);
     } else if (request instanceof AskToCopy ask) {
       queries.add(caller, () -> copiedSettings.answer(caller, ask));
-    } else if (request instanceof AskShard ask) {
-      // Commands ask this too, but have never heard anything.
-      if (ask.heard() != 0) {
-        copiedSettings.heardOlderCoordinator();
-      }
-      queries.add(caller, () -> caller.reply(resumption.describe(ask.heard())));
-    } else {
-      if (!env.level(caller.address()).has(Level.V0_10)) {
-        copiedSettings.heardOlderCoordinator();
-      }
-      queries.add(caller, () -> caller.reply(state.describeFence()));
+    } else if (request instanceof AskShard) {
+      queries.add(caller, () -> caller.reply(resumption.describe(0)));
     }
-  }
-
-  private static Level levelFor(Message request) {
-    if (request instanceof ExpectLevel expect) {
-      return expect.needed();
-    } else if (request instanceof LoadHistory load) {
-      return load.neededLevel();
-    }
-    return bringsAttachments(request) ? Level.V0_9 : Level.V0_3;
-  }
-
-  /**
-   * Every other step about history, feeds or timers follows one of these, so only they wait for the
-   * group's level.
-   */
-  private static boolean bringsAttachments(Message request) {
-    return request instanceof KeepHistory
-        || request instanceof ExpectHistory
-        || request instanceof ExpectTimers
-        || (request instanceof CommitWrites writes && !CommitForm.canDetach(writes.commit()))
-        || (request instanceof Prepare prepare && !CommitForm.canDetach(prepare.part()));
   }
 
   private void readHistory(Caller caller, HistoryQuery query) {

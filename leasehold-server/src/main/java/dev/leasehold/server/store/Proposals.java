@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.shard.CommitForm;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
@@ -47,13 +46,9 @@ final class Proposals {
 
   /**
    * Proposes the claims that a commit carries, and returns the commit without them. As steps of
-   * their own they need no rule of their own. The result is in a form that all replicas can read.
+   * their own they need no rule of their own.
    */
-  Commit claimFor(Commit given) {
-    Commit commit =
-        CommitForm.isReadable(given, log.level())
-            ? given
-            : CommitForm.reducedTo(log.level(), given);
+  Commit claimFor(Commit commit) {
     if (!commit.claims()) {
       return commit;
     }

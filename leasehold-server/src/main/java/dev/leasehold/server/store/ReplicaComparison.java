@@ -3,7 +3,6 @@ package dev.leasehold.server.store;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Fixed;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -11,7 +10,6 @@ import dev.leasehold.server.replication.ReplicatedLog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,18 +32,13 @@ final class ReplicaComparison {
   /** It doubles, since a large shard may need longer, and a replica may be away for days. */
   private long gapNanos = 600 * Timing.SECOND_NANOS;
 
-  /** The step at which each replica digests its rows. It waits for level 0.11. */
+  /** The step at which each replica digests its rows. */
   @Tag(227)
   record Compare() implements Message {}
 
   /** What a replica tells its leader. */
   @Tag(228)
-  record DigestIs(long index, @Fixed long digest) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_11) ? this : null;
-    }
-  }
+  record DigestIs(long index, @Fixed long digest) implements Message {}
 
   /** The step that says which digest a majority has, or all. */
   @Tag(229)
@@ -58,10 +51,7 @@ final class ReplicaComparison {
   }
 
   void run(long now) {
-    if (!summary.isCompared
-        && now >= nextNanos
-        && !summary.loading
-        && log.level().has(Level.V0_11)) {
+    if (!summary.isCompared && now >= nextNanos && !summary.loading) {
       nextNanos = now + gapNanos;
       gapNanos *= 2;
       heard.clear();

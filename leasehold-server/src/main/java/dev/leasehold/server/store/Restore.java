@@ -3,7 +3,6 @@ package dev.leasehold.server.store;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
-import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.fence.VersionFloor;
 import dev.leasehold.server.store.BackupFile.Contents;
@@ -74,7 +73,7 @@ final class Restore {
     }
     load(unfinished, shard -> new Load(origin.id(), List.of(), Load.Stage.ADD, 0, 0));
     if (checked.floors().hasAttached()) {
-      loadHistory(unfinished, new LoadHistory(origin.id(), checked.floors().history));
+      load(unfinished, shard -> new LoadHistory(origin.id(), checked.floors().history));
     }
     // A backup that 0.3.0 wrote holds patches.
     WholeRows wholeRows = new WholeRows();
@@ -83,11 +82,7 @@ final class Restore {
             source,
             page -> {
               Map<Integer, List<Entry>> parts = new HashMap<>();
-              List<Entry> whole = wholeRows.of(page);
-              if (whole.stream().anyMatch(Restore::expires)) {
-                shards.allowExpiry();
-              }
-              for (Entry entry : whole) {
+              for (Entry entry : wholeRows.of(page)) {
                 int shard = Records.keyOf(entry.key()).slot(listed.groups().size());
                 parts
                     .computeIfAbsent(shard, unused -> new ArrayList<>())
@@ -127,22 +122,6 @@ final class Restore {
     return floors.horizonMillis < clock.wallMillis()
         ? floors.horizonMillis
         : Math.min(floors.horizonMillis, newestMillis);
-  }
-
-  private void loadHistory(List<Integer> which, LoadHistory request) throws IOException {
-    try {
-      load(which, shard -> request);
-    } catch (IOException e) {
-      throw new IOException(
-          "The backup has history, feeds or timers, so every server must run 0.9.0 or later. "
-              + e.getMessage(),
-          e);
-    }
-  }
-
-  private static boolean expires(Entry entry) {
-    return Records.isRow(entry.key())
-        && ExpiryHeader.millis(RowRecord.of(entry.value()).row().value()) != ExpiryHeader.NEVER;
   }
 
   private static long versionOf(Entry entry) {

@@ -1,7 +1,6 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.fence.FenceMessages;
 import dev.leasehold.server.fence.FenceMessages.Resume;
@@ -53,11 +52,7 @@ final class Resumption {
 
   StoreFacts facts() {
     Summary summary = state.summary;
-    return new StoreFacts(
-        summary.hasTimers || summary.history.hasBeenUsed(),
-        summary.hasTimers,
-        summary.versionFloor,
-        summary.history.settings());
+    return new StoreFacts(summary.hasTimers, summary.versionFloor, summary.history.settings());
   }
 
   ShardIs describe(long heard) {
@@ -70,7 +65,7 @@ final class Resumption {
 
   /** Answers at once if it cannot obey yet, since the coordinator's leases rest on answers. */
   void resume(Caller caller, Resume order) {
-    boolean obeys = order.history() == trustedHistory && log.level().has(Level.V0_10);
+    boolean obeys = order.history() == trustedHistory;
     proposals.propose(obeys ? order : Tick.BARRIER, outcome -> caller.reply(describe(0)));
   }
 

@@ -2,7 +2,6 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.reshape.Cargo;
 import dev.leasehold.server.reshape.Item;
 import dev.leasehold.server.store.BackupMessages.Scan;
@@ -91,14 +90,6 @@ final class ShardCargo implements Cargo {
     summary.purgedRequestMillis = Math.max(summary.purgedRequestMillis, other.purgedRequestMillis);
     summary.hasErased |= other.hasErased;
     summary.history.merge(other.history);
-  }
-
-  @Override
-  public Level neededLevel() {
-    if (state.summary.hasLosses()) {
-      return Level.V0_10;
-    }
-    return state.summary.hasAttached() ? Level.V0_9 : Level.OLDEST;
   }
 
   @Override

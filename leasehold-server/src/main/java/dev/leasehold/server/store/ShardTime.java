@@ -6,7 +6,6 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
 import dev.leasehold.internal.protocol.IssueTimes;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.replication.GroupClock;
 import dev.leasehold.server.replication.GroupClock.Reading;
 import dev.leasehold.server.replication.ReplicatedLog;
@@ -15,7 +14,6 @@ import dev.leasehold.server.store.Steps.Tick;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +62,7 @@ final class ShardTime {
 
   void run(long now) {
     Reading time = time();
-    if ((time == null || now >= askNanos) && log.level().has(Level.V0_10)) {
+    if (time == null || now >= askNanos) {
       askNanos = now + Timing.SECOND_NANOS;
       GroupClock.showOwnTime(env, log.replicas());
     }
@@ -93,8 +91,7 @@ final class ShardTime {
     Reading time = id.issuedAtMillis() > horizonMillis ? null : time();
     if (time != null
         && horizonMillis > time.latestMillis() + LONGEST_TICK_MILLIS
-        && Math.abs(id.issuedAtMillis() - time.latestMillis()) <= IssueTimes.FRESH_MILLIS
-        && log.level().has(Level.V0_11)) {
+        && Math.abs(id.issuedAtMillis() - time.latestMillis()) <= IssueTimes.FRESH_MILLIS) {
       long aheadMillis = time.latestMillis() - monotonicMillis();
       repair.begin(
           time.latestMillis() - retentionMillis,
@@ -107,10 +104,8 @@ final class ShardTime {
     run(env.clock().nanos());
   }
 
-  /** A follower of 0.9.1 or earlier shows no clock. */
   private @Nullable Reading time() {
-    boolean alone = !log.level().has(Level.V0_10) && state.summary.timeMillis != 0;
-    return clock.read(alone ? List.of(env.self()) : log.replicas());
+    return clock.read(log.replicas());
   }
 
   /**
@@ -163,7 +158,7 @@ final class ShardTime {
   }
 
   private void setBack(SetBack step) {
-    if (!settingBack && log.level().has(Level.V0_10)) {
+    if (!settingBack) {
       settingBack = true;
       proposals.propose(step, outcome -> settingBack = false);
     }

@@ -2,12 +2,10 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.shard.CommitForm;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.store.Commit;
-import org.jspecify.annotations.Nullable;
 
 /** What shards ask each other about a commit that spans them. Each is answered by a verdict. */
 final class SpanMessages {
@@ -39,16 +37,6 @@ final class SpanMessages {
     @Override
     public int tag() {
       return CommitForm.tag(part, PREPARE, PREPARE_PATCHES, PREPARE_FLAGGED, PREPARE_ATTACHED);
-    }
-
-    @Override
-    public @Nullable Message at(Level level) {
-      if (CommitForm.isReadable(part, level)) {
-        return this;
-      }
-      return CommitForm.canReduceTo(level, part)
-          ? new Prepare(attempt, CommitForm.reducedTo(level, part))
-          : null;
     }
 
     @Override

@@ -4,7 +4,6 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
-import dev.leasehold.internal.shard.TimerMessages.ExpectTimers;
 import dev.leasehold.internal.shard.TimerMessages.ReadDueTimers;
 import dev.leasehold.internal.shard.TimerMessages.TimersRead;
 import dev.leasehold.store.Commit;
@@ -23,13 +22,6 @@ final class TimerRequests {
 
   void endTurn() {
     reads.endTurn();
-  }
-
-  /** Answers a request that the group's level has let through. */
-  void expect(Caller caller, ExpectTimers request) {
-    if (!caller.correctMap(request.map(), state.holdings)) {
-      caller.verdict(true);
-    }
   }
 
   void readDue(Caller caller, ReadDueTimers request) {

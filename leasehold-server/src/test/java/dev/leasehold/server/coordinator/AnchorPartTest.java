@@ -17,8 +17,6 @@ import dev.leasehold.internal.protocol.Anchor.Call;
 import dev.leasehold.internal.protocol.AnchorKeeper.Coordinator;
 import dev.leasehold.internal.protocol.AnchorKeeper.Stamp;
 import dev.leasehold.internal.protocol.AnchorKeeper.View;
-import dev.leasehold.internal.rpc.Busy;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.fence.Generation;
 import java.io.IOException;
@@ -150,13 +148,6 @@ class AnchorPartTest {
     List<Message> answers = script.call(renew);
     script.run(100, true);
     return answers;
-  }
-
-  @Test
-  void nothingIsLoggedWhileAReplicaCouldNotReadIt() {
-    script.groupLevel = Level.V0_7_1;
-    assertThat(record(ORIGINAL, new Call(2, 1))).singleElement().isInstanceOf(Busy.class);
-    assertThat(script.entries).isEmpty();
   }
 
   @Test

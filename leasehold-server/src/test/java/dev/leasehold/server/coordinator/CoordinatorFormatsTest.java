@@ -88,14 +88,11 @@ class CoordinatorFormatsTest {
   }
 
   @Test
-  void thatExpiryIsAllowedInTheLogAndInASnapshot() throws IOException {
-    LeaseTable table = LeaseTable.restore(SAMPLES);
-    assertThat(table.allowsExpiry()).isFalse();
+  void thatExpiryIsAllowedInAnOldLogOrSnapshotIsPassedOver() throws IOException {
+    LeaseTable table = LeaseTable.restore(SAMPLES.resolve("expiry"));
     table.apply(LeaseEntry.of(HexFormat.of().parseHex("01070106")), Audit.NONE);
     table.snapshot().writeTo(folder);
-
-    assertThat(folder.resolve("leases")).hasBinaryContent(sample("expiry/leases"));
-    assertThat(LeaseTable.restore(SAMPLES.resolve("expiry")).allowsExpiry()).isTrue();
+    assertThat(folder.resolve("leases")).hasBinaryContent(sample("leases"));
   }
 
   @Test

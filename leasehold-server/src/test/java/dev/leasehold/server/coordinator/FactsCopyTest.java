@@ -3,18 +3,13 @@ package dev.leasehold.server.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
-import dev.leasehold.internal.lease.LeaseMessages.Joined;
-import dev.leasehold.internal.lease.LeaseMessages.Renew;
 import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
-import dev.leasehold.internal.rpc.Busy;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.fence.FenceMessages.AcceptSettings;
 import dev.leasehold.server.fence.FenceMessages.Fence;
@@ -37,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What a lease group learns from two shards, and gives back to one. */
 class FactsCopyTest {
-  private static final StoreFacts NONE = new StoreFacts(false, false, 0, List.of());
+  private static final StoreFacts NONE = new StoreFacts(false, 0, List.of());
   private static final HistorySetting GOLD = new HistorySetting("gold", 2, 1, 1000, 5);
 
   private final Shard lost = new Shard(0);
@@ -107,19 +102,12 @@ class FactsCopyTest {
     assertThat(lost.resumed.timeMillis()).isBetween(othersMillis - 1, othersMillis + 3000);
   }
 
-  private Message callAsOldMember(Message request) {
-    script.clientLevel = Level.V0_8;
-    List<Message> answers = script.call(request);
-    script.quorum();
-    return answers.get(0);
-  }
-
   @Test
   void theCopyOutlastsASnapshotAndEveryShardsDisks(@TempDir Path folder) throws IOException {
     List<HistorySetting> many =
         IntStream.range(0, 1000).mapToObj(i -> new HistorySetting("t" + i, 1, 1, 1000, 0)).toList();
     long aheadOfTheClock = 1L << 52;
-    lost.facts = new StoreFacts(true, false, aheadOfTheClock, many);
+    lost.facts = new StoreFacts(false, aheadOfTheClock, many);
     script.run(1000, true);
     script.role.snapshot().writeTo(folder);
     lost.loseDisks();
@@ -138,7 +126,7 @@ class FactsCopyTest {
   void aShardWaitsUntilTheOnlyOneThatMayKnowASettingHasBeenHeard() {
     script.run(1000, true);
     script.role.stoppedLeading();
-    other.facts = new StoreFacts(true, false, 0, List.of(GOLD));
+    other.facts = new StoreFacts(false, 0, List.of(GOLD));
     other.down = true;
     lost.loseDisks();
     script.role.startedLeading();
@@ -154,7 +142,7 @@ class FactsCopyTest {
   void aCopyFromShardsThatDidNotWaitForItIsGivenBackOnlyOnAnOperatorsWord() {
     lost.waitsForCopy = false;
     other.waitsForCopy = false;
-    lost.facts = new StoreFacts(true, false, 0, List.of(GOLD));
+    lost.facts = new StoreFacts(false, 0, List.of(GOLD));
     script.run(1000, true);
     script.call(new Join("", 1, Script.CLIENT));
     script.run(1000, true);
@@ -171,18 +159,6 @@ class FactsCopyTest {
     script.call(new AcceptSettings(0, 7));
     script.run(1000, true);
     assertThat(lost.resumed.settings()).containsExactly(GOLD);
-  }
-
-  @Test
-  void anOldMemberThatJoinedBeforeTimersWereRestoredIsTurnedAway() {
-    script.run(1000, true);
-    Joined joined = (Joined) callAsOldMember(new Join("", 1, Script.CLIENT));
-    other.facts = new StoreFacts(true, true, 0, List.of());
-    script.run(500, true);
-
-    assertThat(callAsOldMember(new Renew(new Identity("one", joined.member(), 1))))
-        .isInstanceOf(Busy.class);
-    assertThat(callAsOldMember(new Join("", 2, Script.CLIENT))).isInstanceOf(Busy.class);
   }
 
   @Test

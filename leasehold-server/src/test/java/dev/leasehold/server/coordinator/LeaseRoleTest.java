@@ -3,8 +3,8 @@ package dev.leasehold.server.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.lease.ExpiryMessages.ExpiryAllowed;
-import dev.leasehold.internal.lease.ExpiryMessages.UseExpiry;
+import dev.leasehold.internal.lease.ExpiryMessages.OfferToSweep;
+import dev.leasehold.internal.lease.ExpiryMessages.SweepTurn;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;
@@ -144,11 +144,17 @@ class LeaseRoleTest {
   }
 
   @Test
-  void expiryIsAllowedOnceAQuorumHasLoggedIt() {
-    List<Message> answers = script.call(new UseExpiry("t"));
-    assertThat(answers).isEmpty();
-    script.quorum();
-    assertThat(answers).singleElement().isInstanceOf(ExpiryAllowed.class);
+  void theFirstMemberThatOffersToSweepATableGetsTheTurn() {
+    assertThat(script.call(new OfferToSweep("t")))
+        .singleElement()
+        .matches(turn -> ((SweepTurn) turn).sweeps());
+  }
+
+  @Test
+  void thePermitsInAnOldLogArePassedOver() {
+    script.role.apply(1, new byte[] {'H', 1}, null);
+    script.role.apply(2, new byte[] {'V', 1}, null);
+    theFirstMemberThatOffersToSweepATableGetsTheTurn();
   }
 
   private void assertStillAMember() {

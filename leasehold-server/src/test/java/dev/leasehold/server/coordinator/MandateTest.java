@@ -13,15 +13,12 @@ import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.RosterMessages.ListRunning;
 import dev.leasehold.server.coordinator.RosterMessages.Running;
 import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.server.fence.FenceMessages.FenceIs;
 import dev.leasehold.server.fence.Generation;
-import dev.leasehold.server.replication.ReplicaOrder;
-import dev.leasehold.server.replication.ReplicaStatus;
 import dev.leasehold.server.reshape.Move;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -180,19 +177,18 @@ class MandateTest {
     Renew renew = new Renew(new Identity("one", member, 9));
     shards.forEach(shard -> shard.down = true);
     create(listed, 1);
-    script.groupLevel = Level.V0_7_1;
+
     LeaseEntry admitted =
         new LeaseEntry(0, List.of(new LeaseEntry.Admit(member, 9, Script.CLIENT)));
     script.role.apply(1, admitted.toBytes(), null);
     script.role.endTurn();
-    assertThat(script.entries).as("nothing that 0.7.2 cannot read").isEmpty();
+
     assertThat(isRenewed(renew)).as("its folder may be from before a rebuild").isFalse();
     shards.forEach(shard -> shard.down = false);
     script.run(2000, true);
     assertThat(isRenewed(renew)).isTrue();
     shards.forEach(shard -> shard.down = true);
 
-    script.groupLevel = Level.CURRENT;
     assertThat(isRenewed(renew)).isTrue();
     shards.forEach(shard -> shard.down = false);
     for (int i = 0; i < 10; i++) {
@@ -200,37 +196,6 @@ class MandateTest {
     }
     assertThat(shards.get(0).fence.generation()).isEqualTo(3);
     assertThat(join().identity().member()).isEqualTo(member + 1);
-  }
-
-  @Test
-  void anOlderShardConfirmsAnUpgradedGroupThoughItsAnswersAreSlow() {
-    Renew renew = upgradeWithMember();
-    script.clientLevel = Level.V0_7_1;
-    Address old = shards.get(0).address;
-    Message leads =
-        new ReplicaStatus("shard-0", old, ReplicaStatus.State.LEADER, 1, 1, List.of(old));
-    List<Message> onTheirWay = new ArrayList<>();
-    script.network =
-        (to, message) -> {
-          if (to.equals(old)
-              && message instanceof Request request
-              && request.body().equals(ReplicaOrder.STATUS)) {
-            onTheirWay.add(new Reply(request.call(), leads));
-          }
-        };
-
-    for (int halfSeconds = 0; halfSeconds < 8; halfSeconds++) {
-      assertThat(isRenewed(renew)).isFalse();
-    }
-    script.deliver(old, onTheirWay.get(0));
-    script.quorum();
-    assertThat(isRenewed(renew)).as("an answer counts from when it was asked for").isFalse();
-
-    onTheirWay.clear();
-    script.run(1000, true);
-    script.deliver(old, onTheirWay.get(0));
-    script.quorum();
-    assertThat(isRenewed(renew)).isTrue();
   }
 
   @Test

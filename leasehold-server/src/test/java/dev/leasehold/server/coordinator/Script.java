@@ -5,7 +5,6 @@ import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.Answer;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.FakeEnv;
 import dev.leasehold.server.replication.ReplicatedLog;
@@ -32,8 +31,6 @@ final class Script extends FakeEnv implements ReplicatedLog<Runnable> {
   final ArrayDeque<Runnable> entries = new ArrayDeque<>();
   final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
   final Role<Runnable> role;
-  Level clientLevel = Level.CURRENT;
-  Level groupLevel = Level.CURRENT;
 
   /** Takes what the role sends, other than answers. */
   BiConsumer<Address, Message> network = (to, message) -> {};
@@ -108,16 +105,6 @@ final class Script extends FakeEnv implements ReplicatedLog<Runnable> {
   @Override
   public void confirm(Runnable then) {
     confirmations.add(then);
-  }
-
-  @Override
-  public Level level(Address peer) {
-    return clientLevel;
-  }
-
-  @Override
-  public Level level() {
-    return groupLevel;
   }
 
   @Override

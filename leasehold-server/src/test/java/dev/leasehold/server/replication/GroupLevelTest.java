@@ -40,7 +40,8 @@ class GroupLevelTest {
       Address leader = group.leader();
 
       assertThat(group.role(leader).level()).isEqualTo(Level.CURRENT);
-      assertThat(answerToOldGreeting(absent, leader)).contains("cannot go back", "not 0.7.2");
+      assertThat(answerToOldGreeting(absent, leader))
+          .contains("release 0.11.1", "cannot run beside");
     }
   }
 
@@ -48,7 +49,7 @@ class GroupLevelTest {
   void aGroupThatLoggedNoLevelLogsTheOldestOnceWithoutAskingItsReplicas() {
     List<Level> raised = new ArrayList<>();
     List<byte[]> entries = new ArrayList<>();
-    GroupLevel level = new GroupLevel(null, raised::add);
+    GroupLevel level = new GroupLevel(null, Level.OLDEST, raised::add);
     level.startedLeading(entries::add);
     assertThat(level.apply(entries.get(0))).isTrue();
     level.startedLeading(entries::add);
@@ -60,10 +61,10 @@ class GroupLevelTest {
   @Test
   void aMixedGroupRisesToWhatAllOfItsReplicasCanRead() {
     Leader leader = new Leader();
-    assertThat(leader.meets(Level.V0_10, Level.OLDEST)).isEmpty();
+    assertThat(leader.meets(Level.V0_10, Level.V0_8)).isEmpty();
     assertThat(leader.meets(Level.V0_10, Level.V0_9)).containsExactly(Level.V0_9);
     assertThat(leader.meets(Level.CURRENT, Level.V0_9)).isEmpty();
-    assertThat(leader.meets(Level.CURRENT, Level.OLDEST)).isEmpty();
+    assertThat(leader.meets(Level.CURRENT, Level.V0_8)).isEmpty();
     assertThat(leader.meets(Level.CURRENT, Level.V0_10)).containsExactly(Level.V0_10);
     assertThat(leader.meets(Level.CURRENT, Level.CURRENT)).containsExactly(Level.CURRENT);
   }
@@ -75,7 +76,7 @@ class GroupLevelTest {
 
     private final List<Level> raised = new ArrayList<>();
     private final List<byte[]> entries = new ArrayList<>();
-    private final GroupLevel group = new GroupLevel(this, raised::add);
+    private final GroupLevel group = new GroupLevel(this, Level.V0_8, raised::add);
     private List<Level> greeted = List.of();
 
     Leader() {
@@ -128,8 +129,8 @@ class GroupLevelTest {
               Wire.putString(out, "test/numbers/1");
               Address.put(out, Peers.raftAddress(from));
               Wire.putString(out, "");
-              Wire.putString(out, "0.7.2");
-              out.writeByte(Level.OLDEST.ordinal());
+              Wire.putString(out, "0.11.1");
+              out.writeByte(Level.V0_11.ordinal());
             });
     ByteBuffer greeting = ByteBuffer.allocate(7 + body.length);
     greeting.putInt(0x4C484C44).put((byte) 1).putShort((short) body.length).put(body);

@@ -6,7 +6,6 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Wire;
 import java.lang.reflect.Method;
@@ -20,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ReportBetweenListsTest {
   @Test
   @Timeout(120)
-  void aReplicaWithTwoListsNamesBothOrDoesNotVouch(@TempDir Path root) throws Exception {
+  void aReplicaWithTwoListsNamesBoth(@TempDir Path root) throws Exception {
     try (TestGroup group = new TestGroup(root, 3)) {
       Address asked = group.followers().get(0);
       // With no leader, no entry can put the list back.
@@ -40,11 +39,6 @@ class ReportBetweenListsTest {
       assertThat(report.outgoing()).isEqualTo(old);
       byte[] sent = Wire.toBytes(out -> Messages.put(out, report));
       assertThat(Messages.get(new Buffer(sent), RaftMessages.READER)).isEqualTo(report);
-
-      var forOlderPeer = (RaftMessages.Report) report.at(Level.V0_7_1);
-      assertThat(forOlderPeer.outgoing()).isEmpty();
-      assertThat(forOlderPeer.caughtUp()).isFalse();
-      assertThat(forOlderPeer.isBlank()).isFalse();
     }
   }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
-import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.store.BackupMessages.Cut;
 import dev.leasehold.server.store.BackupMessages.Load;
@@ -30,8 +29,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
   private final TestShards source = new TestShards(2);
@@ -39,7 +36,6 @@ class BackupTest {
   private final Key a = source.claimed(0, "a");
   private final Key b = source.claimed(1, "b");
   private Path file;
-  private boolean allowsExpiry;
 
   @BeforeEach
   void nameTheFile(@TempDir Path folder) {
@@ -54,17 +50,6 @@ class BackupTest {
     assertThat(backups(source, request -> {}).write(file)).isEqualTo(2);
     backups(target, request -> {}).restore(file);
     assertThat(List.of(target.value(a), target.value(b))).containsExactly("v-1", "v3");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRestoreShutsOutOldMembersOnlyIfAKeyExpires(boolean expires) throws IOException {
-    Value value = Value.of(new byte[] {7});
-    byte[] stored = (expires ? value.expiringAt(1) : value).bytes();
-    source.commit(source.commitOf(new Row(1, 5, new byte[] {6}, stored), List.of(), a));
-    backups(source, request -> {}).write(file);
-    backups(target, request -> {}).restore(file);
-    assertThat(allowsExpiry).isEqualTo(expires);
   }
 
   @Test
@@ -258,11 +243,6 @@ class BackupTest {
                   answers.put(shard, cluster.call(shard, request).join());
                 });
             return answers;
-          }
-
-          @Override
-          public void allowExpiry() {
-            allowsExpiry = true;
           }
         };
     String id = cluster.equals(source) ? "old" : "new";

@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
-import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.store.SpanMessages.Finish;
-import dev.leasehold.store.Commit;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
 import java.io.IOException;
@@ -17,52 +14,12 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** How a table's setting reaches every shard, and what shards of earlier releases are sent. */
 class HistorySettingTest extends ThreeShards {
   private static final HistorySetting ON = setting(1, 1, 3_600_000);
 
   private final HistoryCluster history = new HistoryCluster(cluster);
-
-  @ParameterizedTest
-  @EnumSource(names = {"V0_7_1", "V0_8", "V0_9"})
-  void nothingIsTurnedOnWhileAShardHasAnOldReplica(Level leader) {
-    other.level = Level.V0_7_1;
-    other.leaderLevel = leader;
-    TestShards.Pending<HistorySetting> set = history.set(ON);
-    cluster.pass(1000);
-    assertThat(set.reply).isNull();
-    assertThat(history.settings()).isEmpty();
-    assertThat(history.read(b, 0).join().setting().isOn()).isFalse();
-    assertThat(history.eraseArguments(a, 1).join()).isTrue();
-    assertThat(cluster.commit(1, a, b).join()).isTrue();
-    assertThat(other.summary().history.inUse()).isFalse();
-
-    upgrade();
-    assertThat(set.join()).isEqualTo(ON);
-    assertThat(cluster.commit(2, b).join()).isFalse();
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"V0_8", "V0_9"})
-  void aShardWithAnOldReplicaLogsNoAttachment(Level leader) {
-    other.level = Level.V0_8;
-    other.leaderLevel = leader;
-    assertThat(history.write(1, "w", b, a)).isTrue();
-    cluster.stop(Finish.class::isInstance);
-    assertThat(history.write(2, "w", a, b)).isTrue();
-    assertThat(other.summary().prepared.values()).hasSize(1).noneMatch(Commit::hasAttachments);
-  }
-
-  @Test
-  void anEarlierReleaseIsSentACommitInItsOwnForm() {
-    Commit commit = HistoryCluster.trade(1, "w", false, a);
-    assertThat(new CommitWrites(commit).at(Level.V0_8).tag()).isEqualTo(82);
-    assertThat(new SpanMessages.Prepare(new Attempt(0, 1, 1), commit).at(Level.V0_8).tag())
-        .isEqualTo(88);
-  }
 
   @Test
   void aListingPassesOnASettingThatWasCutShort() {
@@ -71,20 +28,19 @@ class HistorySettingTest extends ThreeShards {
     assertThat(cluster.commit(1, c).join()).isFalse();
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"V0_8", "V0_9"})
-  void aMoveTakesTheSettingAndTheRecordsToANewShardOnceThatCanReadThem(Level leader) {
-    other.level = Level.V0_8;
-    other.leaderLevel = leader;
+  @Test
+  void aMoveTakesTheSettingAndTheRecordsToANewShard() {
     cluster.call(0, new KeepHistory(ON, cluster.map())).join();
     history.write(1, "before", a);
+    cluster.stop(body -> body.getClass().getSimpleName().equals("Page"));
     history.move(0, 1);
     cluster.pass(1000);
     assertThat(history.write(2, "during", a)).isTrue();
     assertThat(history.stored(1)).isZero();
 
-    upgrade();
+    cluster.resume();
     cluster.pass(7000);
+
     assertThat(history.hasMoved(0)).isTrue();
     assertThat(cluster.commit(3, a).join()).isFalse();
     assertThat(history.write(3, "after", a)).isTrue();
@@ -94,18 +50,13 @@ class HistorySettingTest extends ThreeShards {
   }
 
   @Test
-  void aSettingThatComesDuringACopyHoldsTheMoveUntilItsTargetCanReadIt() {
-    other.level = Level.V0_8;
+  void aSettingThatComesDuringACopyMovesToo() {
     cluster.stop(body -> body.getClass().getSimpleName().equals("Page"));
     history.move(0, 1);
     cluster.call(0, new KeepHistory(ON, cluster.map())).join();
     history.write(1, "during", a);
     cluster.resume();
-    cluster.pass(1000);
-    assertThat(history.hasMoved(0)).isFalse();
-    assertThat(history.stored(1)).isZero();
 
-    upgrade();
     cluster.pass(5000);
     assertThat(history.hasMoved(0)).isTrue();
     assertThat(history.words(a)).containsExactly("during");
@@ -158,10 +109,5 @@ class HistorySettingTest extends ThreeShards {
           .map(record -> record.argument() == null)
           .containsExactly(false, false, true);
     }
-  }
-
-  private void upgrade() {
-    other.level = Level.CURRENT;
-    other.leaderLevel = Level.CURRENT;
   }
 }

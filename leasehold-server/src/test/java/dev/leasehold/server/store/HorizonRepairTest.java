@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.IssueTimes;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
@@ -163,10 +162,9 @@ class HorizonRepairTest {
     RequestId ahead = idIn(RETENTION_MILLIS);
     Commit commit = commitOf(ADA, ahead, new byte[1], Margins.NONE);
     TestShards.Shard shard = cluster.shards.get(0);
-    shard.level = Level.V0_10;
-    correctTheClocks();
+    cluster.wallSkewMillis = 0;
+    cluster.pass(4000);
     shard.pause();
-    shard.level = Level.CURRENT;
     var refused = cluster.findReceipt(ADA, idIn(0));
     var landed = cluster.commit(commit);
     shard.resume();
@@ -252,15 +250,6 @@ class HorizonRepairTest {
     assertThat(wouldRun(kept, since)).isFalse();
     assertThat(wouldRun(deleted, purged)).isFalse();
     assertTakesANewRequestOnce(kept);
-  }
-
-  @Test
-  void itWaitsForTheLastReplicasUpgrade() {
-    cluster.shards.get(0).level = Level.V0_10;
-
-    correctTheClocks();
-
-    assertThat(wouldRun(ADA, idIn(0))).isFalse();
   }
 
   @Test

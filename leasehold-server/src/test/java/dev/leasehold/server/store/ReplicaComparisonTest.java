@@ -8,7 +8,6 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.store.Commit;
@@ -39,7 +38,6 @@ class ReplicaComparisonTest {
 
   private final List<Replica> replicas = new ArrayList<>();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private Level level = Level.CURRENT;
   private long nanos;
   private long index;
 
@@ -121,11 +119,6 @@ class ReplicaComparisonTest {
     }
 
     @Override
-    public Level level() {
-      return level;
-    }
-
-    @Override
     public Address self() {
       return self;
     }
@@ -173,12 +166,8 @@ class ReplicaComparisonTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void theOneThatDiffersStopsOnceAllAreUpgraded(int damaged) throws IOException {
-    level = Level.V0_10;
+  void theOneThatDiffersStops(int damaged) throws IOException {
     start(damaged);
-    assertThat(pass(5)).isEmpty();
-
-    level = Level.CURRENT;
 
     assertThat(pass(5)).containsExactly(damaged);
     assertThat(replicas).noneMatch(Replica::isCompared);

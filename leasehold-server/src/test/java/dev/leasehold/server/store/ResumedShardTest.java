@@ -3,7 +3,6 @@ package dev.leasehold.server.store;
 import static dev.leasehold.server.store.TestShards.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.fence.FenceMessages.Resume;
 import dev.leasehold.server.reshape.Move;
 import dev.leasehold.server.store.SpanMessages.Finish;
@@ -91,16 +90,12 @@ class ResumedShardTest {
   }
 
   @Test
-  void aJumpMovesWithItsOwnKeysOnceTheTargetCanKeepIt() {
+  void aJumpMovesWithItsOwnKeys() {
     cluster.commit(1, repaired).join();
     cluster.commit(1, healthy).join();
     cluster.shards.get(0).trustDisk(7);
     resume(7);
-    cluster.shards.get(1).level = Level.V0_9;
     moveAway();
-    assertThat(history.hasMoved(0)).isFalse();
-
-    cluster.shards.get(1).level = Level.CURRENT;
     cluster.pass(3000);
     assertThat(history.hasMoved(0)).isTrue();
     assertThat(cluster.versions(repaired, healthy)).containsExactly(FLOOR, 1L);

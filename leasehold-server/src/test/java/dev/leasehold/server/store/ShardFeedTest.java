@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
@@ -25,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A feed's reader, through each change of a shard. */
@@ -378,22 +376,6 @@ class ShardFeedTest extends ThreeShards {
     cluster.pass(1000);
     assertThat(stored(home)).isEqualTo(2);
     assertThat(new Reader(a).drain(cluster).wordsOf(a)).containsExactly("erased");
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"V0_8", "V0_9"})
-  void anEventWaitsForItsShardsUpgradeWhileItsFeedReadsAsEmpty(Level leader) {
-    other.level = Level.V0_8;
-    other.leaderLevel = leader;
-    assertThat(cluster.commit(publishing(1, 1, "spanning", false, a, b)).join()).isFalse();
-    TestShards.Pending<Boolean> waiting = cluster.commit(publishing(1, 1, "event", false, b));
-    Reader reader = new Reader(b).drain(cluster);
-    assertThat(waiting.reply).isNull();
-    other.level = Level.CURRENT;
-    other.leaderLevel = Level.CURRENT;
-    assertThat(waiting.join()).isTrue();
-    assertThat(reader.drain(cluster).wordsOf(b)).containsExactly("event");
-    assertThat(reader.misses).isZero();
   }
 
   /** Reads the part of the feed that has a key, with a cursor for each shard's share of it. */

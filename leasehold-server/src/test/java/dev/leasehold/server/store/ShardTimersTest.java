@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.protocol.RangeMap;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
@@ -25,7 +24,6 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timers, through races among shards and each change of one. */
@@ -158,30 +156,6 @@ class ShardTimersTest extends ThreeShards {
       long version = restored.claim(a, 1).join().row().version();
       assertThat(restored.commit(running(version + 1, own)).join()).isTrue();
     }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"V0_8", "V0_9"})
-  void nothingBringsATimerToAShardWithAnOldReplica(Level leader) {
-    other.level = Level.V0_8;
-    other.leaderLevel = leader;
-    TestShards.Pending<Boolean> expected =
-        cluster.start(reply -> cluster.store.expectTimers(() -> reply.accept(true)));
-    assertThat(cluster.commit(putting(a, 1, timer(b, "sent", 1))).join()).isFalse();
-    land(putting(c, 1, timer(c, "moved", 2)));
-    new HistoryCluster(cluster).move(2, 1);
-    TestShards.Pending<Boolean> own = cluster.commit(putting(b, 1, timer(b, "own", 3)));
-    cluster.pass(1000);
-    assertThat(all()).containsExactly("moved");
-    assertThat(expected.reply).isNull();
-    assertThat(other.summary().hasAttached()).isFalse();
-
-    other.level = Level.CURRENT;
-    other.leaderLevel = Level.CURRENT;
-    assertThat(expected.join() && own.join()).isTrue();
-    cluster.pass(7000);
-    assertThat(new HistoryCluster(cluster).hasMoved(2)).isTrue();
-    assertThat(all()).containsExactly("moved", "own");
   }
 
   @Test

@@ -286,10 +286,9 @@ final class TestShards implements AutoCloseable {
     final List<ShardRole> roles = new ArrayList<>();
     final List<Storage> storages = new ArrayList<>();
 
-    /** The group's level, and that of the release which its leader runs. */
+    /** The group's level, which is lower only while an old log is replayed. */
     Level level = Level.CURRENT;
 
-    Level leaderLevel = Level.CURRENT;
     private final int number;
     private final List<Map.Entry<byte[], ShardRole.Batch>> uncommitted = new ArrayList<>();
     private final List<Runnable> unconfirmed = new ArrayList<>();
@@ -477,17 +476,7 @@ final class TestShards implements AutoCloseable {
     }
 
     @Override
-    public void send(Address to, Message sent) {
-      Message message =
-          sent.at(
-              shards.stream()
-                  .filter(shard -> shard.replicas().contains(to))
-                  .map(shard -> shard.leaderLevel)
-                  .findAny()
-                  .orElse(Level.CURRENT));
-      if (message == null) {
-        return;
-      }
+    public void send(Address to, Message message) {
       Buffer bytes = new Buffer(Wire.toBytes(out -> Messages.put(out, message)));
       Packet packet = new Packet(self, to, Messages.get(bytes, READER));
       nanos += packet.body() instanceof Claimed ? nanosPerRow : 0;

@@ -52,9 +52,6 @@ final class Cluster implements AutoCloseable {
   final World world;
   final Mix mix;
 
-  /** The chance that a member starts on the oldest level. */
-  double oldReleases;
-
   /** The limit on calls of the members that start from now on, unless they are small. */
   int maxInFlight = 1000;
 
@@ -89,8 +86,7 @@ final class Cluster implements AutoCloseable {
     this.world = world;
     this.mix = mix;
     memoryBytes = mix.memoryBytes();
-    // Once keys expire, an old member could not join.
-    oldReleases = mix.oldReleases();
+
     requests = mix.bulky() ? Trails.FIRST_BULKY_REQUEST : 0;
     readsBeforeCopies =
         !mix.calls().isEmpty() && world.chance(0.5)

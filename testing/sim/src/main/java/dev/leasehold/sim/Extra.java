@@ -8,7 +8,7 @@ enum Extra {
   HISTORY,
   FEED,
   TIMERS,
-  ROLLING;
+  STOP;
 
   String option() {
     return "--" + name().toLowerCase(Locale.ROOT);

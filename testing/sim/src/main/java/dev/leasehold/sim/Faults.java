@@ -4,7 +4,6 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 
 import dev.leasehold.internal.protocol.Until;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.sim.log.Group;
 import dev.leasehold.sim.log.Replica;
 import dev.leasehold.sim.world.Cores;
@@ -144,6 +143,30 @@ final class Faults {
     return nanos;
   }
 
+  /** Stops all members, then all servers, and starts them all again in any order. */
+  void stopAll() {
+    cluster.count("stops", 1);
+    long nanos = world.between(SECOND, LONGEST_NANOS);
+    overNanos = Math.max(overNanos, world.now() + 2 * nanos);
+    for (Service member : List.copyOf(cluster.services)) {
+      Runnable start =
+          () ->
+              world.after(
+                  world.between(MILLISECOND, nanos),
+                  () -> cluster.replace(member, world.chance(cluster.mix.oldBuilds())));
+      if (world.chance(0.5)) {
+        member.close(start);
+      } else {
+        member.crash();
+        start.run();
+      }
+    }
+    world.runFor(world.between(MILLISECOND, SECOND));
+    for (Group<?> group : cluster.servers.groups) {
+      group.replicas().forEach(each -> restart(each, world.between(MILLISECOND, nanos)));
+    }
+  }
+
   /** Returns when the last fault so far ends. */
   long overNanos() {
     return overNanos;
@@ -212,7 +235,7 @@ final class Faults {
   }
 
   private void restart(Replica<?> server, long afterNanos) {
-    server.machine().install(Level.CURRENT);
+
     server.crash();
     world.after(afterNanos, server::start);
   }

@@ -5,19 +5,13 @@ import dev.leasehold.internal.lease.ExpiryMessages;
 import dev.leasehold.internal.lease.GatewayMessages.Announce;
 import dev.leasehold.internal.lease.LeaseMessages;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
-import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.ServerMessages;
 import dev.leasehold.internal.shard.ScanMessages;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.coordinator.RosterMessages;
 import dev.leasehold.server.fence.FenceMessages;
-import dev.leasehold.server.replication.ReplicaOrder;
-import dev.leasehold.sim.world.Machine;
-import dev.leasehold.sim.world.Network;
 import dev.leasehold.sim.world.Printer;
 import dev.leasehold.sim.world.World;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
 /** Looks for what a cluster with no calls and no keys should not have. */
@@ -45,7 +39,6 @@ final class Leaks {
         packet -> {
           if (!(packet.message() instanceof MapIs)
               && !(packet.message() instanceof Announce)
-              && !awaitsUpgrade(cluster, packet)
               && !(sweeps && SWEEP_FAMILIES.contains(packet.body().getClass().getNestHost()))
               && !LEASE_FAMILIES.contains(packet.body().getClass().getNestHost())) {
             leaks.add(packet.from() + " sends " + Printer.print(packet.message()));
@@ -64,15 +57,5 @@ final class Leaks {
       }
     }
     return leaks;
-  }
-
-  /** A shard's leader of 0.7.2 cannot be asked for its fence, so the coordinator keeps looking. */
-  private static boolean awaitsUpgrade(Cluster cluster, Network.Packet packet) {
-    List<Machine> ends = List.of(packet.from(), packet.to());
-    return (!(packet.message() instanceof Request) || packet.body().equals(ReplicaOrder.STATUS))
-        && !Collections.disjoint(ends, cluster.servers.coordinatorMachines)
-        && Collections.disjoint(ends, cluster.memberMachines())
-        && cluster.servers.storeMachines.stream()
-            .anyMatch(machine -> machine.level() != Level.CURRENT);
   }
 }

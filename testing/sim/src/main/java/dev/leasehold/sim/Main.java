@@ -91,10 +91,11 @@ public final class Main implements Callable<Integer> {
   }
 
   @Option(
-      names = "--rolling",
-      description = "Have members and shards speak as any release from 0.9.0 on.")
-  void rolling(boolean on) {
-    add(Extra.ROLLING, on);
+      names = "--stop",
+      description =
+          "Stop all members and then all servers, and start them again, as an upgrade does.")
+  void stop(boolean on) {
+    add(Extra.STOP, on);
   }
 
   private void add(Extra extra, boolean on) {

@@ -5,7 +5,6 @@ import static dev.leasehold.sim.world.World.SECOND;
 
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Network;
@@ -14,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -29,14 +27,12 @@ import org.jspecify.annotations.Nullable;
  * @param roomy whether members have room for thousands of keys even so
  * @param drift whether clocks run as far apart as {@link Timing} allows
  * @param oldBuilds the share of members that lack the game's procedures
- * @param oldReleases the share of members that speak at the oldest level, drawn anew at each start,
- *     and of shards that start on it
+ * @param inherited whether the coordinator begins on a log from before the store had fences
  * @param smallMembers the share of members with room for about two keys and three calls
  * @param calls what sessions draw from; a kind that is listed twice is twice as likely
  * @param callerIds the share of writes that bring their own id
  * @param echoes the share of answers that a read at the owner follows at once
  * @param expiring whether writes give keys a time to live
- * @param rolling whether the other members and shards speak at any level from 0.9 on
  * @param market whether most calls are transfers between any two keys, some far busier than others
  */
 record Mix(
@@ -52,7 +48,7 @@ record Mix(
     boolean roomy,
     boolean drift,
     double oldBuilds,
-    double oldReleases,
+    boolean inherited,
     double smallMembers,
     Network.Weather weather,
     List<Request.Kind> calls,
@@ -60,7 +56,6 @@ record Mix(
     double echoes,
     List<Faults.Kind> faults,
     boolean expiring,
-    boolean rolling,
     boolean market) {
   static final Duration DAY = Duration.ofHours(24);
 
@@ -100,7 +95,7 @@ record Mix(
         false,
         world.chance(0.7),
         world.chance(0.2) ? 0.5 : 0,
-        world.chance(0.2) ? 0.5 : 0,
+        world.chance(0.2),
         world.chance(0.2) ? 0.7 : 0,
         world.chance(0.2) ? Network.Weather.CALM : drawWeather(world),
         calls,
@@ -108,7 +103,6 @@ record Mix(
         world.pick(List.of(0.0, 0.3, 1.0)),
         faults,
         extras.contains(Extra.EXPIRY),
-        extras.contains(Extra.ROLLING),
         market);
   }
 
@@ -135,14 +129,13 @@ record Mix(
         roomy,
         false,
         0,
-        0,
+        false,
         0,
         Network.Weather.CALM,
         List.of(),
         0,
         0,
         List.of(),
-        false,
         false,
         false);
   }
@@ -166,16 +159,6 @@ record Mix(
   /** Whether nearly all calls are transfers. */
   boolean trading() {
     return Collections.frequency(calls, Request.Kind.TRANSFER) > calls.size() * 3 / 4;
-  }
-
-  /** Draws the level of a member or a shard that starts, given its chance of the oldest. */
-  Level drawLevel(World world, double oldest) {
-    if (world.chance(oldest)) {
-      return Level.OLDEST;
-    }
-    return rolling
-        ? world.pick(List.copyOf(EnumSet.range(Level.V0_9, Level.CURRENT)))
-        : Level.CURRENT;
   }
 
   Machine newMachine(World world, String name) {

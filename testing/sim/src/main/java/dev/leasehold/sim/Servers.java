@@ -9,7 +9,6 @@ import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.shard.Deliveries;
 import dev.leasehold.internal.shard.ShardMessages;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.coordinator.Audit;
@@ -26,7 +25,6 @@ import dev.leasehold.sim.check.Durable;
 import dev.leasehold.sim.check.Fences;
 import dev.leasehold.sim.check.Ownership;
 import dev.leasehold.sim.log.Group;
-import dev.leasehold.sim.log.Replica;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Network;
 import dev.leasehold.sim.world.World;
@@ -127,9 +125,7 @@ final class Servers implements AutoCloseable {
             mix.retention());
     startCoordinator();
     for (int i = 0; i < shards.size(); i++) {
-      // Each is upgraded when a fault restarts it.
-      Level level = mix.drawLevel(world, mix.oldReleases());
-      shards.get(i).forEach(machine -> machine.install(level));
+
       startShard(i, shards.get(i));
     }
     for (int i = 0; i < gatewayCount; i++) {
@@ -174,18 +170,9 @@ final class Servers implements AutoCloseable {
   /** Stops the coordinators, and starts them on empty folders. */
   void rebuildCoordinator(int listedGeneration) {
     rebuilt = true;
-    shardGroups.values().forEach(shard -> shard.replicas().forEach(Servers::upgrade));
+
     switchCoordinator(new Coordinator(listedGeneration));
     startCoordinator();
-  }
-
-  /** A shard can be fenced only once all of its servers run this release. */
-  private static void upgrade(Replica<?> server) {
-    if (server.machine().level() != Level.CURRENT) {
-      server.machine().install(Level.CURRENT);
-      server.crash();
-      server.start();
-    }
   }
 
   /** Stops the coordinators, and starts them on other folders. */
@@ -366,7 +353,7 @@ final class Servers implements AutoCloseable {
             disk.getPath("group" + startedGroups++),
             mix.roundNanos(),
             factory);
-    if (startedGroups == 1 && mix.oldReleases() > 0) {
+    if (startedGroups == 1 && mix.inherited()) {
       group.inherit(EARLIER_MEMBER);
     }
     groups.add(group);

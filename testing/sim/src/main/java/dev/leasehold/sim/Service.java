@@ -74,16 +74,10 @@ final class Service implements Observer {
     waiting = new OpenCalls(cluster, machine, this::disturbedUntil);
     hasProcedures = !oldBuild;
     machine.stallInClock(0, 0);
-    machine.install(cluster.mix.drawLevel(world, cluster.oldReleases));
+
     boolean small = world.chance(cluster.mix.smallMembers());
     world.trace(
-        () ->
-            "START "
-                + machine
-                + (oldBuild ? ", an old build" : "")
-                + (small ? ", small" : "")
-                + ", at "
-                + machine.level());
+        () -> "START " + machine + (oldBuild ? ", an old build" : "") + (small ? ", small" : ""));
     engine = new Node(world, cluster.network, machine, new Address(machine.name(), 7000));
     keeper = new Node(world, cluster.network, machine, new Address(machine.name(), 0));
     MemberSettings settings =

@@ -111,19 +111,16 @@ public final class Simulation {
       boolean replacing = seed % 5 == 1 && !mix.gentle();
       boolean rebuilding = seed % 5 == 4 && !mix.gentle() && gateways == 0;
       Simulation simulation = new Simulation(cluster, replacing, rebuilding);
-      // Old releases cannot keep history or timers, so their seeds show only that they need not.
-      Consumers consumers =
-          feeds && mix.oldReleases() == 0 && gateways == 0 ? new Consumers(cluster) : null;
+
+      Consumers consumers = feeds && gateways == 0 ? new Consumers(cluster) : null;
       HistoryKeeper keeper =
-          (extras.contains(Extra.HISTORY) || feeds) && mix.oldReleases() == 0
-              ? new HistoryKeeper(cluster, consumers)
-              : null;
-      boolean hasTimers = extras.contains(Extra.TIMERS) && mix.oldReleases() == 0 && gateways == 0;
+          (extras.contains(Extra.HISTORY) || feeds) ? new HistoryKeeper(cluster, consumers) : null;
+      boolean hasTimers = extras.contains(Extra.TIMERS) && gateways == 0;
       TimerPlayers timers = new TimerPlayers(cluster);
       if (hasTimers) {
         timers.play();
       }
-      simulation.storm(seed % 3 == 2);
+      simulation.storm(seed % 3 == 2, extras.contains(Extra.STOP) && !mix.gentle());
       timers.stop();
       simulation.recover();
       if (consumers != null) {
@@ -165,7 +162,7 @@ public final class Simulation {
   }
 
   /** Faults strike in the midst of traffic, and more traffic meets them as they end. */
-  private void storm(boolean reshaping) {
+  private void storm(boolean reshaping, boolean stopping) {
     // A new shard has nothing to check its first leader's wall clock against.
     world.runFor(SECOND / 2);
     cluster.network.setWeather(mix.weather());
@@ -192,6 +189,9 @@ public final class Simulation {
               Timing.LEASE_NANOS - world.random().nextLong(600 * MILLISECOND),
               () -> players.crowd(key));
         }
+      }
+      if (stopping && world.chance(0.3)) {
+        faults.stopAll();
       }
       if (rebuilds != null && world.chance(0.3)) {
         rebuilds.rebuild(key);

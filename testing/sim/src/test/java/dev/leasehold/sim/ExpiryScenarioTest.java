@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.Codecs;
 import dev.leasehold.Table;
 import dev.leasehold.Watch;
-import dev.leasehold.internal.lease.ExpiryMessages.UseExpiry;
+import dev.leasehold.internal.lease.ExpiryMessages.OfferToSweep;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.sim.game.Answer;
@@ -223,7 +223,7 @@ class ExpiryScenarioTest extends Stage {
     List<Object> questions = new ArrayList<>();
     cluster.network.watch(
         packet -> {
-          if (packet.body() instanceof UseExpiry) {
+          if (packet.body() instanceof OfferToSweep) {
             questions.add(packet);
           }
         },

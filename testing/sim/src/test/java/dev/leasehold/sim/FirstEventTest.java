@@ -3,21 +3,15 @@ package dev.leasehold.sim;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.leasehold.internal.lease.HistoryPermitMessages.UseHistory;
 import dev.leasehold.internal.shard.TimerMessages.ExpectTimers;
 import dev.leasehold.sim.game.Shop;
 import org.junit.jupiter.api.Test;
 
 class FirstEventTest extends Stage {
   @Test
-  void onlyTheClustersFirstEventAsksEveryServer() {
+  void aMembersFirstEventAsksNoServerForLeave() {
+    cluster.network.delay(p -> p.body() instanceof ExpectTimers, 10 * SECOND, 10 * SECOND);
     sell(a, "s0");
-    world.runFor(SECOND);
-    cluster.network.delay(
-        p -> p.body() instanceof ExpectTimers || p.body() instanceof UseHistory,
-        10 * SECOND,
-        10 * SECOND);
-
     sell(b, "s1");
   }
 

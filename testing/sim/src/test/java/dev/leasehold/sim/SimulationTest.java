@@ -41,8 +41,8 @@ class SimulationTest {
 
   @Test
   void everyPromiseHoldsBesideTheLastReleases() throws ReflectiveOperationException {
-    assertThat(Main.run("--seeds", "300", "--rolling")).isZero();
-    assertThat(Main.run("--seeds", "80", "--rolling", "--feed", "--timers")).isZero();
+    assertThat(Main.run("--seeds", "300", "--stop")).isZero();
+    assertThat(Main.run("--seeds", "80", "--stop", "--feed", "--timers")).isZero();
   }
 
   @Test

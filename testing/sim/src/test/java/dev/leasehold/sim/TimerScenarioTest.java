@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.AsyncTable;
 import dev.leasehold.Codecs;
-import dev.leasehold.NotAppliedException;
 import dev.leasehold.Table;
 import dev.leasehold.Transfer;
 import dev.leasehold.internal.peer.Ask;
@@ -144,29 +143,6 @@ class TimerScenarioTest extends Stage {
     assertThat(finished(table(b).get(key)).join()).endsWith("cancel:x:n").doesNotContain("ran");
     assertThat(a.leasehold().stats().claims() - claims).isBetween(1L, (long) MANY_KEYS.size());
     assertThat(runsCommitted()).isEqualTo(MANY_KEYS.size() - 1);
-  }
-
-  @Test
-  void noTimerIsSetAndNoValueChangedWhileAnOlderMemberRuns() {
-    c.crash();
-    cluster.oldReleases = 1;
-    Service old = cluster.replace(c, true);
-    world.runFor(4 * SECOND);
-    finished(table(old).prefer("c0")).join();
-    finished(table(a).prefer("c1")).join();
-
-    for (String key : List.of("c0", "c1")) {
-      assertThat(
-              finished(table(b).apply(key, rules.one, "set:p:n:0").handle((none, e) -> e)).join())
-          .isInstanceOf(NotAppliedException.class)
-          .hasMessageContaining("every server and member at 0.9.0");
-      assertThat(finished(table(b).get(key)).join()).isNull();
-    }
-
-    old.close(() -> {});
-    world.runFor(2 * SECOND);
-    finished(table(b).apply("c0", rules.one, "set:p:n:0")).join();
-    assertThat(world.runUntil(() -> runsCommitted() == 1, 2 * SECOND)).isTrue();
   }
 
   @Test

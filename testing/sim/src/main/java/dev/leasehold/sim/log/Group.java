@@ -2,7 +2,6 @@ package dev.leasehold.sim.log;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.sim.world.Machine;
@@ -10,7 +9,6 @@ import dev.leasehold.sim.world.Network;
 import dev.leasehold.sim.world.World;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -32,9 +30,6 @@ public final class Group<T> {
 
   /** When the group began, which names its history. */
   final long history;
-
-  /** Rises once all replicas are up at a higher level, and never falls. */
-  Level level = Level.OLDEST;
 
   /** The committed entries. Each term starts with one that roles never see. */
   final List<Entry<T>> log = new ArrayList<>();
@@ -288,10 +283,5 @@ public final class Group<T> {
         && other.running()
         && network.reaches(one.machine(), other.machine())
         && network.reaches(other.machine(), one.machine());
-  }
-
-  void started() {
-    Level common = Collections.min(replicas.stream().map(Replica::ownLevel).toList());
-    level = level.has(common) ? level : common;
   }
 }

@@ -4,7 +4,6 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.LeaderLease;
 import dev.leasehold.server.replication.ReplicaOrder;
@@ -56,7 +55,6 @@ public final class Replica<T> {
       world.trace(() -> "START " + address);
       life = new Life();
       life.restore(saved);
-      group.started();
     }
   }
 
@@ -80,11 +78,6 @@ public final class Replica<T> {
     if (taker != null) {
       taker.node.execute(taker::snapshot);
     }
-  }
-
-  /** One that is down vouches for no level above the oldest. */
-  Level ownLevel() {
-    return life == null ? Level.OLDEST : life.node.ownLevel();
   }
 
   boolean running() {
@@ -242,11 +235,6 @@ public final class Replica<T> {
     @Override
     public long history() {
       return group.history;
-    }
-
-    @Override
-    public Level level() {
-      return group.level;
     }
 
     void learn(int committed, long term, @Nullable Replica<T> leader) {

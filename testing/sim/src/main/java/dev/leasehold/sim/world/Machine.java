@@ -2,7 +2,6 @@ package dev.leasehold.sim.world;
 
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Until;
-import dev.leasehold.internal.wire.Level;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -33,7 +32,6 @@ public final class Machine implements Clock {
   private final List<Long> gaps = new ArrayList<>();
 
   private int gapsBeforeSuspension;
-  private Level level = Level.CURRENT;
 
   /** Creates one whose monotonic clock runs at {@code rate} times the true speed. */
   public Machine(World world, String name, double rate) {
@@ -200,14 +198,5 @@ public final class Machine implements Clock {
   @Override
   public String toString() {
     return name;
-  }
-
-  /** Makes the nodes that start here from now on play that level, as an older release would. */
-  public void install(Level level) {
-    this.level = level;
-  }
-
-  public Level level() {
-    return level;
   }
 }

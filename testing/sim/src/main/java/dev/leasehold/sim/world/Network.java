@@ -4,7 +4,6 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -111,20 +110,7 @@ public final class Network {
   }
 
   void send(Node sender, Address to, Message message) {
-    Node receiver = nodes.get(to);
-    Level level = sender.ownLevel();
-    if (receiver != null && level.has(receiver.ownLevel())) {
-      level = receiver.ownLevel();
-    }
-    Message readable = message.at(level);
-    if (readable == null) {
-      world.trace(() -> sender.self() + " -x " + to + " (too new) " + Printer.print(message));
-    } else {
-      carry(sender, to, readable, level);
-    }
-  }
 
-  private void carry(Node sender, Address to, Message message, Level level) {
     Node receiver = nodes.get(to);
     if (receiver == null
         || !reaches(sender.machine(), receiver.machine())
@@ -151,7 +137,7 @@ public final class Network {
       if (!weather.shuffled && delayNanos < weather.usualNanos) {
         delayNanos = sender.lastArrivals.merge(to, sentNanos + delayNanos, Math::max) - sentNanos;
       }
-      world.after(delayNanos, () -> arrive(sender, to, decode(tag, bytes), level, sentNanos));
+      world.after(delayNanos, () -> arrive(sender, to, decode(tag, bytes), sentNanos));
     } while (world.chance(weather.repeated));
   }
 
@@ -171,7 +157,7 @@ public final class Network {
   }
 
   /** The message goes to whoever has the address by now, which may be a later process. */
-  private void arrive(Node sender, Address to, Message message, Level level, long sentNanos) {
+  private void arrive(Node sender, Address to, Message message, long sentNanos) {
     Node receiver = Objects.requireNonNull(nodes.get(to));
     long tookMillis = (world.now() - sentNanos) / World.MILLISECOND;
     world.trace(
@@ -181,12 +167,12 @@ public final class Network {
                 + to
                 + (tookMillis > 10 ? " (" + tookMillis + " ms late) " : " ")
                 + Printer.print(message));
-    if (receiver.dead() || !receiver.ownLevel().has(level)) {
+    if (receiver.dead()) {
       mayNotice(sender, to, 0.5);
     } else {
       receiver.deliver(
           actor -> {
-            receiver.peerLevels.put(sender.self(), sender.ownLevel());
+            receiver.connected.add(sender.self());
             actor.receive(sender.self(), message);
           });
     }
@@ -201,7 +187,7 @@ public final class Network {
   /** Ends a node's connections as a process that shuts down does, after all that it has sent. */
   public void hangUp(Node leaver) {
     for (Node node : nodes.values()) {
-      if (node.peerLevels.containsKey(leaver.self()) && reaches(leaver.machine(), node.machine())) {
+      if (node.connected.contains(leaver.self()) && reaches(leaver.machine(), node.machine())) {
         notice(node, leaver.self(), weather.usualNanos);
       }
     }
@@ -213,7 +199,7 @@ public final class Network {
         () ->
             node.deliver(
                 actor -> {
-                  node.peerLevels.remove(peer);
+                  node.connected.remove(peer);
                   actor.disconnected(peer);
                 }));
   }

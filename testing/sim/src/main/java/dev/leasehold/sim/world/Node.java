@@ -7,13 +7,14 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.actor.TurnTaken;
 import dev.leasehold.internal.protocol.QueueTime;
 import dev.leasehold.internal.rpc.Reply;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -27,14 +28,13 @@ public final class Node implements Env {
   /** When the last message to each address arrives, so that the next can stay behind it. */
   final Map<Address, Long> lastArrivals = new HashMap<>();
 
-  /** What each peer could read when it was last heard from, as a connection would tell. */
-  final Map<Address, Level> peerLevels = new HashMap<>();
+  /** The peers that have been heard from since their connection was last lost. */
+  final Set<Address> connected = new HashSet<>();
 
   private final World world;
   private final Network network;
   private final Machine machine;
   private final Address address;
-  private final Level ownLevel;
   private final RandomGenerator random;
   private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
   private final List<Runnable> outbox = new ArrayList<>();
@@ -62,7 +62,7 @@ public final class Node implements Env {
     this.network = network;
     this.machine = machine;
     this.address = address;
-    this.ownLevel = machine.level();
+
     this.random = world.random().split();
     mishaps = new Mishaps(world);
     network.attach(this);
@@ -104,15 +104,9 @@ public final class Node implements Env {
     this.listening = listening;
   }
 
-  /** Returns what this node can read and write, which is its machine's level at its start. */
-  public Level ownLevel() {
-    return ownLevel;
-  }
-
   @Override
-  public Level level(Address peer) {
-    Level other = peer.equals(address) ? ownLevel : peerLevels.getOrDefault(peer, Level.OLDEST);
-    return other.has(ownLevel) ? ownLevel : other;
+  public boolean isConnected(Address peer) {
+    return peer.equals(address) || connected.contains(peer);
   }
 
   /** Has the actor find each of its links backed up for a while. */
