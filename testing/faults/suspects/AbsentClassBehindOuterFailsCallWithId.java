@@ -4,7 +4,8 @@
 // is there.
 //
 // Promise: the changelog's "This release only fixes bugs"; a call throws only the guide's outcomes.
-// Cause: with journal/attempts/fields-of-own-collections.patch, now undone, Digest.ofAllFields followed
+// Cause: with journal/attempts/fields-of-own-collections.patch, now undone, Digest.ofAllFields
+// followed
 // this$0, captured values and an own collection's fields. Structure.of throws there.
 import java.util.*;
 

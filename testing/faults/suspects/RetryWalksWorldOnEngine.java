@@ -4,7 +4,8 @@
 // member stop. No release had it ("released"). With "control" the field is null.
 //
 // Promise: P4, a call ends by its deadline; values.md excuses transient fields.
-// Cause: journal/attempts/fields-of-own-collections.patch, now undone, followed transient fields with
+// Cause: journal/attempts/fields-of-own-collections.patch, now undone, followed transient fields
+// with
 // Contents.find, which has no bound, and RetryCheck runs on the engine's thread.
 import java.util.*;
 

@@ -63,7 +63,6 @@ final class Leader implements Leadership {
   final ReplicaComparison comparison;
   private final Env env;
   private final ShardState state;
-  private final ReplicatedLog<?> log;
   private final boolean hasCoordinator;
 
   private final Proposals proposals;
@@ -102,7 +101,7 @@ final class Leader implements Leadership {
       Duration retention,
       MapMemory maps,
       boolean hasCoordinator) {
-    this.log = log;
+    
     this.hasCoordinator = hasCoordinator;
     this.env = env;
     this.state = state;

@@ -24,14 +24,13 @@ final class Resumption {
   private static final Logger LOG = LoggerFactory.getLogger(Resumption.class);
 
   private final ShardState state;
-  private final ReplicatedLog<?> log;
   private final Proposals proposals;
   private final long trustedHistory;
   private long explainNanos;
 
   Resumption(ShardState state, ReplicatedLog<?> log, Proposals proposals, long now) {
     this.state = state;
-    this.log = log;
+    
     this.proposals = proposals;
     this.trustedHistory = log.trustedHistory();
     this.explainNanos = now + EXPLAIN_GAP_NANOS;
