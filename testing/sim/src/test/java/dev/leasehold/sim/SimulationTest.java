@@ -7,14 +7,19 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
+  /** Returns how many seeds to run: all of them, but for the quick check's smaller share. */
+  private static String seeds(int all) {
+    return String.valueOf(all * Integer.getInteger("seeds.percent", 100) / 100);
+  }
+
   @Test
   void everyPromiseHoldsInTheFirstSeeds() throws ReflectiveOperationException {
-    assertThat(Main.run("--seeds", "2000")).as("the exit code; the seed is printed").isZero();
+    assertThat(Main.run("--seeds", seeds(2000))).as("the exit code; the seed is printed").isZero();
   }
 
   @Test
   void everyPromiseHoldsWhileKeysExpire() throws ReflectiveOperationException {
-    assertThat(Main.run("--seeds", "1100", "--expiry")).isZero();
+    assertThat(Main.run("--seeds", seeds(1100), "--expiry")).isZero();
   }
 
   @Test
@@ -25,34 +30,34 @@ class SimulationTest {
 
   @Test
   void aHistoryHoldsEveryAppliedWriteOnce() throws ReflectiveOperationException {
-    assertThat(Main.run("--seeds", "500", "--history")).isZero();
-    assertThat(Main.run("--first", "501", "--seeds", "300", "--history", "--expiry")).isZero();
+    assertThat(Main.run("--seeds", seeds(500), "--history")).isZero();
+    assertThat(Main.run("--first", "501", "--seeds", seeds(300), "--history", "--expiry")).isZero();
   }
 
   @Test
   void consumersGetEveryChangeAndEventInOrder() throws ReflectiveOperationException {
-    assertThat(Main.run("--seeds", "200", "--feed")).isZero();
+    assertThat(Main.run("--seeds", seeds(200), "--feed")).isZero();
   }
 
   @Test
   void everyTimerRunsOnceAndNoneEarly() throws ReflectiveOperationException {
-    assertThat(Main.run("--seeds", "400", "--timers")).isZero();
+    assertThat(Main.run("--seeds", seeds(400), "--timers")).isZero();
   }
 
   @Test
   void everyPromiseHoldsBesideTheLastReleases() throws ReflectiveOperationException {
-    assertThat(Main.run("--seeds", "300", "--stop")).isZero();
-    assertThat(Main.run("--seeds", "80", "--stop", "--feed", "--timers")).isZero();
+    assertThat(Main.run("--seeds", seeds(300), "--stop")).isZero();
+    assertThat(Main.run("--seeds", seeds(80), "--stop", "--feed", "--timers")).isZero();
   }
 
   @Test
   void noOutcomeLiesWhereverATurnThrows() throws ReflectiveOperationException {
-    assertThat(Main.run("--seeds", "500", "--fault", "THROW")).isZero();
+    assertThat(Main.run("--seeds", seeds(500), "--fault", "THROW")).isZero();
   }
 
   @Test
   void nothingIsLostOrServedFromOldOrEmptyDisks() throws ReflectiveOperationException {
-    assertThat(Main.run("--seeds", "480", "--recovery")).isZero();
+    assertThat(Main.run("--seeds", seeds(480), "--recovery")).isZero();
   }
 
   @Test

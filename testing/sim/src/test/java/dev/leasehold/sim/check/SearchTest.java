@@ -15,9 +15,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The {@link Serializer}'s short cuts lose no order, and excuse no wrong answer. */
+@Tag("long")
 class SearchTest {
   private static final int KEYS = 3;
 
