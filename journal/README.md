@@ -17,6 +17,8 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Reading a key while a transaction commits on it](calls/loan-promises.md)
 - [Transfers among several busy keys](calls/market.md)
 - [A caller's name is checked inside its commit (not released)](calls/names-in-the-commit.md)
+- [An update under an id says what it does](calls/named-updates.md)
+- [The exception retries its own write](calls/retry-from-the-exception.md)
 - [Outcomes: never telling a caller what is not so](calls/outcomes.md)
 - [Receipts: where a write's outcome is kept](calls/receipts.md)
 - [Shared loans: two hot keys, and many keys at once](calls/shared-loans.md)

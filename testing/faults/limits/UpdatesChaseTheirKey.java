@@ -38,6 +38,7 @@ public class UpdatesChaseTheirKey {
                       .async()
                       .update(
                           "k",
+                          "add 1",
                           v -> v + 1,
                           given.contains("noids") ? null : RequestId.of(n++, Instant.now()))
                       .handle(

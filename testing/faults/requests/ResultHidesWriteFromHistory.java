@@ -29,7 +29,7 @@ public class ResultHidesWriteFromHistory {
               HexFormat.of().parseHex(desk.control ? "00c4f1e09b7d52a6e4" : "00c4f1e09b7d52a6e3");
           RequestId id = RequestId.of("upload-2", Instant.now());
           saves.put("ada", new byte[] {1});
-          saves.update("ada", old -> blob, id);
+          saves.update("ada", "upload", old -> blob, id);
           Desk.need(Arrays.equals(saves.get("ada"), blob), "the update is stored");
           saves.put("ada", new byte[] {3});
 

@@ -60,14 +60,14 @@ public interface AsyncTable<V> {
     return compareAndSet(key, expected, value, null);
   }
 
-  /** See {@link Table#update}. */
-  CompletableFuture<@Nullable V> update(
-      String key, UnaryOperator<@Nullable V> update, @Nullable RequestId id);
-
-  /** See {@link Table#update}. */
+  /** See {@link Table#update(String, UnaryOperator)}. */
   default CompletableFuture<@Nullable V> update(String key, UnaryOperator<@Nullable V> update) {
-    return update(key, update, null);
+    return update(key, "update", update, null);
   }
+
+  /** See {@link Table#update(String, String, UnaryOperator, RequestId)}. */
+  CompletableFuture<@Nullable V> update(
+      String key, String change, UnaryOperator<@Nullable V> update, @Nullable RequestId id);
 
   /** See {@link Table#apply}. */
   <A, R> CompletableFuture<R> apply(

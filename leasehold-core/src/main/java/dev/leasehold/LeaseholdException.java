@@ -26,6 +26,15 @@ public abstract sealed class LeaseholdException extends RuntimeException
     }
   }
 
+  static Retry required(@Nullable Retry retry) {
+    if (retry == null) {
+      throw new IllegalStateException(
+          "Only the process that made a call can retry it from its exception. Repeat the call with"
+              + " the request id");
+    }
+    return retry;
+  }
+
   /**
    * Takes the calling thread's frames. A blocking call's exception has its caller's. Most
    * exceptions of asynchronous calls have none, since they would show only the library.

@@ -1,10 +1,13 @@
 package dev.leasehold;
 
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The write may have taken effect, or may yet. Repeat the call with {@link #requestId()}, through
- * any process and within the cluster's retention of receipts: it then takes effect once, and
- * returns the first result, or throws {@link AlreadyAppliedException} if that was not kept. Stop
- * once {@link #isTooOld()}.
+ * The write may have taken effect, or may yet. <b>Call {@link #retry()}</b>: making the call again
+ * with no id could apply it twice. Another process can repeat the call with {@link #requestId()}.
+ * Either way it takes effect once, and returns the first result, or throws {@link
+ * AlreadyAppliedException} if that was not kept. Stop once {@link #isTooOld()}.
  */
 public final class OutcomeUnknownException extends LeaseholdException {
   private static final long serialVersionUID = 2;
@@ -15,6 +18,7 @@ public final class OutcomeUnknownException extends LeaseholdException {
   private final long sequence;
   private final long issuedAtMillis;
   private final boolean tooOld;
+  private final transient @Nullable Retry retry;
 
   /** Creates one for a request that is worth a retry. */
   public OutcomeUnknownException(String reason, RequestId requestId) {
@@ -23,12 +27,43 @@ public final class OutcomeUnknownException extends LeaseholdException {
 
   /** Creates one for the request. */
   public OutcomeUnknownException(String reason, RequestId requestId, boolean tooOld) {
+    this(reason, requestId, tooOld, null);
+  }
+
+  private OutcomeUnknownException(
+      String reason, RequestId requestId, boolean tooOld, @Nullable Retry retry) {
     super(reason, null, false);
+    this.retry = retry;
     this.tooOld = tooOld;
     name = requestId.name();
     member = requestId.member();
     sequence = requestId.sequence();
     issuedAtMillis = requestId.issuedAtMillis();
+  }
+
+  /** Returns one like this, whose {@link #retry()} does that. */
+  public OutcomeUnknownException retriedBy(Retry repeat) {
+    return new OutcomeUnknownException(
+        String.valueOf(super.getMessage()), requestId(), tooOld, repeat);
+  }
+
+  /**
+   * Makes the same write once more, with the same id, arguments and view, and waits for it. It ends
+   * as the call would have, except that it never throws {@link NotAppliedException}: if it gets no
+   * answer either, it throws a new exception of this class.
+   *
+   * @param <T> what the call returns. The compiler cannot check it
+   * @throws IllegalStateException if this exception was deserialized, or made with no retry
+   */
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals", "NullAway"}) // See <T>.
+  public <T extends @Nullable Object> T retry() {
+    return (T) required(retry).run();
+  }
+
+  /** The asynchronous form of {@link #retry()}. Either form can follow either form of a call. */
+  @SuppressWarnings("unchecked")
+  public <T extends @Nullable Object> CompletableFuture<T> retryAsync() {
+    return (CompletableFuture<T>) required(retry).runAsync();
   }
 
   @Override

@@ -144,15 +144,22 @@ public interface Table<V> {
    * function runs in this process. It must be quick and pure, since it may run more than once; one
    * result takes effect. It may throw {@link RefusedException}. If it makes a blocking call, or
    * waits for an asynchronous one, that throws {@link IllegalStateException}.
+   */
+  default @Nullable V update(String key, UnaryOperator<@Nullable V> update) {
+    return update(key, "update", update, null);
+  }
+
+  /**
+   * As {@link #update(String, UnaryOperator)}, under an id. Functions cannot be compared, so {@code
+   * change} stands for this one: a later call under the id is a retry if it has the same text.
    *
+   * @param change says what the function does, with every value that it captures, such as {@code
+   *     "give " + item}. It has 1 to {@link Limits#MAX_KEY_BYTES} bytes, and only a digest is kept
+   * @throws RequestIdReusedException if another change to the key has run under the id
    * @throws AlreadyAppliedException on a retry, if the first result was large and is replaced
    */
-  @Nullable V update(String key, UnaryOperator<@Nullable V> update, @Nullable RequestId id);
-
-  /** See {@link #update(String, UnaryOperator, RequestId)}. */
-  default @Nullable V update(String key, UnaryOperator<@Nullable V> update) {
-    return update(key, update, null);
-  }
+  @Nullable V update(
+      String key, String change, UnaryOperator<@Nullable V> update, @Nullable RequestId id);
 
   /** Runs a command at the key's owner, and returns its result. */
   <A, R> R apply(String key, Command<V, A, R> command, A argument, @Nullable RequestId id);

@@ -311,7 +311,9 @@ class AddedFieldTest {
         List.of(
             id -> assertThat(old.players.putIfAbsent("cy", cy, id)).isTrue(),
             id -> assertThat(old.players.compareAndSet("cy", cy.earn(1), cy, id)).isFalse(),
-            id -> assertThat(old.players.update("cy", p -> p.earn(1), id)).isEqualTo(cy.earn(1)),
+            id ->
+                assertThat(old.players.update("cy", "earn 1", p -> p.earn(1), id))
+                    .isEqualTo(cy.earn(1)),
             id -> old.players.apply("cy", old.grant, new OldItem(2), id),
             id -> old.players.put("di", cy, id),
             id -> old.players.delete("di", id));

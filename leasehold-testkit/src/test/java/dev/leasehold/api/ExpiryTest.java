@@ -162,14 +162,14 @@ class ExpiryTest extends ClusterTest {
     RequestId update = RequestId.of("update", Instant.now());
     brief.put("k", 5L, put);
     brief.apply("k", Game.ADD, 1L, add);
-    brief.update("k", gold -> gold * 2, update);
+    brief.update("k", "double", gold -> gold * 2, update);
     pass(60);
     assertThat(brief.get("k")).isNull();
 
     Table<Long> other = b.banks().expiringAfter(HOUR);
     other.put("k", 5L, put);
     assertThat(other.apply("k", Game.ADD, 1L, add)).isEqualTo(6);
-    assertThat(other.update("k", gold -> gold * 2, update)).isEqualTo(12);
+    assertThat(other.update("k", "double", gold -> gold * 2, update)).isEqualTo(12);
     assertThat(other.get("k")).isNull();
   }
 

@@ -92,12 +92,12 @@ class IdFromRecordTest extends ClusterTest {
               .transactAsync(PAY, banks.key("ada"), banks.key("bo"), 50L);
       await(() -> a.banks().get("bo") == 50);
       id = newestIdOf(recorded);
-      assertThat(a.banks().update(partner, gold -> gold + 5, id)).isEqualTo(55);
+      assertThat(a.banks().update(partner, "add 5", gold -> gold + 5, id)).isEqualTo(55);
     }
     transfer.join();
     banks.apply(partner, ADD, 1L);
 
-    assertThat(a.banks().update(partner, gold -> gold + 5, id)).isEqualTo(55);
+    assertThat(a.banks().update(partner, "add 5", gold -> gold + 5, id)).isEqualTo(55);
     assertThat(a.banks().get(partner)).isEqualTo(56);
   }
 

@@ -8,7 +8,6 @@ import dev.leasehold.RequestId;
 import dev.leasehold.Topic;
 import dev.leasehold.Transfer;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,16 +15,6 @@ import org.junit.jupiter.api.Test;
 /** Open bugs of the known issues. Each says what should hold, and is expected to fail. */
 class KnownIdIssuesTest extends ClusterTest {
   private static final String FIXED = "This now holds, so take it off the known issues: ";
-
-  @Test
-  void anotherFunctionUnderAnUpdatesId() {
-    RequestId order = RequestId.of("order", Instant.now());
-    a.banks().update("ada", gold -> 1L, order);
-
-    assertThat(a.banks().update("ada", gold -> 2L, order))
-        .as(FIXED + "it does not get the first one's result")
-        .isOne();
-  }
 
   @Test
   void anIdThatRelease09CopiedFromARecord() {

@@ -45,7 +45,7 @@ class OutcomesTest extends ClusterTest {
     a.banks().apply("k", ADD, 5L, applied);
     assertThatThrownBy(() -> a.banks().apply("k", ADD, -9L, refused))
         .isInstanceOf(RefusedException.class);
-    assertThatThrownBy(() -> a.banks().update("k", n -> n / (n - 5), failed))
+    assertThatThrownBy(() -> a.banks().update("k", "divide", n -> n / (n - 5), failed))
         .isInstanceOf(UpdateFailedException.class);
 
     TableKey<Long> key = b.banks().key("k");

@@ -111,7 +111,7 @@ class OwnershipTest extends ClusterTest {
     for (int i = 0; i < 50; i++) {
       RequestId id = RequestId.of("order-" + i, Instant.now());
       for (int attempt = 0; attempt < 2; attempt++) {
-        small.blobs().update("k" + i, unused -> new byte[10_000], id);
+        small.blobs().update("k" + i, "fill", unused -> new byte[10_000], id);
       }
     }
     assertThat(small.leasehold().stats().ownedBytes()).isLessThan(200_000);
@@ -120,7 +120,7 @@ class OwnershipTest extends ClusterTest {
   @Test
   void aRetryThatWritesNothingDoesNotVoidAnotherMembersLambda() {
     RequestId id = RequestId.of("order", Instant.now());
-    a.blobs().update("k", unused -> new byte[200_000], id);
+    a.blobs().update("k", "fill", unused -> new byte[200_000], id);
     CompletableFuture<Void> running = new CompletableFuture<>();
     CompletableFuture<Void> retried = new CompletableFuture<>();
     AtomicInteger runs = new AtomicInteger();
@@ -136,7 +136,7 @@ class OwnershipTest extends ClusterTest {
                   return blob;
                 });
     running.join();
-    a.blobs().update("k", unused -> new byte[200_000], id);
+    a.blobs().update("k", "fill", unused -> new byte[200_000], id);
     retried.complete(null);
     assertThat(slow.join()).hasSize(200_000);
     assertThat(runs).hasValue(1);

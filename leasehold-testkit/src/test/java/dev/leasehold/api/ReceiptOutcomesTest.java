@@ -82,7 +82,7 @@ class ReceiptOutcomesTest extends ClusterTest {
       RequestId command = RequestId.of("command " + at.hashCode(), Instant.now());
       RequestId swap = RequestId.of("swap " + at.hashCode(), Instant.now());
       for (Game caller : List.of(a, b)) {
-        assertThat(caller.blobs().update("k", old -> upload, update)).isEqualTo(upload);
+        assertThat(caller.blobs().update("k", "replace", old -> upload, update)).isEqualTo(upload);
         assertThat(caller.blobs().apply("k", ECHO, upload, command)).isEqualTo(upload);
         assertThat(caller.blobs().putIfAbsent("k", upload, swap)).isFalse();
       }
@@ -102,7 +102,7 @@ class ReceiptOutcomesTest extends ClusterTest {
     RequestId id = RequestId.of("order", Instant.now());
     for (Game game : List.of(a, b)) {
       game.banks().prefer("k");
-      assertThatThrownBy(() -> b.banks().update("k", refusing(reason), id))
+      assertThatThrownBy(() -> b.banks().update("k", "replace", refusing(reason), id))
           .isInstanceOf(RefusedException.class)
           .matches(e -> e.getMessage().equals(reason), "has the whole reason");
     }

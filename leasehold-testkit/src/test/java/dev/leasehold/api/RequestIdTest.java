@@ -62,7 +62,8 @@ class RequestIdTest extends ClusterTest {
   void updatesAndTransfersApplyOnce() {
     RequestId payment = RequestId.of(18, Instant.now().minusSeconds(3600));
     for (Game game : List.of(a, b, a)) {
-      assertThat(game.banks().update("k", n -> n == null ? 10 : n + 10, order)).isEqualTo(10);
+      assertThat(game.banks().update("k", "change", n -> n == null ? 10 : n + 10, order))
+          .isEqualTo(10);
       game.leasehold().transact(PAY, game.banks().key("k"), game.banks().key("other"), 3L, payment);
     }
     assertThat(b.banks().getAll(List.of("k", "other")))
@@ -119,7 +120,7 @@ class RequestIdTest extends ClusterTest {
               () ->
                   b.leasehold()
                       .transact(PAY, b.banks().key("new"), b.banks().key("other"), 0L, again),
-              () -> b.banks().update("other", n -> 1L, again));
+              () -> b.banks().update("other", "change", n -> 1L, again));
       for (ThrowingCallable retry : retries) {
         assertThatThrownBy(retry)
             .isInstanceOfSatisfying(
@@ -140,7 +141,7 @@ class RequestIdTest extends ClusterTest {
       List<Consumer<RequestId>> orders =
           List.of(
               id -> banks.apply("k", ADD, 5L, id),
-              id -> banks.update("k", gold -> gold + 5, id),
+              id -> banks.update("k", "change", gold -> gold + 5, id),
               id -> game.leasehold().transact(PAY, banks.key("mint"), banks.key("k"), 5L, id));
       for (Consumer<RequestId> buy : orders) {
         RequestId id = RequestId.of(UUID.randomUUID().toString(), Instant.now());
@@ -201,7 +202,10 @@ class RequestIdTest extends ClusterTest {
     List<CompletableFuture<?>> writes = new ArrayList<>();
     for (int i = 0; i < 200; i++) {
       RequestId old = RequestId.of(i, Instant.now().minusSeconds(3600));
-      writes.add(b.banks().async().update("k", n -> n + Math.min(1, runs.incrementAndGet()), old));
+      writes.add(
+          b.banks()
+              .async()
+              .update("k", "change", n -> n + Math.min(1, runs.incrementAndGet()), old));
     }
     CompletableFuture<Void> all = CompletableFuture.allOf(writes.toArray(CompletableFuture[]::new));
     long others = 0;
@@ -306,10 +310,11 @@ class RequestIdTest extends ClusterTest {
 
     for (String key : List.of("new", "old")) {
       broken.set(true);
-      assertThatThrownBy(() -> bags.update(key, bag -> new String[] {"sword"}, order))
+      assertThatThrownBy(() -> bags.update(key, "change", bag -> new String[] {"sword"}, order))
           .hasMessageContaining("is not loaded");
       broken.set(false);
-      assertThat(bags.update(key, bag -> new String[] {"sword"}, order)).containsExactly("sword");
+      assertThat(bags.update(key, "change", bag -> new String[] {"sword"}, order))
+          .containsExactly("sword");
     }
   }
 }

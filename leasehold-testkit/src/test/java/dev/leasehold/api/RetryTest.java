@@ -65,6 +65,41 @@ class RetryTest extends ClusterTest {
   }
 
   @Test
+  void anotherUpdateUnderTheSameIdIsNoRetry() {
+    a.banks().put("ada", 100L);
+    assertThat(a.banks().update("ada", "pay 30", gold -> gold - 30, order)).isEqualTo(70);
+
+    for (Table<Long> banks : List.of(a.banks(), b.banks())) {
+      assertThatThrownBy(() -> banks.update("ada", "refund 5", gold -> gold + 5, order))
+          .isInstanceOfSatisfying(
+              RequestIdReusedException.class,
+              e -> assertThat(e.firstOutcome()).isEqualTo(RequestOutcome.APPLIED));
+    }
+    assertThatThrownBy(
+            () -> b.banks().async().update("ada", "pay 3", gold -> gold - 3, order).join())
+        .hasCauseInstanceOf(RequestIdReusedException.class);
+    assertThat(a.banks().get("ada")).isEqualTo(70);
+  }
+
+  @Test
+  void anUpdateIsRetriedByItsTextWhateverItsCode() {
+    a.banks().put("ada", 100L);
+    a.banks().update("ada", "pay 30", gold -> gold - 30, order);
+    a.banks().release("ada");
+
+    assertThat(b.banks().update("ada", "pay 30", gold -> Math.subtractExact(gold, 30), order))
+        .isEqualTo(70);
+    assertThat(b.banks().get("ada")).isEqualTo(70);
+  }
+
+  @Test
+  void anUpdateUnderAnIdMustSayWhatItDoes() {
+    assertThatThrownBy(() -> a.banks().update("ada", "", gold -> 1L, order))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("An update's change");
+  }
+
+  @Test
   void soAreEqualValuesOfAPutOrACompareAndSet() {
     Table<Basket> first = a.leasehold().table("baskets", Codecs.json(Basket.class));
     Table<Basket> second = b.leasehold().table("baskets", Codecs.json(Basket.class));
@@ -78,12 +113,12 @@ class RetryTest extends ClusterTest {
   @Test
   void aLargeUpdateReturnsItsResultWhileTheKeyHasItAndIsThenReportedAsApplied() {
     a.blobs().put("k", new byte[Limits.MAX_REMEMBERED_UPDATE_BYTES + 1]);
-    byte[] first = a.blobs().update("k", RetryTest::count, order);
+    byte[] first = a.blobs().update("k", "change", RetryTest::count, order);
     a.blobs().release("k");
-    assertThat(b.blobs().update("k", RetryTest::count, order)).isEqualTo(first);
+    assertThat(b.blobs().update("k", "change", RetryTest::count, order)).isEqualTo(first);
     b.blobs().update("k", RetryTest::count);
     b.blobs().release("k");
-    assertThatThrownBy(() -> a.blobs().update("k", RetryTest::count, order))
+    assertThatThrownBy(() -> a.blobs().update("k", "change", RetryTest::count, order))
         .isInstanceOf(AlreadyAppliedException.class);
     assertThat(a.blobs().get("k")[0]).isEqualTo((byte) 2);
   }
@@ -91,30 +126,34 @@ class RetryTest extends ClusterTest {
   @Test
   void aSmallUpdateAlwaysReturnsItsFirstResult() {
     a.blobs().put("k", new byte[Limits.MAX_REMEMBERED_UPDATE_BYTES]);
-    byte[] first = a.blobs().update("k", RetryTest::count, order);
+    byte[] first = a.blobs().update("k", "change", RetryTest::count, order);
     a.blobs().delete("k");
     a.blobs().release("k");
-    assertThat(b.blobs().update("k", RetryTest::count, order)).isEqualTo(first);
+    assertThat(b.blobs().update("k", "change", RetryTest::count, order)).isEqualTo(first);
   }
 
   @Test
   void aTimeToLiveDoesNotMakeAResultLarge() {
     byte[] small = new byte[Limits.MAX_REMEMBERED_UPDATE_BYTES];
-    a.blobs().expiringAfter(Duration.ofHours(1)).update("k", old -> small, order);
+    a.blobs().expiringAfter(Duration.ofHours(1)).update("k", "change", old -> small, order);
     a.blobs().delete("k");
     a.blobs().release("k");
-    assertThat(b.blobs().expiringAfter(Duration.ofHours(1)).update("k", old -> small, order))
+    assertThat(
+            b.blobs().expiringAfter(Duration.ofHours(1)).update("k", "change", old -> small, order))
         .isEqualTo(small);
   }
 
   @Test
   void aValueWhoseTimeToLiveHasChangedIsStillTheUpdatesResult() {
     byte[] large = new byte[Limits.MAX_REMEMBERED_UPDATE_BYTES + 1];
-    a.blobs().expiringAfter(Duration.ofHours(1)).update("k", old -> large, order);
+    a.blobs().expiringAfter(Duration.ofHours(1)).update("k", "change", old -> large, order);
     for (Table<byte[]> view : List.of(a.blobs().expiringAfter(Duration.ofHours(2)), a.blobs())) {
       view.put("k", large);
       a.blobs().release("k");
-      assertThat(b.blobs().expiringAfter(Duration.ofHours(1)).update("k", old -> large, order))
+      assertThat(
+              b.blobs()
+                  .expiringAfter(Duration.ofHours(1))
+                  .update("k", "change", old -> large, order))
           .isEqualTo(large);
     }
   }
@@ -170,7 +209,7 @@ class RetryTest extends ClusterTest {
           return count(old);
         };
     CompletableFuture<byte[]> result =
-        b.blobs().withTimeout(Duration.ofMinutes(1)).async().update("k", update, id);
+        b.blobs().withTimeout(Duration.ofMinutes(1)).async().update("k", "change", update, id);
     while (a.blobs().get("k")[0] == 0) {
       Thread.onSpinWait();
     }
@@ -199,12 +238,13 @@ class RetryTest extends ClusterTest {
 
   @Test
   void soIsAnUpdates() {
-    a.banks().expiringAfter(Duration.ofHours(1)).update("k", old -> 1L, order);
+    a.banks().expiringAfter(Duration.ofHours(1)).update("k", "change", old -> 1L, order);
     for (Game game : List.of(a, b)) {
       Table<Long> banks = game.banks();
-      assertThat(banks.expiringAfter(Duration.ofHours(1)).update("k", old -> 1L, order)).isOne();
+      assertThat(banks.expiringAfter(Duration.ofHours(1)).update("k", "change", old -> 1L, order))
+          .isOne();
       for (Table<Long> view : List.of(banks, banks.expiringAfter(Duration.ofHours(2)))) {
-        assertThatThrownBy(() -> view.update("k", old -> 1L, order))
+        assertThatThrownBy(() -> view.update("k", "change", old -> 1L, order))
             .isInstanceOf(UnverifiedRetryException.class);
       }
       assertThatThrownBy(() -> banks.put("k", 1L, order))

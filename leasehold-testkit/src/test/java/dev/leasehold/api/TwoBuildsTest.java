@@ -116,11 +116,11 @@ class TwoBuildsTest {
   void anOldBuildsLambdaIsRefusedAndLeavesItsIdToANewOne() {
     RequestId strike = RequestId.of("strike", Instant.now());
     RequestId update = RequestId.of("update", Instant.now());
-    assertRefused(() -> older.update("ada", player -> player, update));
+    assertRefused(() -> older.update("ada", "change", player -> player, update));
     assertThat(newer.get("ada")).isEqualTo(ADA);
     older.apply("ada", OLD_STRIKE, null, strike);
     newer.apply("ada", NEW_STRIKE, null, strike);
-    assertThat(newer.update("ada", player -> new NewPlayer(2, player.hand()), update))
+    assertThat(newer.update("ada", "change", player -> new NewPlayer(2, player.hand()), update))
         .isEqualTo(new NewPlayer(2, new NewItem(7, 1, 9)));
   }
 

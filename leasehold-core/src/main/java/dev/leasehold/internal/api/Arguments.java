@@ -22,6 +22,9 @@ import java.util.function.Supplier;
  */
 record Arguments(
     String call, List<Key> keys, Codec<?> codec, List<Value> values, List<Long> livesMillis) {
+  /** The call of an {@code update}, whose one value is the text that stands for its function. */
+  static final String UPDATE = "=update";
+
   /** Returns the stamp of this request under a caller's id. */
   Stamp stamp(RequestId id) {
     ArgumentSums sums = new ArgumentSums(this);

@@ -149,8 +149,9 @@ final class BlockingTable<V> implements Table<V> {
   }
 
   @Override
-  public @Nullable V update(String key, UnaryOperator<@Nullable V> update, @Nullable RequestId id) {
-    return gate.await(calls.update(key, update, id));
+  public @Nullable V update(
+      String key, String change, UnaryOperator<@Nullable V> update, @Nullable RequestId id) {
+    return gate.await(calls.update(key, change, update, id));
   }
 
   @Override

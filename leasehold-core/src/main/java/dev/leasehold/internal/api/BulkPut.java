@@ -4,6 +4,7 @@ import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.PartlyAppliedException;
 import dev.leasehold.RequestId;
+import dev.leasehold.Retry;
 import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
@@ -44,6 +45,7 @@ final class BulkPut {
   /** For how many of the member's timeouts one put is repeated. */
   private static final int PATIENCE = 5;
 
+  private final Gate view;
   private final Gate gate;
   private final TableCalls<?> calls;
   private final Executor executor;
@@ -71,21 +73,61 @@ final class BulkPut {
       this.key = key;
       this.value = value;
     }
+
+    Put under(RequestId given) {
+      Put copy = new Put(key, value);
+      copy.id = given;
+      return copy;
+    }
   }
 
-  private <V> BulkPut(
-      Gate gate, TableCalls<V> calls, Map<String, ? extends V> values, Executor callbacks) {
-    this.calls = calls;
+  /**
+   * What a {@code putAll} has to do, from its start or after it has given up.
+   *
+   * @param puts those of a retry all have ids, so that the same one may be made twice
+   * @param failed the keys that no retry would write
+   */
+  private record Work(
+      Gate gate,
+      TableCalls<?> calls,
+      int keys,
+      List<Put> puts,
+      Map<String, RuntimeException> failed)
+      implements Retry {
+    static <V> Work of(Gate gate, TableCalls<V> calls, Map<String, ? extends V> values) {
+      List<Put> puts = new ArrayList<>(values.size());
+      values.forEach(
+          (key, value) -> {
+            Objects.requireNonNull(value, () -> "The value of '" + key + "' is null");
+            puts.add(new Put(calls.key(key).name(), () -> calls.encode(calls.codec, value)));
+          });
+      return new Work(gate, calls, puts.size(), puts, Map.of());
+    }
+
+    @Override
+    public @Nullable Object run() {
+      await(this);
+      return null;
+    }
+
+    @Override
+    public CompletableFuture<Void> runAsync() {
+      BulkPut bulk = new BulkPut(this, CallbackPool.forCall(gate.settings.callbacks()));
+      bulk.begin(() -> bulk.fresh.removeIf(put -> !bulk.encodeNow(put)));
+      return NoWaitFuture.guard(bulk.done);
+    }
+  }
+
+  private BulkPut(Work work, Executor callbacks) {
+    view = work.gate;
+    calls = work.calls;
+    keys = work.keys;
     Errands errands = new Errands(callbacks);
     executor = errands;
     done = new AnswerFuture<>(errands);
-    values.forEach(
-        (key, value) -> {
-          Objects.requireNonNull(value, () -> "The value of '" + key + "' is null");
-          fresh.add(new Put(calls.key(key).name(), () -> calls.encode(calls.codec, value)));
-        });
-    keys = fresh.size();
-    this.gate = gate.beginBulk();
+    work.puts.forEach(put -> fresh.add(put.id == null ? put : put.under(put.id)));
+    failures.putAll(work.failed);
+    gate = view.beginBulk();
   }
 
   /**
@@ -94,10 +136,7 @@ final class BulkPut {
    */
   static <V> CompletableFuture<Void> async(
       Gate gate, TableCalls<V> calls, Map<String, ? extends V> values) {
-    BulkPut bulk =
-        new BulkPut(gate, calls, values, CallbackPool.forCall(gate.settings.callbacks()));
-    bulk.begin(() -> bulk.fresh.removeIf(put -> !bulk.encodeNow(put)));
-    return NoWaitFuture.guard(bulk.done);
+    return Work.of(gate, calls, values).runAsync();
   }
 
   private void begin(Runnable preparation) {
@@ -134,9 +173,13 @@ final class BulkPut {
    * interrupt ends it once the puts under way have ended.
    */
   static <V> void await(Gate gate, TableCalls<V> calls, Map<String, ? extends V> values) {
-    gate.requireMayBlock();
+    await(Work.of(gate, calls, values));
+  }
+
+  private static void await(Work work) {
+    work.gate.requireMayBlock();
     BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
-    BulkPut bulk = new BulkPut(gate, calls, values, tasks::add);
+    BulkPut bulk = new BulkPut(work, tasks::add);
     boolean interrupted = false;
     bulk.begin(() -> {});
     while (!bulk.done.isDone()) {
@@ -287,11 +330,47 @@ final class BulkPut {
   }
 
   private @Nullable RuntimeException failure() {
+    if (failures.isEmpty() && again.isEmpty() && fresh.isEmpty()) {
+      return null;
+    }
     NotAppliedException untried = new NotAppliedException(String.valueOf(stopped));
+    Work rest = new Work(view, calls, keys, new ArrayList<>(), new LinkedHashMap<>(failures));
     for (Queue<Put> left : List.of(again, fresh)) {
-      left.forEach(put -> failures.put(put.key, put.failure == null ? untried : put.failure));
+      for (Put put : left) {
+        rest.puts.add(put.under(put.id != null ? put.id : newId()));
+        failures.put(put.key, put.failure != null ? put.failure : untried(put, untried));
+      }
       left.clear();
     }
-    return failures.isEmpty() ? null : new PartlyAppliedException(keys, failures);
+    return new PartlyAppliedException(keys, failures, rest);
+  }
+
+  private RequestId newId() {
+    return gate.stamp(null, "=set", List.of(), calls.codec).id();
+  }
+
+  /** A put that has an id may have been written by an earlier run. */
+  private RuntimeException untried(Put put, NotAppliedException reason) {
+    RequestId id = put.id;
+    return id == null
+        ? reason
+        : new OutcomeUnknownException(String.valueOf(reason.getMessage()), id)
+            .retriedBy(new OnePut(view, calls, put));
+  }
+
+  private record OnePut(Gate gate, TableCalls<?> calls, Put put) implements Retry {
+    private PreparedCall<Value, Void> call() {
+      return calls.set(calls.key(put.key), put.value.get(), put.id);
+    }
+
+    @Override
+    public Void run() {
+      return gate.await(call());
+    }
+
+    @Override
+    public CompletableFuture<Void> runAsync() {
+      return gate.async(call());
+    }
   }
 }

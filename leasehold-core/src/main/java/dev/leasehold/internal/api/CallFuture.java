@@ -43,6 +43,7 @@ final class CallFuture<A, T> implements Completion<A>, CallbackPool.Completion, 
 
   private final CallsInFlight calls;
   private final @Nullable Stamp stamp;
+  private final @Nullable PreparedWrite<?> write;
   private final Function<A, T> decode;
   private final Executor executor;
 
@@ -68,6 +69,7 @@ final class CallFuture<A, T> implements Completion<A>, CallbackPool.Completion, 
     number = calls.nextNumber();
     bytes = call.bytes();
     stamp = call.stamp();
+    write = (Object) call.pending() instanceof PreparedWrite<?> prepared ? prepared : null;
   }
 
   boolean isAnswered() {
@@ -165,6 +167,9 @@ final class CallFuture<A, T> implements Completion<A>, CallbackPool.Completion, 
       calls.leave(this, answerBytes);
     } else if (!STEP.compareAndSet(this, Step.REFUSED, Step.DELIVERED)) {
       return;
+    }
+    if (failure != null && write != null) {
+      failure = write.told(failure);
     }
     if (executor != AT_ONCE) {
       report();

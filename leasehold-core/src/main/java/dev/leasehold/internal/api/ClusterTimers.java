@@ -7,7 +7,6 @@ import dev.leasehold.RequestId;
 import dev.leasehold.Timers;
 import dev.leasehold.internal.call.Change;
 import dev.leasehold.internal.call.TimerListCall;
-import dev.leasehold.internal.call.WriteCall;
 import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.RangeMap;
@@ -24,7 +23,6 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Checks and makes the calls of {@link Timers}. */
@@ -64,18 +62,8 @@ final class ClusterTimers implements Timers {
     Value named = Value.of(name.getBytes(StandardCharsets.UTF_8));
     Stamp stamp = gate.stamp(id, "=cancel", List.of(checked), Codecs.bytes(), named);
     Change change = Change.intending(checked, stamp, cancel);
-    long thread = gate.env.callingThread();
-    var unused =
-        gate.await(
-            new PreparedCall<Value, Value>(
-                table,
-                "cancelTimer",
-                "",
-                (router, done) -> new WriteCall(router, change, thread, done),
-                Function.identity(),
-                0,
-                stamp,
-                checked));
+    gate.await(
+        PreparedWrite.<@Nullable Void>of(gate, "cancelTimer", "", change, null, result -> null));
   }
 
   private Page<Timers.Entry> queue(boolean failing, @Nullable String after, int limit) {

@@ -77,8 +77,8 @@ final class FutureTable<V> implements AsyncTable<V> {
 
   @Override
   public CompletableFuture<@Nullable V> update(
-      String key, UnaryOperator<@Nullable V> update, @Nullable RequestId id) {
-    return gate.async(calls.update(key, update, id));
+      String key, String change, UnaryOperator<@Nullable V> update, @Nullable RequestId id) {
+    return gate.async(calls.update(key, change, update, id));
   }
 
   @Override

@@ -154,7 +154,9 @@ public final class RepairCheck {
     byte[] after =
         gates
             .get()
-            .await(entries.update(table, entry -> Rollout.allowing(entry, path, arrivals), null));
+            .await(
+                entries.update(
+                    table, "allow", entry -> Rollout.allowing(entry, path, arrivals), null));
     return !SchemaEntry.of(after).rollout().held().contains(path);
   }
 

@@ -47,6 +47,27 @@ final class RetryCheck {
   }
 
   Verdict judge(Receipt receipt) {
+    Verdict verdict = compareWith(receipt);
+    return verdict == Verdict.OTHER && isOfUnnamedUpdate(receipt) ? Verdict.UNCOMPARED : verdict;
+  }
+
+  /** The receipts of releases before 0.12.0 say nothing of an update's function. */
+  private boolean isOfUnnamedUpdate(Receipt receipt) {
+    if (!arguments.call().equals(Arguments.UPDATE)) {
+      return false;
+    }
+    Arguments unnamed =
+        new Arguments(
+            Arguments.UPDATE,
+            arguments.keys(),
+            arguments.codec(),
+            List.of(),
+            arguments.livesMillis());
+    return new RetryCheck(unnamed, unnamed.stamp(stamp.givenId()), schemas).compareWith(receipt)
+        != Verdict.OTHER;
+  }
+
+  private Verdict compareWith(Receipt receipt) {
     byte[] kept = receipt.call();
     if (kept == null) {
       return Fingerprints.match(stamp.fingerprint(), receipt.fingerprint())

@@ -11,16 +11,11 @@ import dev.leasehold.Page;
 import dev.leasehold.Procedure;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.call.Change;
-import dev.leasehold.internal.call.EarlierReceipt;
-import dev.leasehold.internal.call.Erasure;
-import dev.leasehold.internal.call.FailFast;
 import dev.leasehold.internal.call.LocateCall;
 import dev.leasehold.internal.call.PlaceCall;
 import dev.leasehold.internal.call.ReadCall;
 import dev.leasehold.internal.call.ScanCall;
-import dev.leasehold.internal.call.WriteCall;
 import dev.leasehold.internal.codec.OutdatedTypes;
-import dev.leasehold.internal.codec.OutdatedTypes.Excuse;
 import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.key.WrittenTables;
@@ -249,10 +244,14 @@ final class TableCalls<V> {
         change.resulting(Puts.YES, Puts.NO).by(Cause.COMPARE_AND_SET), arguments);
   }
 
-  PreparedCall<Value, V> update(String name, UnaryOperator<V> update, @Nullable RequestId id) {
+  PreparedCall<Value, V> update(
+      String name, String change, UnaryOperator<V> update, @Nullable RequestId id) {
     Objects.requireNonNull(update, "update");
     Key key = key(name);
-    Arguments arguments = new Arguments("=update", List.of(key), codec, List.of(), lives());
+    Text.check("An update's change", change, Limits.MAX_KEY_BYTES);
+    List<Value> text = List.of(Value.of(change.getBytes(StandardCharsets.UTF_8)));
+    Arguments arguments =
+        new Arguments(Arguments.UPDATE, List.of(key), Codecs.string(), text, lives());
     Stamp stamp = gate.stamp(id, arguments);
     Logic logic =
         new Logic.Named(
@@ -416,31 +415,6 @@ final class TableCalls<V> {
       Change change,
       @Nullable Arguments arguments,
       Function<Value, T> decode) {
-    long thread = gate.env.callingThread();
-    return new PreparedCall<>(
-        table.name,
-        name,
-        procedure,
-        (router, done) -> {
-          WriteCall call =
-              change.plain() instanceof Ask.Erase
-                  ? Erasure.of(router, change, thread, done)
-                  : new WriteCall(router, change, thread, done);
-          if (change.stamp().supplied() && arguments != null) {
-            call.earlierReceipt =
-                new EarlierReceipt(
-                    first ->
-                        OutdatedTypes.excusing(
-                            Excuse.ALL,
-                            () ->
-                                new RetryCheck(arguments, change.stamp(), table.schemas)
-                                    .judge(first)));
-          }
-          return gate.failsFast ? FailFast.guard(call) : call;
-        },
-        decode,
-        change.argument().size(),
-        change.stamp(),
-        change.keys().get(0));
+    return PreparedWrite.of(gate, name, procedure, change, arguments, decode);
   }
 }

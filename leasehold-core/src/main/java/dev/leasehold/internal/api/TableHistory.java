@@ -1,6 +1,8 @@
 package dev.leasehold.internal.api;
 
 import dev.leasehold.History;
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestOutcome;
 import dev.leasehold.internal.call.OutcomeCall;
@@ -133,8 +135,13 @@ public final class TableHistory<V> implements History<V> {
       }
     }
     if (mayRun) {
-      new RepairCheck(time::gate, calls)
-          .require(state.stored(), Value.of(row(newest).value()), false);
+      try {
+        new RepairCheck(time::gate, calls)
+            .require(state.stored(), Value.of(row(newest).value()), false);
+      } catch (OutcomeUnknownException ofTheEntry) {
+        // Its retry would end a field's hold, and restore nothing.
+        throw new NotAppliedException("The table's entry could not be changed in time");
+      }
     }
     return time.gate()
         .await(

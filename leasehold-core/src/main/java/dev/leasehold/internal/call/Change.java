@@ -115,6 +115,41 @@ public record Change(
         keys, codec, stamp, null, procedure, argument, logic, null, null, List.of(), Cause.UPDATE);
   }
 
+  /** Returns this change with another stamp. */
+  public Change under(Stamp other) {
+    return new Change(
+        keys,
+        codec,
+        other,
+        plain == null ? null : restamped(plain, other),
+        procedure,
+        argument,
+        logic,
+        ifApplied,
+        ifRefused,
+        livesMillis,
+        cause);
+  }
+
+  private static Ask.Write restamped(Ask.Write ask, Stamp other) {
+    if (ask instanceof Ask.Swap swap) {
+      return new Ask.Swap(
+          other,
+          swap.after(),
+          swap.endsReservation(),
+          swap.outcome(),
+          swap.value(),
+          swap.result(),
+          swap.cause(),
+          swap.intents());
+    } else if (ask instanceof Ask.Restore restore) {
+      return new Ask.Restore(other, restore.version(), restore.value(), restore.state());
+    } else if (ask instanceof Ask.Erase) {
+      return new Ask.Erase(other);
+    }
+    throw new IllegalArgumentException(ask + " is no plain write");
+  }
+
   /** Returns this change with another cause. */
   public Change by(Cause call) {
     return new Change(

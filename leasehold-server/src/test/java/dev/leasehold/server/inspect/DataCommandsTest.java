@@ -319,7 +319,7 @@ class DataCommandsTest {
   void eraseLeavesNoResultOfARequest() {
     Table<String> names = game.table("names", Codecs.string());
     RequestId id = RequestId.of("rename", Instant.now());
-    names.update("ada", old -> "Ada Secret", id);
+    names.update("ada", "rename", old -> "Ada Secret", id);
     assertThat(cluster.run("erase", "names/ada").status()).isZero();
     assertThat(names.get("ada")).isNull();
     assertThat(cluster.run("request", "names/ada", id.toString()).out())

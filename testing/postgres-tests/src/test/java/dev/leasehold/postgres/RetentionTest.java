@@ -115,7 +115,11 @@ class RetentionTest {
 
   private static boolean pays(Table<Long> gold, String key, Instant issued) {
     try {
-      gold.update(key, coins -> coins == null ? 100 : coins + 100, RequestId.of("reward", issued));
+      gold.update(
+          key,
+          "add 100",
+          coins -> coins == null ? 100 : coins + 100,
+          RequestId.of("reward", issued));
       return true;
     } catch (OutcomeUnknownException tooOld) {
       return false;

@@ -68,9 +68,10 @@ class AlwaysMoveTest {
 
     for (int round = 0; round < 60; round++) {
       long before = moves();
-      var first = table(0).update("k", AlwaysMoveTest::increment, fresh("first" + round));
+      var first = table(0).update("k", "add 1", AlwaysMoveTest::increment, fresh("first" + round));
       world.runFor(round % 15 * MILLISECOND);
-      var second = table(1).update("k", AlwaysMoveTest::increment, fresh("second" + round));
+      var second =
+          table(1).update("k", "add 1", AlwaysMoveTest::increment, fresh("second" + round));
       List.of(first, second).forEach(this::succeeds);
       assertThat(moves() - before).isLessThanOrEqualTo(2);
     }

@@ -91,7 +91,9 @@ class ReadOrderTest extends Stage {
     depose();
     finished(profiles(b).async().erase("ada")).join();
 
-    assertThat(finished(profiles(a).async().update("ada", ReadOrderTest::addAddress, id)))
+    assertThat(
+            finished(
+                profiles(a).async().update("ada", "add address", ReadOrderTest::addAddress, id)))
         .isCompletedExceptionally();
   }
 
@@ -101,7 +103,9 @@ class ReadOrderTest extends Stage {
     cutOff(a, cluster.servers.coordinatorMachines, 60 * SECOND);
     world.runFor(5 * SECOND);
 
-    assertThat(finished(profiles(a).async().update("ada", ReadOrderTest::addAddress, id)))
+    assertThat(
+            finished(
+                profiles(a).async().update("ada", "add address", ReadOrderTest::addAddress, id)))
         .isCompletedWithValue("ada@example.com");
   }
 

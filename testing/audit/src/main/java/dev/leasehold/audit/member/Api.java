@@ -55,7 +55,7 @@ final class Api {
       case UPDATE ->
           purses
               .async()
-              .update(key, purse -> Game.touch(purse, order), id)
+              .update(key, "touch", purse -> Game.touch(purse, order), id)
               .thenApply(purse -> show(order, purse));
       case TRANSFER, THROW ->
           leasehold.transactAsync(
@@ -91,7 +91,8 @@ final class Api {
       case PREFER -> run(() -> purses.prefer(key));
       case RELEASE -> run(() -> purses.release(key));
       case COMMAND, REUSED_ID, OLD_ID -> purses.apply(key, Game.TOUCH, order, id);
-      case UPDATE -> show(order, purses.update(key, purse -> Game.touch(purse, order), id));
+      case UPDATE ->
+          show(order, purses.update(key, "touch", purse -> Game.touch(purse, order), id));
       case TRANSFER, THROW ->
           leasehold.transact(transfer(request), purses.key(key), keys(request).get(1), order, id);
       case MARKET -> leasehold.transact(Game.MARKET, keys(request), order, id);

@@ -103,8 +103,9 @@ final class LeaseholdBackend implements Backend {
     String name = Integer.toString(key);
     UnaryOperator<@Nullable Value> update = value -> plus(value, change.id(), change.amount());
     return callers == null
-        ? async.update(name, update, id).thenApply(LeaseholdBackend::state)
-        : CompletableFuture.supplyAsync(() -> state(table.update(name, update, id)), callers);
+        ? async.update(name, "write", update, id).thenApply(LeaseholdBackend::state)
+        : CompletableFuture.supplyAsync(
+            () -> state(table.update(name, "write", update, id)), callers);
   }
 
   static State state(@Nullable Value value) {

@@ -82,7 +82,9 @@ public record Request(
                   key, expected, effects.get(0) == Rules.Effect.DELETE ? null : fresh, id)
               .thenApply(String::valueOf);
       case LAMBDA ->
-          table.update(key, trail -> Rules.update(spoil(trail), this), id).thenApply(this::show);
+          table
+              .update(key, "append", trail -> Rules.update(spoil(trail), this), id)
+              .thenApply(this::show);
       case COMMAND -> table.apply(key, Rules.COMMAND, argument, id);
       case TRANSFER -> member.transactAsync(Rules.TRANSFER, all.get(0), all.get(1), argument, id);
       case TRANSACTION -> member.transactAsync(Rules.TRANSACTION, all, argument, id);
