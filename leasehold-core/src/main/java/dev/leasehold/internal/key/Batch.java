@@ -103,22 +103,24 @@ public final class Batch {
     Stamp stamp = ((Ask.Write) job.ask()).stamp();
     if (stamp.supplied()) {
       // Its receipt is on each key. The limit on jobs bounds those on the lead.
-      long others = (long) job.loans.size() + job.partners.size();
+      long others = (long) job.loans().size() + job.partners().size();
       bytes += others * (FIXED_BYTES + stamp.id().name().length());
     }
     if (lead != null) {
       carry(lead);
     }
-    for (int i = 0; i < job.partners.size(); i++) {
-      carry(job.partners.get(i));
+    for (int i = 0; i < job.partners().size(); i++) {
+      carry(job.partners().get(i));
     }
-    for (int i = 0; i < job.loans.size(); i++) {
-      Borrowed borrowed = job.loans.get(i);
+    for (int i = 0; i < job.loans().size(); i++) {
+      Borrowed borrowed = job.loans().get(i);
       carry(borrowed);
       borrowed.uses++;
       borrowed.foreignUses += borrowed.lender.equals(job.from) ? -1 : 1;
     }
-    job.loans = List.of();
+    if (job.isTransaction()) {
+      job.gathering().loans = List.of();
+    }
     leaveBudget();
     budgetBytes = bytes;
     budget = budgets.of(job.shard, largestBytes);

@@ -55,11 +55,11 @@ public final class Committer {
    * may.
    */
   public boolean admits(Job job) {
-    Batch full = Batch.inTheWayOf(job.drafts);
+    Batch full = Batch.inTheWayOf(job.drafts());
     if (full != null) {
       full.waiting = full.waiting.isEmpty() ? new ArrayList<>() : full.waiting;
       full.waiting.add(job);
-      jobs.waitOutside(job);
+      jobs.waitOutside(job, Stage.AWAITS_BATCH);
     }
     return full == null;
   }
@@ -71,8 +71,8 @@ public final class Committer {
    */
   public void add(Job job, Result result, long resultBytes, @Nullable KeyState state) {
     Batch batch = null;
-    for (int i = 0; i < job.drafts.size(); i++) {
-      Batch open = job.drafts.get(i).open;
+    for (int i = 0; i < job.drafts().size(); i++) {
+      Batch open = job.drafts().get(i).open;
       if (open != null && open != batch) {
         batch = batch == null ? open : batch.mergedWith(open);
       }
@@ -101,8 +101,8 @@ public final class Committer {
     if (crowd == null || !crowd.isOpen || crowd.isFull() || !mayCrowd(job, lead)) {
       return false;
     }
-    for (int i = 0; i < job.drafts.size(); i++) {
-      Batch sent = job.drafts.get(i).sent;
+    for (int i = 0; i < job.drafts().size(); i++) {
+      Batch sent = job.drafts().get(i).sent;
       if (sent != null && sent.number > crowd.awaitsUpTo) {
         return false;
       }
@@ -126,7 +126,8 @@ public final class Committer {
   private boolean needsEveryShard(Job job) {
     int shards = context.shards.count();
     return shards == 1
-        || job.neededKeys().stream().mapToInt(context.shards::of).distinct().count() == shards;
+        || job.gathering().neededKeys().stream().mapToInt(context.shards::of).distinct().count()
+            == shards;
   }
 
   /** Sends what waits for no commit. It comes last in a turn, so that the turn's writes fold in. */

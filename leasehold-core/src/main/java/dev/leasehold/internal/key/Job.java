@@ -1,6 +1,5 @@
 package dev.leasehold.internal.key;
 
-import dev.leasehold.Limits;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.member.Timer;
@@ -14,99 +13,47 @@ import dev.leasehold.internal.receipt.Archived;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A call as its key's owner sees it, from its arrival until its answer. */
+/**
+ * A call as its key's owner sees it, from its arrival until its answer. Its {@link Stage} says what
+ * it waits for. The other fields are what it has, and what it has learnt.
+ */
 public final class Job extends Timer {
-  /** How far a job has got. */
-  enum Stage {
-    WAITING,
-    /** It has run and only waits for its commit, so it can no longer expire. */
-    RAN,
-    /** Its caller has been told a durable outcome, as for all the writes before it. */
-    ENDED,
-    /** It has been answered, but no write may count on following it. */
-    TURNED_AWAY
-  }
-
   /** The caller, which may be this member. */
   public final Address from;
 
   public final PeerMessage.Forward forward;
   public final OwnedTable table;
+  public final long arrivedNanos;
 
-  /**
-   * When it is turned away unless it has run. It moves to {@link #budgetNanos} with a run aside.
-   */
-  public long expiresNanos;
+  /** The shard that it is counted for. */
+  final int shard;
 
-  /** When its caller stops waiting, or a little later. */
-  private final long budgetNanos;
+  /** The size of its argument or value. */
+  final int carriedBytes;
 
-  /** The keys that a transaction has borrowed so far. */
-  public List<Borrowed> loans = List.of();
+  private final Jobs jobs;
+  private final Ask ask;
+  private final boolean borrowsAll;
 
-  /** Its other keys that this member owns, and that it therefore need not borrow. */
-  public List<KeyState> partners = List.of();
+  /** Null unless it is a transaction. */
+  private final @Nullable Gathering gathering;
 
-  /** The states of all of its keys, in its caller's order, while it runs. */
-  public List<Draft> drafts = List.of();
+  // What it waits for.
 
-  /** The loans that it has asked for without waiting, and that have not been answered. */
-  public int triesOut;
+  private Stage stage = Stage.ACTIVE;
 
-  /** Whether one of those was refused, so that it must wait for its next key in their order. */
-  public boolean metConflict;
+  /** Ends the look-up or the run that it waits for, should it be answered first. */
+  private @Nullable Runnable cancelWait;
 
-  /** Whether its values pass a transaction's limit. It then needs only its lead, to fail on. */
-  boolean oversize;
+  private boolean wasResumed;
+  private long expiresNanos;
+  private long queuedNanos;
 
-  /** How often a transaction has been at the front of a queue. */
-  public int turns;
-
-  /** How often it has let go of its own key to wait for a later one. */
-  public int unheldWaits;
-
-  public long queuedNanos;
-
-  /** The receipt that a look-up found for it. */
-  public @Nullable Archived archived;
-
-  /** Whether its id is from a record, and the archive has the recorded write's own receipt. */
-  public boolean originalIsArchived;
-
-  /** If not, a late copy of it may still run, so no write may count on following it. */
-  public boolean leavesReceipt = true;
-
-  /** Whether it waits for a look-up in its key's queue, so that no later write passes it. */
-  public boolean looksUpInQueue;
-
-  /** Cancels the look-up or the run that it is waiting for, should it be answered first. */
-  public @Nullable Runnable onAnswer;
-
-  /** Whether its code is on the side thread, or in line for it. */
-  public boolean computing;
-
-  /** Whether it has had its turn in the queue, and so comes back to the front. */
-  public boolean resumed;
-
-  private Stage stage = Stage.WAITING;
-
-  /** What it is told once its commit is durable. */
-  @Nullable Result result;
-
-  /** The owned key that it keeps from being lent while it is away for a loan or a look-up. */
-  @Nullable KeyState held;
-
-  /** When it got the first, and the latest, of its loans and its hold. */
-  long firstKeyNanos;
-
-  long lastKeyNanos;
-
-  /** The batch that has its write, once it has run. */
-  @Nullable Batch batch;
+  // Its place among its thread's writes.
 
   /** The writes that must take effect before this one, and had not ended when it came. */
   List<Job> earlier = List.of();
@@ -117,38 +64,34 @@ public final class Job extends Timer {
   /** The writes that wait for this one. */
   List<Job> later = List.of();
 
-  /** The key that counts it while it waits, with no hold, for that write or for a loan. */
+  // Its own key.
+
+  /** The owned key that it keeps from being lent while it is away for a loan or a look-up. */
+  @Nullable KeyState held;
+
+  /** The key that it keeps from resting while it waits outside that key's queue, with no hold. */
   @Nullable KeyState outside;
 
-  /** What a large transaction has taken of the room for their keys. */
-  long keysBytes;
+  /** When it got the first, and the latest, of its loans and its hold. */
+  long firstKeyNanos;
 
-  /** The shard that it is counted for. */
-  final int shard;
-
-  /** The size of its argument or value. */
-  final int carriedBytes;
-
-  private final Jobs jobs;
-  private final Ask ask;
-  private final boolean isTransaction;
-  private final boolean borrowsAll;
-
-  /** All loans that it has had, including those that it has given back. */
-  private int loansSeen;
-
-  private long loanBytesSeen;
-
-  private List<Value> sideInputs = List.of();
-  private @Nullable Effect sideEffect;
-
-  /** The states on which its last run aside began, and their names then. */
-  private List<Draft> begunOn = List.of();
-
-  private List<Long> begunAfter = List.of();
+  long lastKeyNanos;
 
   /** The last state that its key was seen in. */
   private @Nullable KeyState lead;
+
+  // Its run.
+
+  private @Nullable Archived archived;
+  private boolean originalIsArchived;
+  private List<Draft> drafts = List.of();
+  private @Nullable RunAside aside;
+  private boolean leavesReceipt = true;
+
+  /** The batch that has its write, and what it is told once that is durable. */
+  @Nullable Batch batch;
+
+  @Nullable Result result;
 
   Job(
       Jobs jobs,
@@ -162,11 +105,11 @@ public final class Job extends Timer {
     this.forward = forward;
     this.table = table;
     this.expiresNanos = expiresNanos;
-    budgetNanos = nowNanos + forward.budgetMillis() * Timing.MILLISECOND_NANOS;
+    arrivedNanos = nowNanos;
     shard = jobs.shardOf(forward.key());
     ask = forward.ask();
     Ask.Run run = ask instanceof Ask.Run asked ? asked : null;
-    isTransaction = run != null && run.keys().size() > 1;
+    gathering = run != null && run.keys().size() > 1 ? new Gathering(this) : null;
     borrowsAll = run != null && run.logic() != null;
     carriedBytes =
         run != null
@@ -176,17 +119,55 @@ public final class Job extends Timer {
                 : ask instanceof Ask.Restore restore ? restore.value().size() : 0;
   }
 
-  Stage stage() {
+  public Stage stage() {
     return stage;
   }
 
-  void enter(Stage next) {
-    Invariant.check(!isAnswered(), "a job is answered once, and does not run afterwards");
+  /** Takes a step that needs nothing undone if the job is answered next. */
+  public void enter(Stage next) {
+    enter(next, null);
+  }
+
+  /**
+   * Takes a step. Nothing else changes the stage.
+   *
+   * @param cancel runs if the job is answered while it is in that stage
+   */
+  public void enter(Stage next, @Nullable Runnable cancel) {
+    if (!next.mayFollow(stage)) {
+      Invariant.check(false, "a job that is " + stage + " is not " + next + " next");
+    }
     stage = next;
+    cancelWait = cancel;
+    wasResumed |= next == Stage.RESUMED;
+  }
+
+  /** Returns what must be undone if it is answered now. */
+  @Nullable Runnable cancelWait() {
+    return cancelWait;
   }
 
   public boolean isAnswered() {
-    return stage == Stage.ENDED || stage == Stage.TURNED_AWAY;
+    return stage.isAnswered();
+  }
+
+  /** Whether it has come back from any wait outside a queue. */
+  public boolean wasResumed() {
+    return wasResumed;
+  }
+
+  /** Returns when it is turned away unless it has run. */
+  public long expiresNanos() {
+    return expiresNanos;
+  }
+
+  /** Returns when it last came to a key, or began to borrow all of its keys. */
+  public long queuedNanos() {
+    return queuedNanos;
+  }
+
+  public void queuedAt(long nowNanos) {
+    queuedNanos = nowNanos;
   }
 
   public boolean holds(KeyState state) {
@@ -196,7 +177,7 @@ public final class Job extends Timer {
   /** Whether a write that it must follow has yet to run. */
   public boolean waitsForEarlier() {
     for (int i = 0; i < earlier.size(); i++) {
-      if (earlier.get(i).stage == Stage.WAITING) {
+      if (earlier.get(i).stage.isBeforeRun()) {
         return true;
       }
     }
@@ -233,59 +214,93 @@ public final class Job extends Timer {
   }
 
   boolean hasKeys() {
-    return held != null || !loans.isEmpty();
+    return held != null || !loans().isEmpty();
   }
 
   /** Whether other calls are waiting for a key that it has. */
   boolean isInTheWay() {
     return (held != null && held.queue.borrowers() > 0)
-        || loans.stream().anyMatch(borrowed -> borrowed.wantedBack);
+        || loans().stream().anyMatch(borrowed -> borrowed.wantedBack);
+  }
+
+  /** Returns the receipt that a look-up found for it. */
+  public @Nullable Archived archived() {
+    return archived;
+  }
+
+  public void lookedUp(@Nullable Archived found) {
+    archived = found;
+  }
+
+  /** Whether its id is from a record, and the archive has the recorded write's own receipt. */
+  public boolean originalIsArchived() {
+    return originalIsArchived;
+  }
+
+  /** Notes that what the look-up found is that receipt, and so is not its own. */
+  public void foundOriginal() {
+    originalIsArchived = true;
+    archived = null;
+  }
+
+  /** Returns the states of all of its keys, in its caller's order, while it runs. */
+  public List<Draft> drafts() {
+    return drafts;
+  }
+
+  public void runsOn(List<Draft> states) {
+    drafts = states;
+  }
+
+  /** If not, a late copy of it may still run, so no write may count on following it. */
+  public boolean leavesReceipt() {
+    return leavesReceipt;
+  }
+
+  public void leavesReceipt(boolean leaves) {
+    leavesReceipt = leaves;
   }
 
   public boolean hasRunAside() {
-    return sideEffect != null;
-  }
-
-  /** Notes that its code begins on the side thread, while its own keys are held for it. */
-  public void beginAside(List<Draft> present) {
-    begunOn = present;
-    begunAfter = names(present);
-    expiresNanos = budgetNanos;
+    return aside != null && aside.hasEnded();
   }
 
   /**
-   * Whether no write has passed it on any of its keys since its code began. A write here renames
-   * its keys' states, and one elsewhere replaces a draft, or makes this one's commit fail.
+   * Notes that its code begins on the side thread, while its own keys are held for it. It then has
+   * until its caller stops waiting.
    */
+  public void beginAside() {
+    aside().begin(drafts);
+    expiresNanos = arrivedNanos + forward.budgetMillis() * Timing.MILLISECOND_NANOS;
+  }
+
+  /** Whether no write has passed it on any of its keys since its code began. */
   public boolean hasKeptItsPlace() {
-    return drafts.equals(begunOn) && names(drafts).equals(begunAfter);
+    return aside != null && aside.beganOn(drafts);
   }
 
-  private static List<Long> names(List<Draft> states) {
-    return states.stream().map(draft -> draft.name).toList();
-  }
-
-  /** Keeps what its code did on the side thread. */
+  /** Keeps what its code did, for when it comes back. */
   public void ranAside(List<Value> inputs, Effect effect) {
-    sideInputs = inputs;
-    sideEffect = effect;
+    aside().end(inputs, effect);
   }
 
-  /** Lets go of that, since a write that follows it may keep this job long after its budget. */
+  /** Returns what its code did to these very values, if it has run on them already. */
+  public @Nullable Effect effectOn(List<Value> inputs) {
+    return aside == null ? null : aside.effectOn(inputs);
+  }
+
+  private RunAside aside() {
+    aside = aside != null ? aside : new RunAside();
+    return aside;
+  }
+
+  /**
+   * Lets go of its values, since a write that follows it may keep this job long after its budget.
+   */
   void forgetRun() {
-    sideInputs = List.of();
-    sideEffect = null;
-    begunOn = List.of();
+    aside = null;
     drafts = List.of();
     lead = null;
-  }
-
-  /**
-   * Returns what its code did to these very values, if it has run on them already. Values compare
-   * by identity, and each write, loan and load makes a new one.
-   */
-  public @Nullable Effect effectOn(List<Value> inputs) {
-    return sideEffect != null && inputs.equals(sideInputs) ? sideEffect : null;
   }
 
   public Key key() {
@@ -320,7 +335,7 @@ public final class Job extends Timer {
   }
 
   public boolean isTransaction() {
-    return isTransaction;
+    return gathering != null;
   }
 
   /** Whether it is a transaction that borrows all of its keys, and so waits on no key here. */
@@ -328,74 +343,29 @@ public final class Job extends Timer {
     return borrowsAll;
   }
 
-  public boolean isOversize() {
-    return oversize;
+  /** Only a transaction has one. */
+  public Gathering gathering() {
+    return Objects.requireNonNull(gathering);
   }
 
-  /** Returns the keys that a transaction needs, in its caller's order. */
-  public List<Key> neededKeys() {
-    return oversize ? List.of(key()) : ((Ask.Run) ask).keys();
+  /** Returns the keys that it has borrowed so far. */
+  public List<Borrowed> loans() {
+    return gathering == null ? List.of() : gathering.loans;
   }
 
-  /** Returns how many loans are likely to show that it is oversize. More would only clog links. */
-  public long mostLoansAtOnce() {
-    return Limits.MAX_TRANSACTION_BYTES / Math.max(1, likelyLoanBytes()) + 1;
-  }
-
-  /** Its lead and its tables stand for its other keys only until it has seen some of those. */
-  private long likelyLoanBytes() {
-    if (loansSeen > 0) {
-      return loanBytesSeen / loansSeen;
-    }
-    Entry lead = entry();
-    return Math.max(
-        keysBytes / neededKeys().size(), lead != null && lead.loaded() ? lead.size() : 0);
-  }
-
-  void sawLoan(int valueBytes) {
-    loansSeen++;
-    loanBytesSeen += valueBytes;
+  /** Returns its other keys that this member owns. */
+  public List<KeyState> partners() {
+    return gathering == null ? List.of() : gathering.partners;
   }
 
   /** Returns the keys that it has yet to borrow. */
   public List<Key> missingLoans() {
-    if (!isTransaction()) {
-      return List.of();
-    }
-    if (!loans.isEmpty()) {
-      loans.removeIf(borrowed -> borrowed.closed);
-    }
-    List<Key> keys = neededKeys();
-    int count = keys.size() - (borrowsAll() ? 0 : 1) - loans.size() - partners.size();
-    if (count == 0) {
-      return List.of();
-    }
-    List<Key> missing = new ArrayList<>(count);
-    for (Key key : keys) {
-      if ((borrowsAll() || !key.equals(key())) && loan(key) == null && partner(key) == null) {
-        missing.add(key);
-      }
-    }
-    return missing;
+    return gathering == null ? List.of() : gathering.missingLoans();
   }
 
-  public @Nullable KeyState partner(Key key) {
-    for (int i = 0; i < partners.size(); i++) {
-      if (partners.get(i).key.equals(key)) {
-        return partners.get(i);
-      }
-    }
-    return null;
-  }
-
-  public @Nullable Borrowed loan(Key key) {
-    for (int i = 0; i < loans.size(); i++) {
-      Borrowed borrowed = loans.get(i);
-      if (!borrowed.closed && borrowed.loan.key().equals(key)) {
-        return borrowed;
-      }
-    }
-    return null;
+  /** Whether it is a transaction whose values pass the limit. */
+  public boolean isOversize() {
+    return gathering != null && gathering.oversize;
   }
 
   @Override

@@ -34,6 +34,7 @@ public final class JobQueue {
   private long heldNanos;
 
   public void add(Job job) {
+    job.enter(Stage.QUEUED);
     if (job.ask().reads()) {
       if (reads.isEmpty()) {
         reads = new ArrayList<>(2);
@@ -47,11 +48,18 @@ public final class JobQueue {
 
   /** Puts back a job that was away. */
   public void addFirst(Job job) {
+    job.enter(Stage.QUEUED);
     (results != null && isResult(job) ? results : jobs).addFirst(job);
   }
 
-  /** Adds a lambda's result behind those at the front, and before all that could void it. */
+  /**
+   * Adds a lambda's result behind those at the front, and before all that could void it. A look-up
+   * of its receipt goes on meanwhile.
+   */
   public void addAfterResults(Job job) {
+    job.enter(
+        job.stage() == Stage.AWAITS_RECEIPT ? Stage.QUEUED_FOR_RECEIPT : Stage.QUEUED,
+        job.cancelWait());
     results = results != null ? results : new ArrayDeque<>();
     while (isResult(jobs.peek())) {
       results.add(jobs.remove());

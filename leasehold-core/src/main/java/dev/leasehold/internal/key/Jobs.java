@@ -4,7 +4,6 @@ import dev.leasehold.Limits;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.LongMap;
 import dev.leasehold.internal.cluster.Peers;
-import dev.leasehold.internal.key.Job.Stage;
 import dev.leasehold.internal.key.Transition.Hold;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
@@ -141,8 +140,8 @@ public final class Jobs {
 
   /** Most writes have run by now, and so never need a timer. */
   public void expireIfWaiting(Job job) {
-    if (job.stage() == Stage.WAITING) {
-      context.timers.setBy(job, job.expiresNanos);
+    if (job.stage().isBeforeRun()) {
+      context.timers.setBy(job, job.expiresNanos());
     }
   }
 
@@ -151,17 +150,24 @@ public final class Jobs {
     // One that leaves a long line with little time left would load its keys only to expire.
     long lastStartNanos =
         Math.max(
-            context.now() + Tuning.FIRST_PAUSE_NANOS, job.expiresNanos - Tuning.LONGEST_LOAN_NANOS);
+            context.now() + Tuning.FIRST_PAUSE_NANOS,
+            job.expiresNanos() - Tuning.LONGEST_LOAN_NANOS);
     ByteBudget room = roomForKeys.budgetOf(job.shard);
+    job.enter(Stage.AWAITS_ROOM);
     room.await(
         context.lines,
         () -> {
           if (context.now() > lastStartNanos) {
             answer(job, Result.Plain.OVERLOADED);
-          } else if (!job.isAnswered() && (job.waitsForEarlier() || isInOrder(job))) {
+          }
+          if (job.isAnswered()) {
+            return;
+          }
+          job.enter(Stage.ACTIVE);
+          if (job.waitsForEarlier() || isInOrder(job)) {
             // Its tables' sizes may have been learned while it waited.
-            job.keysBytes = keysBytes.applyAsLong(job);
-            room.take(job.keysBytes);
+            job.gathering().keysBytes = keysBytes.applyAsLong(job);
+            room.take(job.gathering().keysBytes);
             start.accept(job);
           }
         });
@@ -176,8 +182,8 @@ public final class Jobs {
     Job awaited = null;
     for (int i = 0; i < job.earlier.size(); i++) {
       Job earlier = job.earlier.get(i);
-      broken |= earlier.stage() == Stage.TURNED_AWAY || !earlier.leavesReceipt;
-      awaited = awaited == null && earlier.stage() == Stage.WAITING ? earlier : awaited;
+      broken |= earlier.stage() == Stage.TURNED_AWAY || !earlier.leavesReceipt();
+      awaited = awaited == null && earlier.stage().isBeforeRun() ? earlier : awaited;
     }
     if (broken) {
       answer(job, Result.Plain.OUT_OF_ORDER);
@@ -194,7 +200,7 @@ public final class Jobs {
   public boolean isChainedToEarlier(Job job) {
     for (int i = 0; i < job.earlier.size(); i++) {
       Job earlier = job.earlier.get(i);
-      if (earlier.stage() == Stage.RAN && !sharesAKey(job, earlier.batch)) {
+      if (earlier.stage() == Stage.COMMITTING && !sharesAKey(job, earlier.batch)) {
         await(job, earlier);
         return false;
       }
@@ -203,8 +209,8 @@ public final class Jobs {
   }
 
   private static boolean sharesAKey(Job job, @Nullable Batch batch) {
-    for (int i = 0; i < job.drafts.size() && batch != null; i++) {
-      if (job.drafts.get(i).open == batch || job.drafts.get(i).sent == batch) {
+    for (int i = 0; i < job.drafts().size() && batch != null; i++) {
+      if (job.drafts().get(i).open == batch || job.drafts().get(i).sent == batch) {
         return true;
       }
     }
@@ -219,13 +225,13 @@ public final class Jobs {
     // The earlier one may have to queue behind a borrower, which would wait for this hold.
     unhold(job);
     loans.keepUntilWanted(job);
-    waitOutside(job);
+    waitOutside(job, Stage.AWAITS_EARLIER);
   }
 
   /** Turns a write away unless it has run, and returns whether it did. */
   public boolean withdraw(long call) {
     Job job = writes.get(call);
-    boolean waiting = job != null && job.stage() == Stage.WAITING;
+    boolean waiting = job != null && job.stage().isBeforeRun();
     if (job != null && waiting) {
       answer(job, Result.Plain.EXPIRED);
     }
@@ -235,16 +241,24 @@ public final class Jobs {
   /** Has a job that was away looked at again in this turn. */
   public void resume(Job job) {
     stopWaitingOutside(job);
-    job.resumed = true;
+    if (!job.isAnswered()) {
+      job.enter(Stage.RESUMED);
+    }
     resumed.add(job);
   }
 
+  /** Has a job wait outside its key's queue, until it is {@linkplain #resume resumed}. */
+  public void waitOutside(Job job, Stage stage) {
+    job.enter(stage);
+    keepLoaded(job);
+  }
+
   /**
-   * Notes that a job waits outside its key's queue. Unless it holds the key, that may be lent
+   * Keeps the key of a job that is not in its queue. Unless the job holds the key, that may be lent
    * meanwhile, but not evicted: two keys that do not fit in memory would push each other out for
    * ever.
    */
-  public void waitOutside(Job job) {
+  public void keepLoaded(Job job) {
     Entry entry = job.entry();
     if (job.held == null && job.outside == null && entry != null && entry.loaded()) {
       job.outside = entry.state != null ? entry.state : agenda.open(job.key(), job.table, entry);
@@ -270,7 +284,7 @@ public final class Jobs {
 
   /** Gives a job its result once a batch is durable. */
   public void answerAfter(Batch batch, Job job, Result result) {
-    leaveWaiting(job, Stage.RAN);
+    leaveWaiting(job, Stage.COMMITTING);
     job.result = result;
     if (!job.isTransaction()) {
       // A repeat of a transaction is answered with a batch that may have none of its other keys.
@@ -284,12 +298,13 @@ public final class Jobs {
       return;
     }
     // A repeat is told its first try's outcome, which may be durable while the write before is not.
-    boolean mayBeFollowed = result.isOutcome() && job.leavesReceipt && job.earlierHaveEnded();
+    boolean mayBeFollowed = result.isOutcome() && job.leavesReceipt() && job.earlierHaveEnded();
+    Runnable cancelWait = job.cancelWait();
     leaveWaiting(job, mayBeFollowed ? Stage.ENDED : Stage.TURNED_AWAY);
     job.earlier = List.of();
     job.batch = null;
-    if (job.onAnswer != null) {
-      job.onAnswer.run();
+    if (cancelWait != null) {
+      cancelWait.run();
     }
     count(job, -1);
 
@@ -307,14 +322,16 @@ public final class Jobs {
 
   private void leaveWaiting(Job job, Stage next) {
     job.enter(next);
-    // From here on its batch counts its keys, at their real size.
-    roomForKeys.add(job.shard, -job.keysBytes);
-    job.keysBytes = 0;
     job.forgetRun();
     stopWaitingOutside(job);
     context.timers.cancel(job);
     giveBackKeys(job);
-    partners.letGo(job);
+    if (job.isTransaction()) {
+      partners.letGo(job);
+      // From here on its batch counts its keys, at their real size.
+      roomForKeys.add(job.shard, -job.gathering().keysBytes);
+      job.gathering().keysBytes = 0;
+    }
     if (!job.later.isEmpty()) {
       job.later.forEach(this::resume);
       job.later = List.of();
@@ -323,36 +340,31 @@ public final class Jobs {
 
   /** Gives a waiting job a share of a loan. */
   public void addLoan(Job job, Borrowed borrowed) {
-    Key key = borrowed.loan.key();
-    if (job.isAnswered()
-        || job.loan(key) != null
-        || job.partner(key) != null
-        || (job.oversize && !key.equals(job.key()))) {
+    if (job.isAnswered() || !job.isTransaction() || !job.gathering().lacks(borrowed.loan.key())) {
       return;
     }
     borrowed.users++;
     notePossession(job);
-    if (job.loans.isEmpty()) {
-      job.loans = new ArrayList<>(2);
-    }
-    job.loans.add(borrowed);
-    job.sawLoan(borrowed.draft.value.size());
+    job.gathering().add(borrowed);
     weigh(job, Value.ABSENT);
   }
 
   /** Returns a transaction's loans unused, but for its lead, once its values pass the limit. */
   public void weigh(Job job, Value own) {
+    if (!job.isTransaction()) {
+      return;
+    }
     long valueBytes = liveBytes(own);
-    for (int i = 0; i < job.loans.size(); i++) {
-      Borrowed borrowed = job.loans.get(i);
+    for (int i = 0; i < job.loans().size(); i++) {
+      Borrowed borrowed = job.loans().get(i);
       valueBytes += borrowed.closed ? 0 : liveBytes(borrowed.draft.value);
     }
-    for (int i = 0; i < job.partners.size(); i++) {
-      KeyState partner = job.partners.get(i);
+    for (int i = 0; i < job.partners().size(); i++) {
+      KeyState partner = job.partners().get(i);
       valueBytes += partner.isFree() ? liveBytes(partner.draft().value) : 0;
     }
     if (valueBytes > Limits.MAX_TRANSACTION_BYTES) {
-      job.oversize = true;
+      job.gathering().oversize = true;
       partners.letGo(job);
       giveBack(job, key -> !key.equals(job.key()));
     }
@@ -410,29 +422,30 @@ public final class Jobs {
     if (which.test(job.key())) {
       unhold(job);
     }
-    for (int i = job.loans.size() - 1; i >= 0; i--) {
-      if (which.test(job.loans.get(i).loan.key())) {
-        loans.release(job.loans.remove(i));
+    for (int i = job.loans().size() - 1; i >= 0; i--) {
+      if (which.test(job.loans().get(i).loan.key())) {
+        loans.release(job.loans().remove(i));
       }
     }
   }
 
   void timeOut(Job job, long nowNanos) {
-    if (nowNanos >= job.expiresNanos) {
+    if (nowNanos >= job.expiresNanos()) {
       answer(job, Result.Plain.EXPIRED);
       return;
     }
-    context.timers.set(job, job.expiresNanos);
+    context.timers.set(job, job.expiresNanos());
     if (!job.hasKeys()) {
       return;
     }
     // A request that waits for no transaction keeps the job from nothing, however slow it is.
     boolean stuck =
-        job.triesOut == 0
+        job.stage() != Stage.TRIES_LOANS
             && nowNanos - job.lastKeyNanos >= Tuning.NEXT_KEY_NANOS + peers.slownessNanos(nowNanos)
             && job.isInTheWay();
     // One whose code is on the side thread keeps its keys, or the run would be void.
-    boolean computing = job.computing || (job.held != null && job.held.hold() == Hold.COMPUTING);
+    boolean computing =
+        job.stage() == Stage.COMPUTING || (job.held != null && job.held.hold() == Hold.COMPUTING);
     if (!computing && (stuck || nowNanos - job.firstKeyNanos >= Tuning.ALL_KEYS_NANOS)) {
       giveBackKeys(job);
     } else {

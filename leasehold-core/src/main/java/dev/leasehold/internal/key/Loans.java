@@ -118,7 +118,7 @@ public final class Loans {
    * loan would need each of their look-ups again.
    */
   private boolean isOwedTo(Job job, Borrowed borrowed) {
-    return job.borrowsAll() && job.queuedNanos <= borrowed.sinceNanos && !isOld(borrowed);
+    return job.borrowsAll() && job.queuedNanos() <= borrowed.sinceNanos && !isOld(borrowed);
   }
 
   public void wantedBack(PeerMessage.WantedBack wanted) {
@@ -127,8 +127,8 @@ public final class Loans {
       borrowed.wantedBack = true;
       for (Job follower : borrowed.followers) {
         if (follower.waitsForEarlier()
-            && !follower.loans.isEmpty()
-            && follower.loans.remove(borrowed)) {
+            && !follower.loans().isEmpty()
+            && follower.loans().remove(borrowed)) {
           release(borrowed);
         }
       }
@@ -140,10 +140,10 @@ public final class Loans {
    * wants them. That wait ignores the order of keys, and so could be part of a cycle.
    */
   void keepUntilWanted(Job job) {
-    for (int i = job.loans.size() - 1; i >= 0; i--) {
-      Borrowed borrowed = job.loans.get(i);
+    for (int i = job.loans().size() - 1; i >= 0; i--) {
+      Borrowed borrowed = job.loans().get(i);
       if (borrowed.wantedBack) {
-        release(job.loans.remove(i));
+        release(job.loans().remove(i));
       } else if (borrowed.followers.isEmpty()) {
         borrowed.followers = new ArrayList<>(List.of(job));
       } else {
@@ -157,8 +157,8 @@ public final class Loans {
    * lender would take its key back in the end, and void all that had run on it.
    */
   public void closeOld(Job job) {
-    for (int i = 0; i < job.loans.size() && !job.hasRunAside(); i++) {
-      Borrowed borrowed = job.loans.get(i);
+    for (int i = 0; i < job.loans().size() && !job.hasRunAside(); i++) {
+      Borrowed borrowed = job.loans().get(i);
       if (isOld(borrowed)) {
         borrowed.closed = true;
         if (borrowed.draft.isClean()) {
@@ -174,7 +174,7 @@ public final class Loans {
 
   /** Keeps other leads' transactions off the loans of a job whose code is about to run aside. */
   public void reserveFor(Job job) {
-    job.loans.forEach(borrowed -> borrowed.soleLead = job.key());
+    job.loans().forEach(borrowed -> borrowed.soleLead = job.key());
   }
 
   /**
@@ -182,11 +182,11 @@ public final class Loans {
    * and encoding a transaction's values can take longer than any loan lasts otherwise.
    */
   public void extendWhileComputing(Job job, BooleanSupplier hangs) {
-    if (!job.computing || job.loans.isEmpty()) {
+    if (job.stage() != Stage.COMPUTING || job.loans().isEmpty()) {
       return;
     }
     long nowNanos = context.now();
-    for (Borrowed borrowed : job.loans) {
+    for (Borrowed borrowed : job.loans()) {
       if (!borrowed.closed && nowNanos - borrowed.sinceNanos >= Tuning.EXTEND_LOAN_NANOS) {
         Loan loan = borrowed.loan;
         context.send(

@@ -25,19 +25,23 @@ public final class Partners {
 
   /** Brings a transaction's partners up to date. They do not rest until it lets go of them. */
   public void find(Job job) {
-    if (job.isAnswered() || job.oversize || job.turns > MOST_TURNS || job.soleLead() != null) {
+    Gathering gathering = job.gathering();
+    if (job.isAnswered()
+        || gathering.oversize
+        || gathering.turns() > MOST_TURNS
+        || job.soleLead() != null) {
       letGo(job);
       return;
     }
-    for (int i = job.partners.size() - 1; i >= 0; i--) {
-      if (!isOwned(job.partners.get(i))) {
-        letGo(job.partners.remove(i));
+    for (int i = gathering.partners.size() - 1; i >= 0; i--) {
+      if (!isOwned(gathering.partners.get(i))) {
+        letGo(gathering.partners.remove(i));
       }
     }
-    List<Key> needed = job.neededKeys();
-    for (int i = 0; i < needed.size() && job.partners.size() < needed.size() - 1; i++) {
+    List<Key> needed = gathering.neededKeys();
+    for (int i = 0; i < needed.size() && gathering.partners.size() < needed.size() - 1; i++) {
       Key key = needed.get(i);
-      if (!key.equals(job.key()) && job.partner(key) == null && job.loan(key) == null) {
+      if (!key.equals(job.key()) && gathering.partner(key) == null && gathering.loan(key) == null) {
         add(job, key);
       }
     }
@@ -51,8 +55,9 @@ public final class Partners {
     }
     KeyState state = entry.state != null ? entry.state : agenda.open(key, table, entry);
     state.queue.outside++;
-    job.partners = job.partners.isEmpty() ? new ArrayList<>(1) : job.partners;
-    job.partners.add(state);
+    Gathering gathering = job.gathering();
+    gathering.partners = gathering.partners.isEmpty() ? new ArrayList<>(1) : gathering.partners;
+    gathering.partners.add(state);
   }
 
   private static boolean isOwned(KeyState state) {
@@ -60,10 +65,11 @@ public final class Partners {
   }
 
   void letGo(Job job) {
-    for (int i = 0; i < job.partners.size(); i++) {
-      letGo(job.partners.get(i));
+    Gathering gathering = job.gathering();
+    for (int i = 0; i < gathering.partners.size(); i++) {
+      letGo(gathering.partners.get(i));
     }
-    job.partners = List.of();
+    gathering.partners = List.of();
   }
 
   private void letGo(KeyState state) {

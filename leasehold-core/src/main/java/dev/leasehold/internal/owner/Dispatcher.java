@@ -13,6 +13,7 @@ import dev.leasehold.internal.key.Jobs;
 import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.key.Ownership;
 import dev.leasehold.internal.key.Reservation;
+import dev.leasehold.internal.key.Stage;
 import dev.leasehold.internal.key.Transition.Hold;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.ByteBudget;
@@ -101,14 +102,15 @@ final class Dispatcher {
   }
 
   private void runOnLoans(Job job) {
-    if (!job.resumed) {
-      job.queuedNanos = context.now();
+    if (!job.wasResumed()) {
+      job.queuedAt(context.now());
     }
     jobs.loans.closeOld(job);
     if (!borrower.gather(job) || writer.looksUpEarly(job, null) || !jobs.isInOrder(job)) {
       return;
     }
     if (context.env.inline()) {
+      job.enter(Stage.AWAITS_ENGINE);
       context.env.execute(() -> jobs.resume(job));
     } else {
       writer.run(job, null);
@@ -117,14 +119,15 @@ final class Dispatcher {
 
   private void enqueue(Job job, KeyState state) {
     long nowNanos = context.now();
-    job.queuedNanos = nowNanos;
+    job.queuedAt(nowNanos);
     if (!lender.needsNoGrant(job)) {
       ownership.wantGrant(state);
     }
     if (job.ask() instanceof Ask.Swap swap && swap.after() != 0 && takeResult(job, swap, state)) {
       return;
     }
-    if (job.holds(state) || (job.resumed && (!job.isTransaction() || keepsItsTurn(job, state)))) {
+    if (job.holds(state)
+        || (job.wasResumed() && (!job.isTransaction() || keepsItsTurn(job, state)))) {
       state.queue.addFirst(job);
     } else if (job.ask().borrows() && lender.refuses(job, state, nowNanos)) {
       jobs.answer(job, Result.Plain.OVERLOADED);
@@ -168,7 +171,7 @@ final class Dispatcher {
 
   /** One that only waited for its thread's earlier write does not queue again behind borrowers. */
   private static boolean keepsItsTurn(Job job, KeyState state) {
-    return job.turns > 0 && state.lent() == null && job.missingLoans().isEmpty();
+    return job.gathering().turns() > 0 && state.lent() == null && job.missingLoans().isEmpty();
   }
 
   /** Runs a lambda's result at once, and returns true, if the key is reserved for its caller. */
@@ -177,7 +180,7 @@ final class Dispatcher {
     if (reservation == null) {
       return false;
     }
-    if (swap.after() == state.draft().name && !job.resumed) {
+    if (swap.after() == state.draft().name && !job.wasResumed()) {
       reservation.resultOnNewestState();
     }
     boolean inTime =
@@ -185,13 +188,13 @@ final class Dispatcher {
     Batch open = state.open();
     boolean runs =
         inTime
-            && !writer.looksUpInQueue(job, state)
+            && !writer.startsLookUp(job, state)
             && !state.queue.startsWithResult()
             && (open == null || !open.isFull());
     if (runs && jobs.isInOrder(job)) {
       writer.run(job, state);
     } else if (inTime && !runs) {
-      // The rest of its chain waits behind it, and before all that could void it.
+      // Any write that passed it would void it and the rest of its chain, even during a look-up.
       state.queue.addAfterResults(job);
     }
     if (swap.endsReservation()) {
@@ -238,6 +241,7 @@ final class Dispatcher {
     for (Job job = jobs.nextResumed(); job != null; job = jobs.nextResumed()) {
       any = true;
       if (!job.isAnswered()) {
+        job.enter(Stage.ACTIVE);
         submit(job, job.entry());
       }
     }
@@ -315,6 +319,7 @@ final class Dispatcher {
         return;
       }
       state.queue.removeFirst();
+      job.enter(Stage.ACTIVE);
       start(job, state);
     }
   }
@@ -333,7 +338,7 @@ final class Dispatcher {
   }
 
   private boolean isReady(Job job, KeyState state) {
-    if (job.looksUpInQueue) {
+    if (job.stage() == Stage.QUEUED_FOR_RECEIPT) {
       return false;
     }
     if (job.ask() instanceof Ask.Write) {
@@ -387,7 +392,7 @@ final class Dispatcher {
 
   /** Takes a transaction's turn in the queue of its lead, or of a partner that was busy. */
   private void startTransaction(Job job, KeyState turnAt) {
-    job.turns++;
+    job.gathering().takeTurn();
     Entry entry = job.entry();
     KeyState lead = entry == null ? null : entry.state();
     if (lead == null) {
@@ -403,8 +408,8 @@ final class Dispatcher {
     if (!borrower.gather(job) || writer.looksUpEarly(job, lead) || !jobs.isInOrder(job)) {
       return;
     }
-    for (int i = 0; i < job.partners.size(); i++) {
-      KeyState partner = job.partners.get(i);
+    for (int i = 0; i < job.partners().size(); i++) {
+      KeyState partner = job.partners().get(i);
       if (partner != turnAt && !partner.takesPassersBy()) {
         queueAt(partner, job);
         return;
@@ -415,11 +420,11 @@ final class Dispatcher {
 
   private void queueAt(KeyState state, Job job) {
     jobs.unhold(job);
-    jobs.waitOutside(job);
+    jobs.keepLoaded(job);
     if (Lender.isInDemand(state)) {
       jobs.giveBackAfter(job, state.key);
     }
-    job.queuedNanos = context.now();
+    job.queuedAt(context.now());
     state.queue.add(job);
     agenda.wake(state);
   }
@@ -438,13 +443,13 @@ final class Dispatcher {
     long nowNanos = context.now();
     Reservation last = state.reservation();
     if (last != null
-        && nowNanos + 2 * last.lengthNanos() > job.expiresNanos
+        && nowNanos + 2 * last.lengthNanos() > job.expiresNanos()
         && state.queue.size() > 0) {
       // A long queue's head is always about to time out, and would hold the key for nothing.
       jobs.answer(job, Result.Plain.EXPIRED);
       return;
     }
-    agenda.lookBy(state, state.reserve(job.forward.fromMember(), nowNanos, job.expiresNanos));
+    agenda.lookBy(state, state.reserve(job.forward.fromMember(), nowNanos, job.expiresNanos()));
     jobs.answer(job, new Result.Reserved(state.draft().name, state.draft().value));
   }
 }

@@ -214,7 +214,7 @@ public final class Host implements Directory.Listener {
   private void start(Job job, @Nullable Entry entry) {
     Ask ask = job.ask();
     if (job.isTransaction()) {
-      job.neededKeys().forEach(recorder::expect);
+      job.gathering().neededKeys().forEach(recorder::expect);
     } else if (entry == null || ask.writes()) {
       recorder.expect(job.key());
     }

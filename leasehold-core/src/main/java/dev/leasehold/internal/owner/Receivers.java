@@ -2,6 +2,7 @@ package dev.leasehold.internal.owner;
 
 import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.Jobs;
+import dev.leasehold.internal.key.Stage;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
@@ -84,7 +85,7 @@ final class Receivers {
         fail(job);
       } else {
         waiting.add(job);
-        jobs.waitOutside(job);
+        jobs.waitOutside(job, Stage.AWAITS_RECEIVERS);
       }
     }
 
@@ -112,7 +113,7 @@ final class Receivers {
     private void fail(Job job) {
       Effect failure =
           Effect.failed("It sends to shard " + number + ", which is not answering", List.of());
-      job.leavesReceipt = false;
+      job.leavesReceipt(false);
       jobs.answer(job, new Result.Done(failure.outcome(), failure.result(), null));
     }
   }

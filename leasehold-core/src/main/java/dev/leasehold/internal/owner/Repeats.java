@@ -8,6 +8,7 @@ import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.Jobs;
 import dev.leasehold.internal.key.KeyState;
+import dev.leasehold.internal.key.Stage;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.TimerWheel;
@@ -51,8 +52,9 @@ final class Repeats {
    * Returns true if the request has certainly never run. Otherwise it deals with the job itself.
    */
   boolean isFirstRun(Job job, Stamp given, List<Draft> drafts, @Nullable KeyState state) {
-    if (job.archived != null && mayBeErased(job.archived, drafts)) {
-      job.archived = null;
+    Archived earlier = job.archived();
+    if (earlier != null && mayBeErased(earlier, drafts)) {
+      job.lookedUp(null);
     }
     long wallMillis = context.env.clock().wallMillis();
     Stamp stamp = asFiled(job, given, drafts, wallMillis);
@@ -65,11 +67,11 @@ final class Repeats {
         receipt = found;
       }
     }
-    if (job.archived != null && !RecordedIds.isOriginal(receipt)) {
+    Archived archived = job.archived();
+    if (archived != null && !RecordedIds.isOriginal(receipt)) {
       // The commit that stored it may be so new that its owner still shows the value from before.
       // A commit of our own lands only once no owner does.
-      committer.add(
-          job, Receipts.replay(stamp, job.archived.receipt(), drafts.get(0).value), 0, state);
+      committer.add(job, Receipts.replay(stamp, archived.receipt(), drafts.get(0).value), 0, state);
       return false;
     } else if (holder == null || receipt == null) {
       return !lookUp(job, stamp, drafts, state, wallMillis);
@@ -101,12 +103,13 @@ final class Repeats {
   private Stamp asFiled(Job job, Stamp given, List<Draft> drafts, long wallMillis) {
     if (!given.isFromRecord()) {
       return given;
-    } else if (job.archived != null && RecordedIds.isOriginal(job.archived.receipt())) {
-      job.originalIsArchived = true;
-      job.archived = null;
+    }
+    Archived archived = job.archived();
+    if (archived != null && RecordedIds.isOriginal(archived.receipt())) {
+      job.foundOriginal();
     }
     boolean isTaken =
-        job.originalIsArchived
+        job.originalIsArchived()
             || drafts.stream()
                 .anyMatch(draft -> RecordedIds.isOriginal(find(draft, given, wallMillis)));
     return isTaken ? given.beside() : given;
@@ -202,7 +205,7 @@ final class Repeats {
     LookUps(Job job, Stamp stamp) {
       this.job = job;
       this.stamp = stamp;
-      job.onAnswer = this::giveUp;
+      job.enter(Stage.AWAITS_RECEIPT, this::giveUp);
       // One that borrows all of its keys has none that could move.
       if (!job.borrowsAll()) {
         int shard = context.shards.of(job.key());
@@ -244,7 +247,7 @@ final class Repeats {
      * the answer, or a sound shard would seem stuck to a member that has only such calls.
      */
     private void giveUp() {
-      if (late.isSet() && context.now() >= job.expiresNanos) {
+      if (late.isSet() && context.now() >= job.expiresNanos()) {
         areLate(context.now());
         context.timers.cancel(late);
         context.timers.set(Timer.of(unused -> cancel()), sentNanos + Tuning.SLOW_SERVER_NANOS);
@@ -273,17 +276,16 @@ final class Repeats {
         archive.noteAbsent(stamp.id(), mark);
       }
       if (best != null && (owingShards.isEmpty() || RecordedIds.decides(best.receipt()))) {
-        job.archived = best;
+        job.lookedUp(best);
         cancel();
         goOn();
         return;
       }
-      job.archived = null;
+      job.lookedUp(null);
       if (!owingShards.isEmpty()) {
         return;
       }
       context.timers.cancel(late);
-      job.onAnswer = null;
       if (tooLate) {
         jobs.answer(job, Result.Plain.FORGOTTEN);
       } else {
@@ -292,8 +294,8 @@ final class Repeats {
     }
 
     private void goOn() {
-      if (job.looksUpInQueue) {
-        job.looksUpInQueue = false;
+      if (job.stage() == Stage.QUEUED_FOR_RECEIPT) {
+        job.enter(Stage.QUEUED);
         jobs.unhold(job);
       } else {
         jobs.resume(job);
@@ -301,7 +303,6 @@ final class Repeats {
     }
 
     private void cancel() {
-      job.onAnswer = null;
       calls.forEach(Call::cancel);
       context.timers.cancel(late);
     }

@@ -10,10 +10,12 @@ import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Borrowed;
 import dev.leasehold.internal.key.Committer;
 import dev.leasehold.internal.key.Draft;
+import dev.leasehold.internal.key.Gathering;
 import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.Jobs;
 import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.key.Stage;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Invocation;
 import dev.leasehold.internal.member.SideThread;
@@ -103,8 +105,8 @@ final class Writer {
    * One thread's writes would otherwise wait for the store one after another.
    */
   boolean looksUpEarly(Job job, @Nullable KeyState state) {
-    for (int i = 0; i < job.partners.size(); i++) {
-      if (!job.partners.get(i).isFree()) {
+    for (int i = 0; i < job.partners().size(); i++) {
+      if (!job.partners().get(i).isFree()) {
         return false;
       }
     }
@@ -112,20 +114,11 @@ final class Writer {
   }
 
   /**
-   * Starts the look-up that a lambda's result needs, and returns whether it did. Any write that
-   * passed it would void it and all that was computed from it, so it keeps its place in the queue.
-   */
-  boolean looksUpInQueue(Job job, KeyState state) {
-    job.looksUpInQueue = startsLookUp(job, state);
-    return job.looksUpInQueue;
-  }
-
-  /**
    * Starts the look-up for a new transaction under a caller's id, if all of its keys are here, and
    * returns whether it did. It may have to wait for their next loans, which inherit what it learns.
    */
   boolean looksUpAhead(Job job, @Nullable KeyState state) {
-    if (!job.isTransaction() || job.resumed || state == null || !state.isFree()) {
+    if (!job.isTransaction() || job.wasResumed() || state == null || !state.isFree()) {
       return false;
     }
     Ask.Run run = (Ask.Run) job.ask();
@@ -143,9 +136,10 @@ final class Writer {
     return repeats.startsLookUp(job, run.stamp(), drafts, state, context.env.clock().wallMillis());
   }
 
-  private boolean startsLookUp(Job job, @Nullable KeyState state) {
+  /** Starts the look-up that a job needs, if it needs one, and returns whether it did. */
+  boolean startsLookUp(Job job, @Nullable KeyState state) {
     Stamp stamp = ((Ask.Write) job.ask()).stamp();
-    return job.archived == null
+    return job.archived() == null
         && repeats.startsLookUp(
             job, stamp, drafts(job, state), state, context.env.clock().wallMillis());
   }
@@ -155,8 +149,8 @@ final class Writer {
     Ask.Write write = (Ask.Write) job.ask();
     jobs.weigh(job, state == null ? Value.ABSENT : state.draft().value);
     List<Draft> drafts = drafts(job, state);
-    job.drafts = drafts;
-    if (isTooLate(job) || dueValues.goFirst(drafts, job.expiresNanos)) {
+    job.runsOn(drafts);
+    if (isTooLate(job) || dueValues.goFirst(drafts, job.expiresNanos())) {
       // Its caller sends it again while it has time.
       jobs.answer(job, Result.Plain.EXPIRED);
       return;
@@ -173,7 +167,7 @@ final class Writer {
     }
     Stamp.DueTimer timer = write.stamp().timer();
     if (timer != null && timers.isInDoubt(job.key(), timer, drafts.get(0).timers)) {
-      job.leavesReceipt = false;
+      job.leavesReceipt(false);
       committer.add(job, Result.Plain.TIMER_IN_DOUBT, 0, state);
     } else if (job.isOversize()) {
       failAsTooLarge(job, drafts, state);
@@ -191,7 +185,7 @@ final class Writer {
   /** Once its time to start is over, its caller may make a later write, which it must not undo. */
   private boolean isTooLate(Job job) {
     long nowNanos = context.now();
-    return nowNanos >= job.expiresNanos
+    return nowNanos >= job.expiresNanos()
         || (context.steadyClock.millis(nowNanos) >= job.forward.startByMillis()
             && !job.hasKeptItsPlace());
   }
@@ -217,18 +211,13 @@ final class Writer {
         Clock now = context.env.clock().stopped();
         sideThread.run(
             setAside(
-                job,
-                state,
-                call,
-                drafts,
-                values,
-                () -> Effect.of(logic, run.keys(), codecs, values, now)),
-            !job.loans.isEmpty());
+                job, state, call, values, () -> Effect.of(logic, run.keys(), codecs, values, now)),
+            !job.loans().isEmpty());
         return;
       }
       Supplier<Effect> code =
           () -> Effect.of(logic, run.keys(), codecs, values, context.env.clock());
-      effect = turnGuard.run(code, () -> setAside(job, state, call, drafts, values, code));
+      effect = turnGuard.run(code, () -> setAside(job, state, call, values, code));
     }
     if (effect.cause() instanceof CodecException && !context.isSelf(job.from)) {
       // The caller's build may know what this one cannot read or keep.
@@ -238,7 +227,7 @@ final class Writer {
         context.troubles.threw(run.procedure().name(), job.key(), Effect.reason(effect.result()));
       }
       Result done = new Result.Done(effect.outcome(), effect.result(), effect.cause());
-      job.leavesReceipt = !run.stamp().outlives(effect.cause());
+      job.leavesReceipt(!run.stamp().outlives(effect.cause()));
       record(job, drafts, effect, state, done);
     }
   }
@@ -275,20 +264,17 @@ final class Writer {
       Job job,
       @Nullable KeyState state,
       Invocation call,
-      List<Draft> drafts,
       List<Value> inputs,
       Supplier<Effect> code) {
     Stamp stamp = ((Ask.Write) job.ask()).stamp();
-    List<KeyState> owned = new ArrayList<>(job.partners);
+    List<KeyState> owned = new ArrayList<>(job.partners());
     if (state != null) {
       owned.add(0, state);
-      job.beginAside(drafts);
+      job.beginAside();
       jobs.hold(job, state);
     }
-    Runnable goOn =
+    Runnable freeKeys =
         () -> {
-          job.onAnswer = null;
-          job.computing = false;
           owned.forEach(KeyState::endComputing);
           owned.forEach(agenda::wake);
         };
@@ -299,11 +285,10 @@ final class Writer {
     }
     jobs.loans.reserveFor(job);
     jobs.expireIfWaiting(job);
-    job.onAnswer = goOn;
-    job.computing = true;
+    job.enter(Stage.COMPUTING, freeKeys);
     Consumer<Effect> then =
         effect -> {
-          goOn.run();
+          freeKeys.run();
           job.ranAside(inputs, effect);
           jobs.resume(job);
         };
@@ -326,7 +311,7 @@ final class Writer {
     Value value = swap.replace(draft.value);
 
     Effect effect = new Effect(swap.outcome(), List.of(value), swap.result(), null, swap.intents());
-    job.leavesReceipt = swap.leavesReceipt();
+    job.leavesReceipt(swap.leavesReceipt());
     record(job, List.of(draft), effect, state, Result.Plain.OK);
   }
 
@@ -373,7 +358,7 @@ final class Writer {
     Draft draft = state.draft();
     Value value = draft.value.expiresMillis() <= expire.byMillis() ? Value.ABSENT : draft.value;
     Effect effect = new Effect(Receipt.Outcome.APPLIED, List.of(value), Value.ABSENT, null);
-    job.leavesReceipt = false;
+    job.leavesReceipt(false);
     record(job, List.of(draft), effect, state, Result.Plain.OK);
   }
 
@@ -406,7 +391,7 @@ final class Writer {
       // It changes a timer alone. The value and its history stay, but the request takes effect.
       receipt = stamp.receipt(Receipt.Outcome.APPLIED, null);
     }
-    if (stamp.isFromRecord() && job.leavesReceipt) {
+    if (stamp.isFromRecord() && job.leavesReceipt()) {
       receipt = repeats.makeRoom(job, stamp, drafts).receipt(receipt.outcome(), receipt.result());
     }
     for (int i = 0; i < drafts.size(); i++) {
@@ -415,7 +400,7 @@ final class Writer {
       draft.name = job.forward.call();
       // A retry looks at all of its keys, so one receipt would do; a caller's id is on each key so
       // that its reuse is noticed on any of them.
-      if (job.leavesReceipt
+      if (job.leavesReceipt()
           && (stamp.supplied() || drafts.size() == 1 || draft.key.equals(job.key()))) {
         boolean isUpdate = effect.result() == draft.value;
         draft.ledger.add(receipt, stamp.supplied(), isUpdate ? draft.value : Value.ABSENT);
@@ -424,8 +409,8 @@ final class Writer {
     if (state != null) {
       state.overwritten();
     }
-    for (int i = 0; i < job.partners.size(); i++) {
-      job.partners.get(i).overwritten();
+    for (int i = 0; i < job.partners().size(); i++) {
+      job.partners().get(i).overwritten();
     }
     if (state != null && job.isTransaction()) {
       meetings.ran(job, state);
@@ -463,11 +448,12 @@ final class Writer {
     if (!job.isTransaction()) {
       return List.of(Objects.requireNonNull(state).draft());
     }
-    List<Key> keys = job.neededKeys();
+    Gathering gathering = job.gathering();
+    List<Key> keys = gathering.neededKeys();
     List<Draft> drafts = new ArrayList<>(keys.size());
     for (int i = 0; i < keys.size(); i++) {
-      Borrowed borrowed = job.loan(keys.get(i));
-      KeyState partner = job.partner(keys.get(i));
+      Borrowed borrowed = gathering.loan(keys.get(i));
+      KeyState partner = gathering.partner(keys.get(i));
       KeyState owned = partner != null ? partner : state;
       drafts.add(borrowed != null ? borrowed.draft : Objects.requireNonNull(owned).draft());
     }

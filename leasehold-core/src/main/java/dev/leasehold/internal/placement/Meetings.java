@@ -70,18 +70,18 @@ public final class Meetings {
     long nowNanos = context.now();
     Traffic traffic = lead.entry.traffic;
     if (traffic == null || isPrivate(job, traffic, nowNanos)) {
-      job.partners.forEach(partner -> partner.entry.calledLocally());
+      job.partners().forEach(partner -> partner.entry.calledLocally());
       return;
     }
-    for (int i = 0; i < job.partners.size(); i++) {
-      Entry partner = job.partners.get(i).entry;
+    for (int i = 0; i < job.partners().size(); i++) {
+      Entry partner = job.partners().get(i).entry;
       partner.addCredit(1);
       Traffic other = Mover.trafficOf(partner, nowNanos);
       other.written(context.settings.readsBeforeCopies(), nowNanos);
       traffic.ranWith(other, nowNanos);
     }
-    for (int i = 0; i < job.loans.size(); i++) {
-      Borrowed loan = job.loans.get(i);
+    for (int i = 0; i < job.loans().size(); i++) {
+      Borrowed loan = job.loans().get(i);
       if (!loan.lender.equals(job.from)) {
         used(loan, lead, traffic, nowNanos);
       }
@@ -100,7 +100,7 @@ public final class Meetings {
     if (traffic == null || isPrivate(job, traffic, nowNanos) || !context.joined()) {
       return;
     }
-    for (Key key : job.neededKeys()) {
+    for (Key key : job.gathering().neededKeys()) {
       Entry entry = keys.get(key);
       if (entry == null) {
         wanted(key, job, traffic, nowNanos);

@@ -10,6 +10,7 @@ import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.Ownership;
+import dev.leasehold.internal.key.Stage;
 import dev.leasehold.internal.key.Taking;
 import dev.leasehold.internal.key.Traffic;
 import dev.leasehold.internal.member.Context;
@@ -388,7 +389,9 @@ public final class Mover {
     Member heir = null;
     if (job.forward.wantsKey() && nowNanos - sentNanos <= Tuning.RESEND_NANOS) {
       heir = job.caller();
-    } else if (job.looksUpInQueue && state != null && state.queue.first() == job) {
+    } else if (job.stage() == Stage.QUEUED_FOR_RECEIPT
+        && state != null
+        && state.queue.first() == job) {
       heir = wanting(state, nowNanos);
     }
     if (heir != null) {
@@ -451,7 +454,7 @@ public final class Mover {
   private @Nullable Member wanting(KeyState state, long nowNanos) {
     for (Job job : state.jobs()) {
       // A caller that finds the store as slow says so when it sends its call again.
-      boolean current = job.ask().borrows() || nowNanos - job.queuedNanos <= Tuning.RESEND_NANOS;
+      boolean current = job.ask().borrows() || nowNanos - job.queuedNanos() <= Tuning.RESEND_NANOS;
       if (current && job.forward.wantsKey() && !context.isSelf(job.from)) {
         return job.caller();
       }

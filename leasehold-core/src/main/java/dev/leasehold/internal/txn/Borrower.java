@@ -2,8 +2,10 @@ package dev.leasehold.internal.txn;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.key.Borrowed;
+import dev.leasehold.internal.key.Gathering;
 import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.Jobs;
+import dev.leasehold.internal.key.Stage;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Loan;
@@ -83,6 +85,26 @@ public final class Borrower {
     }
   }
 
+  /** The loans that a job has asked for without waiting. It goes on when all are answered. */
+  private final class Tries {
+    private final Job job;
+    private int out;
+
+    Tries(Job job, int count) {
+      this.job = job;
+      out = count;
+    }
+
+    void answered(boolean lent) {
+      if (!lent) {
+        job.gathering().metConflict(true);
+      }
+      if (--out == 0) {
+        jobs.resume(job);
+      }
+    }
+  }
+
   private static final int UNHELD_WAITS = 3;
 
   private final Jobs jobs;
@@ -106,6 +128,7 @@ public final class Borrower {
       return false;
     }
     jobs.partners.find(job);
+    Gathering gathering = job.gathering();
     List<Key> missing = job.missingLoans();
     if (!missing.isEmpty() && shareWhatIsHere(job, missing)) {
       missing = job.missingLoans();
@@ -113,15 +136,15 @@ public final class Borrower {
     if (missing.isEmpty()) {
       return true;
     }
-    if (missing.size() > 1 && !job.metConflict) {
-      tryAll(job, missing.subList(0, (int) Math.min(missing.size(), job.mostLoansAtOnce())));
+    if (missing.size() > 1 && !gathering.hasMetConflict()) {
+      tryAll(job, missing.subList(0, (int) Math.min(missing.size(), gathering.mostLoansAtOnce())));
       return false;
     }
     Key first = Collections.min(missing);
     if (!job.borrowsAll() && !job.holdsItsKey() && first.compareTo(job.key()) > 0) {
       return true;
     }
-    if (job.holdsItsKey() && isTransfer(job) && job.unheldWaits++ < UNHELD_WAITS) {
+    if (job.holdsItsKey() && isTransfer(job) && gathering.countUnheldWait() < UNHELD_WAITS) {
       jobs.unhold(job);
     }
     await(job, first);
@@ -145,8 +168,8 @@ public final class Borrower {
   }
 
   private void tryAll(Job job, List<Key> missing) {
-    job.triesOut = missing.size();
-    jobs.waitOutside(job);
+    Tries tries = new Tries(job, missing.size());
+    jobs.waitOutside(job, Stage.TRIES_LOANS);
     for (Key key : missing) {
       Wanted wanted = wanted(job, key);
       Line earlier = waiting.get(wanted);
@@ -156,10 +179,7 @@ public final class Borrower {
           Ask.Plain.TRY_BORROW,
           deadline(job),
           (lender, loan) -> {
-            job.metConflict |= !shareOut(lender, loan, List.of(job));
-            if (--job.triesOut == 0) {
-              jobs.resume(job);
-            }
+            tries.answered(shareOut(lender, loan, List.of(job)));
             // This try has passed an earlier request, which may be lost.
             // The key is here now, so those that wait for it share this loan, or ask anew.
             if (loan != null && earlier != null && endWait(wanted, earlier)) {
@@ -181,8 +201,8 @@ public final class Borrower {
   /** The key that the job runs on goes on working meanwhile. */
   private void await(Job job, Key key) {
     jobs.giveBackAfter(job, key);
-    jobs.waitOutside(job);
-    job.metConflict = false;
+    jobs.waitOutside(job, Stage.AWAITS_LOAN);
+    job.gathering().metConflict(false);
     Wanted wanted = wanted(job, key);
     Line others = waiting.get(wanted);
     if (others != null) {
@@ -233,6 +253,6 @@ public final class Borrower {
 
   /** A request outlasts its job, since a loan that nobody gives back stalls its key. */
   private static long deadline(Job job) {
-    return job.expiresNanos + Tuning.LONGEST_LOAN_NANOS;
+    return job.expiresNanos() + Tuning.LONGEST_LOAN_NANOS;
   }
 }

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.key;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.sun.management.ThreadMXBean;
 import dev.leasehold.RequestId;
@@ -20,6 +21,7 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt.Outcome;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -50,7 +52,7 @@ class JobsTest {
     Job first = admit(1, 0);
     Job repeat = admit(2, 1);
     Job last = admit(3, 2);
-    first.enter(Job.Stage.RAN);
+    first.enter(Stage.COMMITTING);
     assertThat(jobs.isInOrder(repeat)).isTrue();
 
     jobs.answer(repeat, Result.Plain.OK);
@@ -61,11 +63,36 @@ class JobsTest {
 
   @Test
   void suchARepeatLetsNoWritePassThatComesAfterItsAnswer() {
-    admit(1, 0).enter(Job.Stage.RAN);
+    admit(1, 0).enter(Stage.COMMITTING);
 
     jobs.answer(admit(2, 1), Result.Plain.OK);
 
     assertThat(jobs.isInOrder(admit(3, 2))).isFalse();
+  }
+
+  @Test
+  void aJobWaitsForOneThingAtATime() {
+    Job job = admit(1, 0);
+    job.enter(Stage.AWAITS_RECEIPT);
+
+    assertThatIllegalStateException().isThrownBy(() -> job.enter(Stage.AWAITS_LOAN));
+    jobs.resume(job);
+    assertThatIllegalStateException().isThrownBy(() -> jobs.resume(job));
+  }
+
+  @Test
+  void anAnswerCancelsOnlyTheWaitThatAJobIsIn() {
+    List<String> cancelled = new ArrayList<>();
+    Job job = admit(1, 0);
+    job.enter(Stage.AWAITS_RECEIPT, () -> cancelled.add("look-up"));
+    jobs.resume(job);
+    job.enter(Stage.ACTIVE);
+    job.enter(Stage.COMPUTING, () -> cancelled.add("run"));
+
+    jobs.answer(job, Result.Plain.EXPIRED);
+    jobs.answer(job, Result.Plain.EXPIRED);
+
+    assertThat(cancelled).containsExactly("run");
   }
 
   /** The work is counted in bytes allocated, since moving the earlier results takes a list. */

@@ -80,7 +80,7 @@ class TransactionSizeTest {
     for (int call = 1; !batch.isFull(); call++) {
       Job job = admit(call, "k".repeat(Limits.MAX_KEY_BYTES - 8) + call + "-");
       gather(job, SMALL);
-      keyBytes += job.loans.stream().mapToLong(each -> each.loan.key().name().length()).sum();
+      keyBytes += job.loans().stream().mapToLong(each -> each.loan.key().name().length()).sum();
       batch.grow(job, 0, null, budgets);
       jobs.answerAfter(batch, job, Result.Plain.OK);
     }
@@ -96,13 +96,14 @@ class TransactionSizeTest {
       rounds.add(requests.size());
       requests.forEach(request -> request.accept(each));
       requests.clear();
+      job.enter(Stage.ACTIVE);
     }
     return rounds;
   }
 
   private Job amongLargeValues() {
     Job job = admit(1, "k");
-    job.keysBytes = (long) Limits.MAX_TRANSACTION_KEYS * LARGE.size();
+    job.gathering().keysBytes = (long) Limits.MAX_TRANSACTION_KEYS * LARGE.size();
     return job;
   }
 
