@@ -29,6 +29,33 @@ public interface Store extends AutoCloseable {
   Call claim(Key key, long epoch, Consumer<Claim> reply);
 
   /**
+   * Whether it keeps the owner of each key's epoch, and gives that in a {@link Reading}. Members
+   * can then write a dead owner's keys without asking the directory about each. If so:
+   *
+   * <ul>
+   *   <li>An owner belongs to one epoch. When a {@link #claim} raises the epoch, the owner becomes
+   *       unknown. When a {@linkplain Commit.Write#claims commit} raises it, the owner becomes
+   *       unknown or {@link Reading#NOBODY}.
+   *   <li>A key that has no row has an unknown owner.
+   * </ul>
+   */
+  default boolean namesOwners() {
+    return false;
+  }
+
+  /**
+   * Does what {@link #claim} does, and records the epoch's owner in the same step. If the stored
+   * epoch is this one and has another owner, or nobody, the claim is fenced.
+   *
+   * @param owner a member's id; or {@link Reading#NOBODY}, which says that the epoch has ended.
+   *     That replaces any owner of the epoch, and its reply need hold no row. It is given only to a
+   *     store that {@linkplain #namesOwners names owners}.
+   */
+  default Call claimFor(long owner, Key key, long epoch, Consumer<Claim> reply) {
+    return claim(key, epoch, reply);
+  }
+
+  /**
    * Applies a commit if every key is at its epoch and version. The reply is true if it has landed,
    * now or as an earlier copy that is still the last commit of one of its keys. False says only
    * that this copy did not land: the member then claims all of its keys anew before it trusts any.
@@ -216,8 +243,22 @@ public interface Store extends AutoCloseable {
    *     Commit#showOldMillis}, less the time that has surely passed since it landed
    * @param horizonMillis the horizon as it was at the read or later; negative if the store does not
    *     honour {@link Commit.Write#claims}
+   * @param owner the member that {@linkplain #claimFor claimed} the row's epoch, {@link #NOBODY} or
+   *     {@link #UNKNOWN}
+   * @param epoch the row's epoch, unless its owner is unknown
    */
-  record Reading(Row row, long waitNanos, long horizonMillis) {
+  record Reading(Row row, long waitNanos, long horizonMillis, long owner, long epoch) {
+    /** The owner of an epoch that was claimed with no name, or of a key that has no row. */
+    public static final long UNKNOWN = 0;
+
+    /** The owner of an epoch under which nobody will show the key again. */
+    public static final long NOBODY = -1;
+
+    /** A reading whose owner is unknown. */
+    public Reading(Row row, long waitNanos, long horizonMillis) {
+      this(row, waitNanos, horizonMillis, UNKNOWN, 0);
+    }
+
     /** A reading that is not {@link #claimable}. */
     public Reading(Row row, long waitNanos) {
       this(row, waitNanos, -1);

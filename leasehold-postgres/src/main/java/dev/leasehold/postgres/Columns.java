@@ -64,6 +64,12 @@ final class Columns {
     return new Store.Reading(getRow(in), waitNanos, horizonMillis);
   }
 
+  /** Reads the owner and the epoch that follow a row. */
+  static Store.Reading withOwner(Store.Reading reading, Buffer in) {
+    return new Store.Reading(
+        reading.row(), reading.waitNanos(), reading.horizonMillis(), in.readLong(), in.readLong());
+  }
+
   static String getText(Buffer in) {
     return new String(getBytes(in), StandardCharsets.UTF_8);
   }

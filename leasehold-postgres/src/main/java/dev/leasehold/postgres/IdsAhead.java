@@ -137,7 +137,8 @@ final class IdsAhead {
     long millis = note.lost.latestMillis();
     return millis <= reading.horizonMillis()
         ? reading
-        : new Store.Reading(reading.row(), reading.waitNanos(), millis);
+        : new Store.Reading(
+            reading.row(), reading.waitNanos(), millis, reading.owner(), reading.epoch());
   }
 
   /** Returns a look-up whose horizon has passed the id, if its receipt may have been lost. */

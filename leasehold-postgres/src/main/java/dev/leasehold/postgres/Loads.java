@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends claims, reads and look-ups through the procedure {@code load_3}. */
+/** Sends claims, reads and look-ups through the procedure {@code load_4}. */
 final class Loads implements Lane.Work<Loads.Ask> {
   private static final String UNINDEXED = " unindexed";
 
@@ -30,8 +30,8 @@ final class Loads implements Lane.Work<Loads.Ask> {
     this.ages = ages;
   }
 
-  static Ask claim(Key key, long epoch, Consumer<Store.Claim> caller) {
-    return new Ask(key, epoch, null, true) {
+  static Ask claim(long owner, Key key, long epoch, Consumer<Store.Claim> caller) {
+    return new Ask(key, epoch, null, true, owner) {
       @Override
       void read(Buffer in, long horizonMillis, long oldNanos) {
         answer(
@@ -45,10 +45,12 @@ final class Loads implements Lane.Work<Loads.Ask> {
   }
 
   static Ask read(Key key, Consumer<Store.Reading> caller) {
-    return new Ask(key, 0, null, false) {
+    return new Ask(key, 0, null, false, Store.Reading.UNKNOWN) {
       @Override
       void read(Buffer in, long horizonMillis, long oldNanos) {
-        answer(caller, Columns.getReading(in.skipBytes(1), horizonMillis, oldNanos));
+        answer(
+            caller,
+            Columns.withOwner(Columns.getReading(in.skipBytes(1), horizonMillis, oldNanos), in));
       }
     };
   }
@@ -57,7 +59,7 @@ final class Loads implements Lane.Work<Loads.Ask> {
     // The sign has a meaning of its own, and no receipt is from before 1970.
     long issuedMillis = Math.max(1, id.issuedAtMillis());
     long number = id.generated() ? issuedMillis : -issuedMillis;
-    return new Ask(key, number, Schema.requestBytes(id), false) {
+    return new Ask(key, number, Schema.requestBytes(id), false, Store.Reading.UNKNOWN) {
       @Override
       void read(Buffer in, long horizonMillis, long oldNanos) {
         byte[] found = Columns.getSized(in);
@@ -95,7 +97,7 @@ final class Loads implements Lane.Work<Loads.Ask> {
     byte[] answer =
         session.call(
             byte[].class,
-            "load_3",
+            "load_4",
             Lane.BATCH_BYTES,
             System.currentTimeMillis(),
             retention.get().toMillis(),
@@ -103,7 +105,8 @@ final class Loads implements Lane.Work<Loads.Ask> {
             Columns.bytes(batch, ask -> Schema.keyBytes(ask.key)),
             Columns.numbers(batch, ask -> ask.number),
             Columns.bytes(batch, ask -> ask.request),
-            Columns.flags(batch, ask -> ask.isClaim));
+            Columns.flags(batch, ask -> ask.isClaim),
+            Columns.numbers(batch, ask -> ask.owner));
     answerSize.answered(batch.size(), answer.length, System.nanoTime() - sentNanos);
     Buffer in = new Buffer(answer);
     long horizonMillis = in.readLong();
@@ -121,16 +124,18 @@ final class Loads implements Lane.Work<Loads.Ask> {
     private final long number;
     private final byte @Nullable [] request;
     private final boolean isClaim;
+    private final long owner;
 
     /** Whether the call that answers it had the index of names, or needed none. */
     boolean couldFindNames;
 
     /** The number is a claim's epoch, or a request's issue time, negated to search by name. */
-    Ask(Key key, long number, byte @Nullable [] request, boolean isClaim) {
+    Ask(Key key, long number, byte @Nullable [] request, boolean isClaim, long owner) {
       this.key = key;
       this.number = number;
       this.request = request;
       this.isClaim = isClaim;
+      this.owner = owner;
     }
 
     /**

@@ -68,7 +68,17 @@ final class OpenStore implements Store {
 
   @Override
   public Call claim(Key key, long epoch, Consumer<Claim> reply) {
-    return loads.add(Loads.claim(key, epoch, claim -> reply.accept(idsAhead.shown(claim))));
+    return claimFor(Reading.UNKNOWN, key, epoch, reply);
+  }
+
+  @Override
+  public boolean namesOwners() {
+    return true;
+  }
+
+  @Override
+  public Call claimFor(long owner, Key key, long epoch, Consumer<Claim> reply) {
+    return loads.add(Loads.claim(owner, key, epoch, claim -> reply.accept(idsAhead.shown(claim))));
   }
 
   @Override

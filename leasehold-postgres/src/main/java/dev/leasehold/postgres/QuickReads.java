@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads old rows through the function {@code read_old_4}, which waits for no disk, standby or
+ * Reads old rows through the function {@code read_old_5}, which waits for no disk, standby or
  * coordinator. A read that it cannot answer is passed on, to be answered by a call that does wait.
  */
 final class QuickReads implements Lane.Work<QuickReads.Read> {
@@ -45,7 +45,7 @@ final class QuickReads implements Lane.Work<QuickReads.Read> {
       byte[] answer =
           session.query(
               byte[].class,
-              "SELECT leasehold.read_old_4(?, ?, ?, ?, ?, ?)",
+              "SELECT leasehold.read_old_5(?, ?, ?, ?, ?, ?)",
               database.lineage(),
               System.currentTimeMillis(),
               retention.get().toMillis(),
@@ -59,7 +59,9 @@ final class QuickReads implements Lane.Work<QuickReads.Read> {
     for (Read read : batch) {
       if (in.isReadable() && in.readBoolean()) {
         long waitNanos = Math.max(0, TimeUnit.MILLISECONDS.toNanos(in.readInt()) - old.nanos());
-        read.answer(read.caller, new Store.Reading(Columns.getRow(in), waitNanos, horizonMillis));
+        read.answer(
+            read.caller,
+            Columns.withOwner(new Store.Reading(Columns.getRow(in), waitNanos, horizonMillis), in));
       } else {
         read.answer(passed -> passed.successor = slowly.apply(passed.key, passed.caller), read);
       }

@@ -61,6 +61,29 @@ BEGIN
 END $$;
 PERFORM leasehold.write_eras();
 
+-- Whether a table is that of rows, and is from before 0.12.0, which added the columns for the owner.
+CREATE OR REPLACE FUNCTION leasehold.lacks_owners(target regclass) RETURNS boolean LANGUAGE sql
+AS $$ SELECT target = 'leasehold.rows'::regclass
+  AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'owner_epoch') $$;
+
+-- Makes claims write those columns.
+CREATE OR REPLACE FUNCTION leasehold.write_owners() RETURNS void LANGUAGE plpgsql
+AS $$
+BEGIN
+  EXECUTE replace(pg_get_functiondef('leasehold.load_4'::regproc),
+    '-- The function write_owners sets the owner here.', 'owner = c.owner, owner_epoch = c.epoch,');
+END $$;
+
+IF leasehold.lacks_owners('leasehold.rows') THEN
+  -- These stand in for the columns until the table has been free for a moment.
+  CREATE OR REPLACE FUNCTION leasehold.owner(r leasehold.rows) RETURNS bigint LANGUAGE sql IMMUTABLE
+  AS $$ SELECT NULL::bigint $$;
+  CREATE OR REPLACE FUNCTION leasehold.owner_epoch(r leasehold.rows) RETURNS bigint LANGUAGE sql IMMUTABLE
+  AS $$ SELECT NULL::bigint $$;
+ELSE
+  PERFORM leasehold.write_owners();
+END IF;
+
 -- The columns whose values ANALYZE still copies to pg_stats, where an erasure would not reach them.
 CREATE OR REPLACE FUNCTION leasehold.sampled_columns(target regclass) RETURNS name[] LANGUAGE sql
 AS $$ SELECT ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = target
@@ -102,6 +125,7 @@ AS $$ SELECT ARRAY(
   WHERE pg_has_role(c.relowner, 'USAGE') AND (
     NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'only_by_members')
     OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'era' AND attgenerated <> '')
+    OR leasehold.lacks_owners(c.oid)
     OR leasehold.sampled_columns(c.oid) <> '{}')
   ORDER BY n) $$;
 
@@ -125,6 +149,12 @@ BEGIN
     ALTER TABLE leasehold.rows ALTER era DROP EXPRESSION;
     ALTER TABLE leasehold.rows ALTER era SET DEFAULT 0;
     PERFORM leasehold.write_eras();
+  END IF;
+  IF leasehold.lacks_owners(target) THEN
+    -- With no default, this reads and rewrites nothing.
+    ALTER TABLE leasehold.rows ADD COLUMN owner bigint, ADD COLUMN owner_epoch bigint;
+    DROP FUNCTION IF EXISTS leasehold.owner, leasehold.owner_epoch;
+    PERFORM leasehold.write_owners();
   END IF;
   PERFORM leasehold.stop_sampling(target, sampled) FROM unnest(leasehold.sampled_columns(target)) sampled;
   RETURN cardinality(due) = 1 AND NOT leasehold.has_old_entries();

@@ -243,6 +243,11 @@ BEGIN
     receipt_issues, requests, new_receipts, answer => answer);
 END $$;
 
+-- The owner of a row's epoch, or 0 if that is unknown.
+CREATE OR REPLACE FUNCTION leasehold.owner_at(epoch bigint, owner bigint, owner_epoch bigint)
+RETURNS bigint LANGUAGE sql IMMUTABLE
+AS $$ SELECT CASE WHEN owner_epoch = epoch THEN owner ELSE 0 END $$;
+
 -- A row as an answer holds it. For a key that has none, all but the version are null.
 CREATE OR REPLACE FUNCTION leasehold.row_bytes(
   show_old_millis integer, version bigint, newest_request_millis bigint, ledger bytea, value bytea)
@@ -278,12 +283,13 @@ END $$;
 -- Answers claims (with an epoch), look-ups (with a request) and reads (with neither), in the order of
 -- their keys, no key claimed twice. The answer is the horizon, a snapshot and then one part for each,
 -- until it holds max_bytes; the caller asks for the rest again. A read says whether its row is as it
--- was in old_snapshot. A look-up whose time is negated also finds the newest receipt of that name.
+-- was in old_snapshot, and ends with its owner and epoch. A claim names its owner, 0 for none, or -1 to say that
+-- its epoch has ended. A look-up whose time is negated also finds the newest receipt of that name.
 -- If names could not be searched, the snapshot ends with a further word, and finding none proves nothing.
-CREATE OR REPLACE PROCEDURE leasehold.load_3(
+CREATE OR REPLACE PROCEDURE leasehold.load_4(
   ticket bigint[], known_lineage uuid, declared text, max_bytes bigint,
   caller_now_millis bigint, retention_millis bigint, old_snapshot text,
-  keys bytea[], numbers bigint[], requests bytea[], claims boolean[],
+  keys bytea[], numbers bigint[], requests bytea[], claims boolean[], owners bigint[],
   INOUT answer bytea) LANGUAGE plpgsql
 AS $$
 DECLARE
@@ -295,6 +301,7 @@ DECLARE
   purged leasehold.store;
   places tid[];
   epochs bigint[];
+  new_owners bigint[];
 BEGIN
   IF current_setting('transaction_isolation') <> 'read committed' THEN
     COMMIT;
@@ -315,41 +322,47 @@ BEGIN
   END IF;
   SELECT string_agg(CASE
            WHEN request IS NOT NULL THEN leasehold.sized(receipt)
-           WHEN is_claim AND (epoch <= number AND lowest_epoch <= number) IS NOT TRUE
+           WHEN is_claim AND (fits AND claimer >= 0) IS NOT TRUE
              THEN boolsend(false) || int8send(greatest(lowest_epoch, coalesce(epoch, purged.purged_epoch)))
            ELSE boolsend(true)
              || boolsend(NOT is_claim AND leasehold.is_in(earlier, writer,
                   (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint)) IS TRUE)
              || leasehold.row_bytes(show_old_millis, coalesce(version, purged.purged_version),
-                  newest_request_millis, ledger, value) END, ''),
-         array_agg(place) FILTER (WHERE is_claim AND epoch < number AND lowest_epoch <= number),
-         array_agg(number) FILTER (WHERE is_claim AND epoch < number AND lowest_epoch <= number)
-    INTO parts, places, epochs
+                  newest_request_millis, ledger, value)
+             || CASE WHEN is_claim THEN '' ELSE int8send(coalesce(holder, 0)) || int8send(coalesce(epoch, 0)) END END, ''),
+         array_agg(place) FILTER (WHERE fits AND (epoch < number OR claimer NOT IN (0, holder))),
+         array_agg(number) FILTER (WHERE fits AND (epoch < number OR claimer NOT IN (0, holder))),
+         array_agg(claimer) FILTER (WHERE fits AND (epoch < number OR claimer NOT IN (0, holder)))
+    INTO parts, places, epochs, new_owners
     FROM (
       -- A length is known without fetching the value, so what does not fit costs little.
-      SELECT *, sum(coalesce(octet_length(ledger), octet_length(receipt), 0) + coalesce(octet_length(value), 0))
+      SELECT *, is_claim AND lowest_epoch <= number
+          AND (epoch < number OR epoch = number AND (claimer <= 0 OR holder IN (0, claimer))) AS fits,
+        sum(coalesce(octet_length(ledger), octet_length(receipt), 0) + coalesce(octet_length(value), 0))
         OVER (ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS bytes_before
       FROM (
         SELECT *, CASE WHEN request IS NOT NULL
           THEN leasehold.find_receipt(wanted, request, abs(number),
                                       CASE WHEN number < 0 THEN finds_names END) END AS receipt
-        FROM (SELECT unnest(keys), unnest(numbers), unnest(requests), unnest(claims))
-          AS a(wanted, number, request, is_claim)) a
+        FROM (SELECT unnest(keys), unnest(numbers), unnest(requests), unnest(claims), unnest(owners))
+          AS a(wanted, number, request, is_claim, claimer)) a
       LEFT JOIN LATERAL (
         SELECT * FROM (
-          SELECT ctid AS place, xmin AS writer, * FROM leasehold.rows r
+          SELECT ctid AS place, xmin AS writer, leasehold.owner_at(epoch, r.owner, r.owner_epoch) AS holder, *
+          FROM leasehold.rows r
           WHERE a.is_claim AND key = a.wanted ORDER BY r.era DESC LIMIT 1 FOR NO KEY UPDATE) claimed
         UNION ALL (
-          SELECT ctid, xmin, * FROM leasehold.rows r
+          SELECT ctid, xmin, leasehold.owner_at(epoch, r.owner, r.owner_epoch), * FROM leasehold.rows r
           WHERE NOT a.is_claim AND a.request IS NULL AND key = a.wanted ORDER BY r.era DESC LIMIT 1)
       ) r ON true) asks
     WHERE coalesce(bytes_before, 0) < max_bytes;
   IF cardinality(places) > 0 THEN
     UPDATE leasehold.rows r SET
       epoch = c.epoch,
+      -- The function write_owners sets the owner here.
       empty_since_millis = CASE WHEN value IS NULL
         THEN greatest(leasehold.now_millis(), empty_since_millis) END
-    FROM (SELECT unnest(places), unnest(epochs)) AS c(place, epoch) WHERE r.ctid = c.place;
+    FROM (SELECT unnest(places), unnest(epochs), unnest(new_owners)) AS c(place, epoch, owner) WHERE r.ctid = c.place;
   END IF;
   -- Read last, so that it covers every receipt that was found missing.
   SELECT int8send(leasehold.horizon(horizon_millis, caller_now_millis, retention_millis))

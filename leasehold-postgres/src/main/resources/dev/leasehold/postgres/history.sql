@@ -55,7 +55,7 @@ BEGIN
 END $$;
 
 -- Answers one page for each key, until it holds max_bytes; the caller asks for the rest again. A page is
--- the setting, the horizon, the row as load_3 gives it if that is wanted, whether there are more records,
+-- the setting, the horizon, the row without its owner if that is wanted, whether there are more records,
 -- their count, and the records. One statement reads all of it, so it is of one moment.
 CREATE OR REPLACE PROCEDURE leasehold.read_history(
   ticket bigint[], known_lineage uuid, declared text, max_bytes bigint, page_bytes bigint,

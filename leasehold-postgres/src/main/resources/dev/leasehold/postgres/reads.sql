@@ -1,6 +1,6 @@
 -- Reads that write nothing, and so wait for no disk and no standby. It answers only for keys that are
 -- absent, or whose rows are small and as they were in old_snapshot, which is durable. The caller
--- asks load_3 for the others. The answer is the horizon and then one part for each key, or nothing
+-- asks load_4 for the others. The answer is the horizon and then one part for each key, or nothing
 -- if this is not the server and the data that the caller knows.
 --
 -- It cannot tell that a standby has been promoted. So the caller uses the answer only soon after a
@@ -8,7 +8,7 @@
 --
 -- It is one plain query, so its snapshot is older than its locks at any isolation level. If the rows
 -- have been rewritten in between, the snapshot shows their former file, and it answers nothing.
-CREATE OR REPLACE FUNCTION leasehold.read_old_4(
+CREATE OR REPLACE FUNCTION leasehold.read_old_5(
   known_lineage uuid, caller_now_millis bigint, retention_millis bigint, old_snapshot text,
   max_row_bytes integer, keys bytea[]) RETURNS bytea LANGUAGE plpgsql STABLE
 SET search_path = leasehold SET enable_seqscan = off SET enable_bitmapscan = off
@@ -31,32 +31,19 @@ BEGIN
             THEN '\x01'::bytea || int4send(show_old_millis) || int8send(version)
               || int8send(newest_request_millis) || int4send(octet_length(ledger)) || ledger
               || coalesce(int4send(octet_length(value)) || value, int4send(-1))
+              || int8send(leasehold.owner_at(epoch, r.owner, r.owner_epoch)) || int8send(epoch)
             ELSE '\x00'::bytea END
           FROM leasehold.rows r WHERE key = wanted ORDER BY r.era DESC LIMIT 1),
         -- An absent key's version is the last purge's, which must be durable too.
         CASE WHEN leasehold.is_in(earlier, s.xmin, next_id)
           THEN '\x0100000000'::bytea || int8send(s.purged_version)
-            || '\x000000000000000000000000ffffffff'::bytea
+            || '\x000000000000000000000000ffffffff'::bytea || int8send(0) || int8send(0)
           ELSE '\x00'::bytea END), '')
       FROM unnest(keys) wanted)
     FROM leasehold.store s WHERE only_row AND lineage = known_lineage AND NOT halted
       AND EXISTS (SELECT FROM leasehold.rows WHERE key = '\xffff')
       AND (SELECT relfilenode = pg_relation_filenode(oid) FROM pg_class
            WHERE oid = 'leasehold.rows'::regclass)), '');
-END $$;
-
--- What a process of 0.8.0 calls. A member takes any answer of such a gateway to mean that the database
--- has nothing of format 4. So it is then sent on to load_3, where only_in refuses it.
-CREATE OR REPLACE FUNCTION leasehold.read_old_3(
-  known_lineage uuid, caller_now_millis bigint, retention_millis bigint, old_snapshot text,
-  max_row_bytes integer, keys bytea[]) RETURNS bytea LANGUAGE plpgsql STABLE
-SET lock_timeout = '2s'
-AS $$
-BEGIN
-  IF (SELECT format FROM leasehold.store WHERE only_row) <= 3 THEN
-    RETURN leasehold.read_old_4(known_lineage, caller_now_millis, retention_millis, old_snapshot, max_row_bytes, keys);
-  END IF;
-  RETURN '';
 END $$;
 
 -- Answers the last key looked at, unless the range has ended, and then the rows that have a value.

@@ -1,5 +1,5 @@
--- Shuts out the processes of releases before 0.8.0, which pass on answers that the coordinator has not
--- recorded. One that runs finds its procedures gone, and one that starts is told of the format.
+-- Shuts out the processes of earlier releases. One that runs finds its procedures gone, and one from before 0.8.0
+-- that starts is told of the format.
 DECLARE
   routine regprocedure;
 BEGIN
@@ -9,7 +9,8 @@ BEGIN
       'open_2', 'commit_2', 'load_2', 'purge_2', 'enter_2', 'describe', 'scan', 'read_old', 'forget_calls',
       'halt_if_behind', 'await_predecessor', 'succeed', 'survey', 'survey_2', 'followers', 'senders', 'leave',
       'place', 'is_loopback', 'continuity', 'own_continuity', 'note_unmarked_use', 'is_used_elsewhere',
-      'serve_coordinator', 'hides_headers', 'is_hidden', 'refuse_header', 'erase_receipts')
+      'serve_coordinator', 'hides_headers', 'is_hidden', 'refuse_header', 'erase_receipts',
+      'load_3', 'read_old_3', 'read_old_4')
   LOOP
     EXECUTE format('DROP ROUTINE %s', routine);
   END LOOP;

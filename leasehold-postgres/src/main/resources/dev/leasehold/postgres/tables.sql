@@ -1,4 +1,4 @@
--- The tables of a new database. Format 1 has the same, but for the column era.
+-- The tables of a new database. Format 1 has the same, but for the columns era, owner and owner_epoch.
 
 -- IF NOT EXISTS would ask for the right to create a schema even where one has been prepared.
 IF NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = 'leasehold') THEN
@@ -40,6 +40,10 @@ CREATE TABLE leasehold.rows (
   -- every 128 versions. The function make_rows keeps a key from getting a second row. The column is
   -- not generated, since a published table with such a column in its key takes no update.
   era                   bigint  NOT NULL DEFAULT 0,
+  -- The member that claimed the epoch owner_epoch, or -1 once that has ended. It counts only while
+  -- that is the row's epoch, so whatever raises the epoch without naming an owner leaves none.
+  owner                 bigint,
+  owner_epoch           bigint,
   PRIMARY KEY (key, era)
 ) WITH (fillfactor = 70);
 CREATE INDEX rows_empty ON leasehold.rows (empty_since_millis) WHERE empty_since_millis IS NOT NULL;

@@ -59,6 +59,58 @@ abstract class RowContract extends ContractFixture {
   }
 
   @Test
+  void aRowNamesTheOwnerOfItsEpochUntilThatHasEnded() throws Exception {
+    StoreClient store = connect(LONG);
+    assumeTrue(store.store().namesOwners());
+    assertThat(store.read(ada).owner()).isEqualTo(Store.Reading.UNKNOWN);
+    long version = rowOf(store.claimFor(7, ada, epoch)).version();
+    assertThat(store.commit(commit(write(ada, epoch, version + 1, "sword")))).isTrue();
+    assertThat(store.claim(ada, epoch).row()).isNotNull();
+    assertThat(store.read(ada).owner()).isEqualTo(7);
+    assertThat(store.read(ada).epoch()).isEqualTo(epoch);
+
+    store.claimFor(Store.Reading.NOBODY, ada, epoch);
+
+    assertThat(store.read(ada).owner()).isEqualTo(Store.Reading.NOBODY);
+    assertThat(store.read(ada).epoch()).isEqualTo(epoch);
+    assertThat(store.commit(commit(write(ada, epoch, version + 2, "axe")))).isTrue();
+  }
+
+  @Test
+  void anEpochHasOneOwner() throws Exception {
+    StoreClient store = connect(LONG);
+    assumeTrue(store.store().namesOwners());
+    store.claimFor(7, ada, epoch);
+    assertThat(store.claimFor(7, ada, epoch).row()).isNotNull();
+
+    Store.Claim second = store.claimFor(8, ada, epoch);
+
+    assertThat(second.row()).isNull();
+    assertThat(second.epoch()).isEqualTo(epoch);
+    assertThat(store.read(ada).owner()).isEqualTo(7);
+    store.claimFor(Store.Reading.NOBODY, ada, epoch);
+    assertThat(store.claimFor(8, ada, epoch).row()).isNull();
+    assertThat(store.claimFor(8, ada, epoch + 1).row()).isNotNull();
+  }
+
+  @Test
+  void anOwnerOrAReleaseCountsOnlyForItsOwnEpoch() throws Exception {
+    StoreClient store = connect(LONG);
+    assumeTrue(store.store().namesOwners());
+    store.claimFor(7, ada, epoch + 1);
+    store.claimFor(Store.Reading.NOBODY, ada, epoch);
+    assertThat(store.read(ada).owner()).isEqualTo(7);
+
+    store.claim(ada, epoch + 2);
+    assertThat(store.read(ada).owner()).isEqualTo(Store.Reading.UNKNOWN);
+
+    long version = rowOf(store.claimFor(8, ada, epoch + 3)).version();
+    assumeTrue(store.read(ada).claimable());
+    assertThat(store.commit(commit(write(ada, epoch + 4, version + 1, "axe").claiming()))).isTrue();
+    assertThat(store.read(ada).owner()).isIn(Store.Reading.UNKNOWN, Store.Reading.NOBODY);
+  }
+
+  @Test
   void aClaimAloneFencesTheOldOwnersDelayedWrite() throws Exception {
     StoreClient old = connect(LONG);
     Write delayed = firstWrite(old, ada, "late");

@@ -67,6 +67,10 @@ public record StoreClient(Store store, Executor engine) {
     return call(reply -> store.claim(key, epoch, reply));
   }
 
+  public Store.Claim claimFor(long owner, Key key, long epoch) {
+    return call(reply -> store.claimFor(owner, key, epoch, reply));
+  }
+
   public boolean commit(Commit commit) {
     return this.<Boolean>call(reply -> store.commit(commit, reply));
   }

@@ -198,7 +198,12 @@ public final class Ownership {
     Taking taking = taking(state);
     taking.claimedNanos = context.now();
     context.count(Counters.Counter.CLAIMS);
-    taking.claim = context.store().claim(state.key, state.entry.epoch, row -> claimed(state, row));
+    Store store = context.store();
+    long epoch = state.entry.epoch;
+    taking.claim =
+        state.entry.standsIn()
+            ? store.claim(state.key, epoch, row -> claimed(state, row))
+            : store.claimFor(context.self().id(), state.key, epoch, row -> claimed(state, row));
     taking.claimBytes = bytes;
     budget.take(bytes);
     agenda.lookBy(

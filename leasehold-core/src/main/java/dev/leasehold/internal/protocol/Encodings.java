@@ -2,11 +2,13 @@ package dev.leasehold.internal.protocol;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
+import dev.leasehold.store.Store;
 import java.util.List;
 
 /** How the store's types are written, on the wire and on disk alike. */
@@ -113,6 +115,19 @@ public final class Encodings {
 
   public static Margins getMargins(Buffer in) {
     return new Margins(Math.toIntExact(Wire.getNumber(in)), Math.toIntExact(Wire.getNumber(in)));
+  }
+
+  /** Writes a row's owner, which may be {@link Store.Reading#NOBODY}, in as few bytes as an id. */
+  public static void putOwner(Buffer out, long owner) {
+    Wire.putNumber(out, owner - Store.Reading.NOBODY);
+  }
+
+  public static long getOwner(Buffer in) {
+    long owner = Wire.getNumber(in) + Store.Reading.NOBODY;
+    if (owner < Store.Reading.NOBODY) {
+      throw new MalformedException("an owner of " + owner);
+    }
+    return owner;
   }
 
   public static void putRow(Buffer out, Row row) {

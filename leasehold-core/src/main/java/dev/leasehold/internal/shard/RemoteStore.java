@@ -58,7 +58,18 @@ public abstract class RemoteStore implements Store {
 
   @Override
   public Call claim(Key key, long epoch, Consumer<Claim> reply) {
-    return call(key, new ClaimKey(key, epoch), m -> reply.accept(((Claimed) m).claim()));
+    return claimFor(Reading.UNKNOWN, key, epoch, reply);
+  }
+
+  /** The readings of a gateway whose store keeps no owners say that they are unknown. */
+  @Override
+  public boolean namesOwners() {
+    return true;
+  }
+
+  @Override
+  public Call claimFor(long owner, Key key, long epoch, Consumer<Claim> reply) {
+    return call(key, new ClaimKey(key, epoch, owner), m -> reply.accept(((Claimed) m).claim()));
   }
 
   @Override

@@ -27,6 +27,8 @@ public final class ShardMessages {
   private static final int COMMIT_FLAGGED = 100;
   private static final int CLAIMABLE_READ = 102;
   private static final int COMMIT_ATTACHED = 103;
+  private static final int CLAIM_FOR_OWNER = 645;
+  private static final int READ_WITH_OWNER = 646;
 
   private static final Message.Reader DECLARED =
       ScanMessages.READER
@@ -39,6 +41,8 @@ public final class ShardMessages {
       (tag, in) ->
           switch (tag) {
             case CLAIM_KEY -> new ClaimKey(Encodings.getKey(in), Wire.getNumber(in));
+            case CLAIM_FOR_OWNER ->
+                new ClaimKey(Encodings.getKey(in), Wire.getNumber(in), getOwner(in));
             case CLAIMED ->
                 new Claimed(
                     new Store.Claim(
@@ -56,6 +60,14 @@ public final class ShardMessages {
             case CLAIMABLE_READ ->
                 new KeyRead(
                     new Store.Reading(Encodings.getRow(in), Wire.getNumber(in), getHorizon(in)));
+            case READ_WITH_OWNER ->
+                new KeyRead(
+                    new Store.Reading(
+                        Encodings.getRow(in),
+                        Wire.getNumber(in),
+                        getHorizon(in),
+                        getOwner(in),
+                        Wire.getNumber(in)));
             case FIND_RECEIPT -> new FindReceipt(Encodings.getKey(in), Encodings.getRequestId(in));
             case RECEIPT_FOUND ->
                 new ReceiptFound(
@@ -74,22 +86,45 @@ public final class ShardMessages {
     return horizonMillis;
   }
 
-  /** Asks for {@link Store#claim}. */
-  public record ClaimKey(Key key, long epoch) implements Message {
+  private static long getOwner(Buffer in) {
+    long owner = Encodings.getOwner(in);
+    if (owner == Store.Reading.UNKNOWN) {
+      throw new MalformedException("an unknown owner in the form for known ones");
+    }
+    return owner;
+  }
+
+  /** Asks for {@link Store#claimFor}, or for {@link Store#claim} if the owner is unknown. */
+  public record ClaimKey(Key key, long epoch, long owner) implements Message {
+    public ClaimKey(Key key, long epoch) {
+      this(key, epoch, Store.Reading.UNKNOWN);
+    }
+
+    /** Whether it only says that its epoch has ended. */
+    public boolean isRelease() {
+      return owner == Store.Reading.NOBODY;
+    }
+
     @Override
     public int tag() {
-      return CLAIM_KEY;
+      return owner == Store.Reading.UNKNOWN ? CLAIM_KEY : CLAIM_FOR_OWNER;
     }
 
     @Override
     public void write(Buffer out) {
       Encodings.putKey(out, key);
       Wire.putNumber(out, epoch);
+      if (owner != Store.Reading.UNKNOWN) {
+        Encodings.putOwner(out, owner);
+      }
     }
   }
 
   /** Answers a {@link ClaimKey}. */
   public record Claimed(Store.Claim claim) implements Message {
+    /** Answers a release, whatever has become of it. */
+    public static final Claimed RELEASED = new Claimed(new Store.Claim(null, 0, 0));
+
     @Override
     public int tag() {
       return CLAIMED;
@@ -150,7 +185,11 @@ public final class ShardMessages {
   public record KeyRead(Store.Reading reading) implements Message {
     @Override
     public int tag() {
-      return reading.claimable() ? CLAIMABLE_READ : KEY_READ;
+      return hasOwner() ? READ_WITH_OWNER : reading.claimable() ? CLAIMABLE_READ : KEY_READ;
+    }
+
+    private boolean hasOwner() {
+      return reading.claimable() && reading.owner() != Store.Reading.UNKNOWN;
     }
 
     @Override
@@ -159,6 +198,10 @@ public final class ShardMessages {
       Wire.putNumber(out, reading.waitNanos());
       if (reading.claimable()) {
         Wire.putNumber(out, reading.horizonMillis());
+      }
+      if (hasOwner()) {
+        Encodings.putOwner(out, reading.owner());
+        Wire.putNumber(out, reading.epoch());
       }
     }
   }

@@ -213,7 +213,14 @@ public final class GatewayRole implements Actor {
     } else if (body instanceof ReadKey read) {
       return open.read(read.key(), reading -> reply(caller, new KeyRead(reading)));
     } else if (body instanceof ClaimKey claim) {
-      return open.claim(claim.key(), claim.epoch(), row -> reply(caller, new Claimed(row)));
+      if (claim.isRelease() && !open.namesOwners()) {
+        env.send(caller.address, new Reply(caller.call, Claimed.RELEASED));
+        return null;
+      }
+      Consumer<Store.Claim> reply = row -> reply(caller, new Claimed(row));
+      return claim.owner() == Store.Reading.UNKNOWN
+          ? open.claim(claim.key(), claim.epoch(), reply)
+          : open.claimFor(claim.owner(), claim.key(), claim.epoch(), reply);
     } else if (body instanceof FindReceipt find) {
       return open.findReceipt(
           find.key(), find.id(), found -> reply(caller, new ReceiptFound(found)));

@@ -85,9 +85,10 @@ final class Heads {
   }
 
   void put(Head head) {
-    ByteBuffer fields = ByteBuffer.allocate(3 * Long.BYTES + 1);
+    ByteBuffer fields = ByteBuffer.allocate(4 * Long.BYTES + 1);
     fields
         .putLong(head.epoch())
+        .putLong(head.owner())
         .putLong(head.version())
         .putLong(head.landedNanos())
         .put((byte) (head.patched() ? 1 : 0));
@@ -120,7 +121,12 @@ final class Heads {
     return cached.length == 0
         ? null
         : new Head(
-            claimKey, fields.getLong(), fields.getLong(), fields.getLong(), fields.get() != 0);
+            claimKey,
+            fields.getLong(),
+            fields.getLong(),
+            fields.getLong(),
+            fields.getLong(),
+            fields.get() != 0);
   }
 
   private @Nullable Head load(byte[] claimKey) {
@@ -137,11 +143,12 @@ final class Heads {
       byte[] claimKey, byte[] claimRecord, byte @Nullable [] row, byte @Nullable [] patch) {
     ClaimRecord claim = ClaimRecord.of(claimRecord);
     if (row == null) {
-      return new Head(claimKey, claim.epoch(), claim.version(), Head.NEVER, false);
+      return new Head(claimKey, claim.epoch(), claim.owner(), claim.version(), Head.NEVER, false);
     }
     long whole = RowRecord.versionOf(row);
     long version = patch == null ? whole : Math.max(whole, RowRecord.versionOf(patch));
-    return new Head(claimKey, claim.epoch(), version, forgottenNanos, version > whole);
+    return new Head(
+        claimKey, claim.epoch(), claim.owner(), version, forgottenNanos, version > whole);
   }
 
   /**

@@ -348,13 +348,13 @@ final class Leader implements Leadership {
             retryAfter(blocker, caller, claim, 0);
           } else if (state.summary.loading) {
             caller.busy();
+          } else if (claim.isRelease()) {
+            caller.reply(Claimed.RELEASED);
           } else {
             answerWithRow(
                 caller,
                 claim.key(),
-                () ->
-                    new Claimed(
-                        state.rows.claimed(claim.key(), claim.epoch(), time.horizonMillis())));
+                () -> new Claimed(state.rows.claimed(claim, time.horizonMillis())));
           }
         });
   }

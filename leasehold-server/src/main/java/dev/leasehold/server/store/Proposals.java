@@ -6,6 +6,7 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -55,7 +56,7 @@ final class Proposals {
     List<Commit.Write> plain = new ArrayList<>(commit.writes().size());
     for (Commit.Write write : commit.writes()) {
       if (write.claims()) {
-        propose(new ClaimKey(write.key(), write.epoch()));
+        propose(new ClaimKey(write.key(), write.epoch(), Store.Reading.NOBODY));
       }
       plain.add(
           new Commit.Write(

@@ -7,6 +7,7 @@ import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Row;
+import dev.leasehold.store.Store;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
@@ -193,18 +194,26 @@ final class Records {
    * @param version the key's version, for as long as it has no row record
    * @param claimedMillis the shard's time at the claim
    */
-  record ClaimRecord(long epoch, long version, long claimedMillis) {
+  record ClaimRecord(long epoch, long version, long claimedMillis, long owner) {
     byte[] toBytes() {
       Buffer out = scratch();
       Wire.putNumber(out, epoch);
       Wire.putNumber(out, version);
       Wire.putNumber(out, claimedMillis);
+      // Records from before 0.12.0 end here.
+      if (owner != Store.Reading.UNKNOWN) {
+        Encodings.putOwner(out, owner);
+      }
       return written(out);
     }
 
     static ClaimRecord of(byte[] bytes) {
       Buffer in = new Buffer(bytes);
-      return new ClaimRecord(Wire.getNumber(in), Wire.getNumber(in), Wire.getNumber(in));
+      return new ClaimRecord(
+          Wire.getNumber(in),
+          Wire.getNumber(in),
+          Wire.getNumber(in),
+          in.isReadable() ? Encodings.getOwner(in) : Store.Reading.UNKNOWN);
     }
   }
 

@@ -15,6 +15,7 @@ import dev.leasehold.server.store.Records.RowRecord;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Row;
+import dev.leasehold.store.Store;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -140,7 +141,9 @@ final class Restore {
   private static Entry renew(Entry entry, long version) {
     if (Records.isClaim(entry.key())) {
       ClaimRecord old = ClaimRecord.of(entry.value());
-      return new Entry(entry.key(), new ClaimRecord(0, version, old.claimedMillis()).toBytes());
+      return new Entry(
+          entry.key(),
+          new ClaimRecord(0, version, old.claimedMillis(), Store.Reading.UNKNOWN).toBytes());
     }
     if (Records.isRow(entry.key())) {
       Row row = Rows.atLeast(version, RowRecord.of(entry.value()).row());

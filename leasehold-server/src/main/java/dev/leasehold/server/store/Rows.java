@@ -5,6 +5,7 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.protocol.RetentionClock;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.server.store.Records.ClaimRecord;
 import dev.leasehold.server.store.Records.RowRecord;
 import dev.leasehold.store.Commit;
@@ -71,34 +72,59 @@ final class Rows {
     adoptedNanos = clock.nanos();
   }
 
-  /** Whether a claim at this epoch must fail. It may equal a stored epoch, but no purged one. */
-  boolean fences(@Nullable Head head, long epoch) {
-    return summary.fence.bars(epoch)
-        || (head == null ? epoch <= summary.epochFloor : epoch < head.epoch());
+  /** Whether a claim must fail. It may equal a stored epoch, but no purged one. */
+  boolean fences(@Nullable Head head, ClaimKey claim) {
+    return summary.fence.bars(claim.epoch())
+        || (head == null ? claim.epoch() <= summary.epochFloor : !admits(head, claim));
   }
 
-  void claim(long index, Key key, @Nullable Head head, long epoch) {
-    Invariant.check(!fences(head, epoch), "a claim lowers no epoch, and passes no fence");
+  /**
+   * A directory that has lost grants issues their epochs again. Members may be standing in for the
+   * first owner, and their commits would land unseen by the second.
+   */
+  private static boolean admits(Head head, ClaimKey claim) {
+    return claim.epoch() > head.epoch()
+        || (claim.epoch() == head.epoch()
+            && (claim.owner() == head.owner()
+                || claim.isRelease()
+                || claim.owner() == Store.Reading.UNKNOWN
+                || head.owner() == Store.Reading.UNKNOWN));
+  }
+
+  void claim(long index, ClaimKey claim, @Nullable Head head) {
+    Invariant.check(!fences(head, claim), "a claim lowers no epoch, and passes no fence");
+    Key key = claim.key();
+    long epoch = claim.epoch();
+    long owner =
+        head != null && head.epoch() == epoch && claim.owner() == Store.Reading.UNKNOWN
+            ? head.owner()
+            : claim.owner();
     Head raised =
         head == null
-            ? new Head(Records.claimKey(key), epoch, summary.versionFloor, Head.NEVER, false)
-            : new Head(head.claimKey(), epoch, head.version(), head.landedNanos(), head.patched());
+            ? new Head(Records.claimKey(key), epoch, owner, summary.versionFloor, Head.NEVER, false)
+            : new Head(
+                head.claimKey(), epoch, owner, head.version(), head.landedNanos(), head.patched());
     heads.put(raised);
     summary.fence.claimed(epoch);
     storage.put(
-        raised.claimKey(), new ClaimRecord(epoch, raised.version(), summary.timeMillis).toBytes());
+        raised.claimKey(),
+        new ClaimRecord(epoch, raised.version(), summary.timeMillis, owner).toBytes());
     audit.claimed(index, key, epoch, versionOf(key, raised));
   }
 
   /** Returns the answer to a claim that has been applied. A higher one may have fenced it since. */
-  Store.Claim claimed(Key key, long epoch, long horizonMillis) {
+  Store.Claim claimed(ClaimKey claim, long horizonMillis) {
+    Key key = claim.key();
+    long epoch = claim.epoch();
     if (summary.fence.bars(epoch)) {
       // Told the key's epoch, the claimer would have its own directory grant one above the fence.
       return new Store.Claim(null, epoch, horizonMillis);
     }
     Head head = head(key);
     return new Store.Claim(
-        head != null && head.epoch() == epoch ? rowOf(key, head, stored(head)) : null,
+        head != null && head.epoch() == epoch && admits(head, claim)
+            ? rowOf(key, head, stored(head))
+            : null,
         head == null ? summary.epochFloor : head.epoch(),
         horizonMillis);
   }
@@ -143,7 +169,9 @@ final class Rows {
           row.version() == fitting[i].version() + 1
               || row.version() == versionOf(write.key(), fitting[i]) + 1,
           "a version follows the last");
-      heads.put(new Head(claimKey, write.epoch(), row.version(), now, write.isPatch()));
+      heads.put(
+          new Head(
+              claimKey, write.epoch(), fitting[i].owner(), row.version(), now, write.isPatch()));
       storage.put(
           write.isPatch() ? Records.patchKey(claimKey) : Records.rowKey(claimKey),
           new RowRecord(
@@ -190,7 +218,10 @@ final class Rows {
           Timing.surelyWithin(clock.nanos() - Math.max(head.landedNanos(), adoptedNanos));
       waitNanos = Math.max(0, last.showOldMillis() * Timing.MILLISECOND_NANOS - ageNanos);
     }
-    return new Store.Reading(rowOf(key, head, last), waitNanos, horizonMillis);
+    Row row = rowOf(key, head, last);
+    return head == null || head.owner() == Store.Reading.UNKNOWN
+        ? new Store.Reading(row, waitNanos, horizonMillis)
+        : new Store.Reading(row, waitNanos, horizonMillis, head.owner(), head.epoch());
   }
 
   Store.Lookup findReceipt(Key key, RequestId id, long horizonMillis) {

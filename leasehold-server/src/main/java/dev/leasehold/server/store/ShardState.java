@@ -132,7 +132,7 @@ final class ShardState {
           ? Outcome.ACCEPTED
           : outcome;
     } else if (step instanceof ClaimKey claim) {
-      return claim(index, claim.key(), claim.epoch());
+      return claim(index, claim);
     } else if (step instanceof Prepare prepare) {
       return prepare(prepare.attempt(), prepare.part());
     } else if (step instanceof Stage stage) {
@@ -202,7 +202,8 @@ final class ShardState {
     }
   }
 
-  private Outcome claim(long index, Key key, long epoch) {
+  private Outcome claim(long index, ClaimKey claim) {
+    Key key = claim.key();
     if (summary.loading) {
       return Outcome.REFUSED;
     }
@@ -210,7 +211,7 @@ final class ShardState {
       return Outcome.ELSEWHERE;
     }
     Head head = rows.head(key);
-    if (rows.fences(head, epoch)) {
+    if (rows.fences(head, claim)) {
       return Outcome.REFUSED;
     }
     Attempt blocker = lockOn(key);
@@ -220,7 +221,7 @@ final class ShardState {
     if (!summary.used()) {
       summary.use = Summary.Use.ONLY_CLAIMED;
     }
-    rows.claim(index, key, head, epoch);
+    rows.claim(index, claim, head);
     return Outcome.ACCEPTED;
   }
 

@@ -42,10 +42,10 @@ class ShardFenceTest {
   void aBarredClaimerGetsNoRowAndNoEpochToClimbOver() {
     apply(new ClaimKey(KEY, OLD));
     apply(SECOND);
-    assertThat(state.rows.claimed(KEY, OLD, 0).row()).isNull();
+    assertThat(state.rows.claimed(new ClaimKey(KEY, OLD), 0).row()).isNull();
 
     apply(new ClaimKey(KEY, NEW));
-    assertThat(state.rows.claimed(KEY, OLD, 0).epoch()).isEqualTo(OLD);
+    assertThat(state.rows.claimed(new ClaimKey(KEY, OLD), 0).epoch()).isEqualTo(OLD);
   }
 
   @Test

@@ -33,7 +33,7 @@ class ShardInvariantsTest {
     storage.put(rowKey, older);
 
     assertThatThrownBy(() -> state.rows.read(KEY)).hasMessageContaining("a key's last commit");
-    assertThatThrownBy(() -> state.rows.claimed(KEY, 1, 0))
+    assertThatThrownBy(() -> state.rows.claimed(new ClaimKey(KEY, 1), 0))
         .hasMessageContaining("a key's last commit");
   }
 

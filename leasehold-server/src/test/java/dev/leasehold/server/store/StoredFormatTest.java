@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.disk.Folders;
@@ -86,7 +87,7 @@ class StoredFormatTest {
           assertThat(rows.read(BO).row().value()).asString(UTF_8).isEqualTo("helmet");
           assertThat(rows.findReceipt(ADA, ORDER, 0).receipt().fingerprint()).isEqualTo(9);
           assertThat(rows.head(CY)).extracting(Head::epoch, Head::version).containsExactly(4L, 1L);
-          assertThat(rows.fences(null, 3)).isTrue();
+          assertThat(rows.fences(null, new ClaimKey(new Key("any", "key"), 3))).isTrue();
         });
   }
 

@@ -318,7 +318,7 @@ class DurabilityTest {
     }
 
     String isAnswered =
-        "select get_byte(leasehold.read_old_4(lineage, 0, 0, '%s', 999,"
+        "select get_byte(leasehold.read_old_5(lineage, 0, 0, '%s', 999,"
             + " array['players\\377%s'::bytea]), 8) from leasehold.store";
     assertThat(SERVER.sql(isAnswered.formatted(before, "absent"))).containsExactly("0");
     assertThat(SERVER.sql(isAnswered.formatted(before, "ada"))).containsExactly("1");

@@ -55,20 +55,6 @@ class HistoryTest {
         .isEqualTo(List.of(trade(2, 0)));
   }
 
-  /** A member takes any answer of such a gateway to mean that no table keeps its history. */
-  @Test
-  void aProcessOf080GetsNoQuickReadOnceATableKeepsHistory() throws Exception {
-    TestMember member = SERVER.member("member");
-    String isAnswered =
-        "select leasehold.read_old_3(lineage, 0, 0, leasehold.server() || ' ' || pg_current_snapshot(),"
-            + " 999, array['players\\377ada'::bytea]) <> '' from leasehold.store";
-    assertThat(SERVER.sql(isAnswered)).containsExactly("t");
-
-    member.client().setHistory(ON);
-
-    assertThat(SERVER.sql(isAnswered)).containsExactly("f");
-  }
-
   @Test
   void theStoredSampleOpensWithItsRecordsEntriesAndTimers() throws Exception {
     SERVER.sql(Files.readString(Path.of("src/test/resources/postgres-v4.sql")));

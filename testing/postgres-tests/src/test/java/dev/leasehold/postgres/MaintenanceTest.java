@@ -178,7 +178,7 @@ class MaintenanceTest {
     SERVER.member("member").create("bo", "sword");
     SERVER.awaitAlterations();
     String read =
-        "select length(leasehold.read_old_4(lineage, 0, 0, leasehold.server() || ' '"
+        "select length(leasehold.read_old_5(lineage, 0, 0, leasehold.server() || ' '"
             + " || pg_current_snapshot(), 999, array['players\\377bo'::bytea])) from leasehold.store";
     String url = SERVER.postgres.url() + "&options=-c%20default_transaction_isolation=" + level;
     try (Session reader =

@@ -159,7 +159,8 @@ class ReportsTest {
     long before = session.query(Long.class, pages);
     for (int version = firstVersion; version <= lastVersion; version++) {
       Key key = TestMember.key("bank");
-      loads.send(session, List.of(Loads.claim(key, 1, claim -> {}), Loads.read(key, read -> {})));
+      loads.send(
+          session, List.of(Loads.claim(1, key, 1, claim -> {}), Loads.read(key, read -> {})));
       Commit commit = TestMember.commitOf(write("bank", 1, version, "x".repeat(500)));
       Commits.Pending pending = new Commits.Pending(commit, landed -> assertThat(landed).isTrue());
       new Commits(new RowAges(() -> 0), idsAhead).send(session, List.of(pending));
