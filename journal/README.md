@@ -177,6 +177,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 ## How the project is tested
 
 - [Checking a history that fits on no host](testing/split-check.md)
+- [A round trip on one machine, and the baseline of 0.12.0](testing/added-round-trip.md)
 - [Checking the API, other libraries' versions and the manifests](testing/compatibility.md)
 - [Trying to shrink the core](testing/core-size.md)
 - [Checking every operation of a run](testing/history-checker.md)
