@@ -42,6 +42,7 @@ public final class Connection implements Poller.Handler {
   private final Poller poller;
   private final Buffers buffers;
   private final SocketChannel channel;
+  private final Outlet outlet;
   private final Listener listener;
   private final ArrayDeque<Buffer> unsent = new ArrayDeque<>(2);
   private @Nullable SelectionKey key;
@@ -56,6 +57,7 @@ public final class Connection implements Poller.Handler {
     this.poller = poller;
     this.buffers = poller.buffers;
     this.channel = channel;
+    this.outlet = Outlet.of(channel);
     this.listener = listener;
   }
 
@@ -191,7 +193,7 @@ public final class Connection implements Poller.Handler {
           break;
         }
       }
-      forget(channel.write(transfer.flip()));
+      forget(outlet.write(transfer.flip()));
       full = transfer.hasRemaining();
     }
     if (full != awaitsRoom) {
@@ -238,7 +240,7 @@ public final class Connection implements Poller.Handler {
   public void close() {
     closed = true;
     unsent.clear();
-    Poller.close(channel);
+    outlet.close();
   }
 
   @Override

@@ -118,6 +118,30 @@ class LabTest {
     assertThat(figures.get("violations").asLong()).isZero();
   }
 
+  /** A write goes to the leader and on to a follower, so no machine can be quicker than this. */
+  @ParameterizedTest
+  @ValueSource(strings = {"leasehold", "floor"})
+  void aWriteTakesAtLeastTwoOfTheAddedRoundTrips(String backend) throws IOException {
+    String run = "lab run saves --round-trip-ms 40 --seconds 3 --folder ~/runs --backend ";
+
+    assertThat(passes(run + backend + SMALL + ONE_SHARD).get("write_p50_ms").asDouble())
+        .isGreaterThanOrEqualTo(80);
+  }
+
+  @Test
+  void storedKeysQuietCallsAndIdsAreAllChecked() throws IOException {
+    JsonNode figures =
+        passes(
+            "lab run logins --stored 5000 --quiet-rate 100 --ids 100 --history --seconds 3"
+                + " --folder ~/runs"
+                + SMALL
+                + ONE_SHARD);
+
+    assertThat(figures.get("live_keys").asInt()).isEqualTo(1000);
+    assertThat(figures.get("operations_checked").asLong()).isGreaterThan(5000);
+    assertThat(figures.get("quiet_calls").asInt()).isBetween(200, 400);
+  }
+
   @Test
   void theFloorGivesRightAnswers() throws IOException {
     passes("lab run logins --backend floor --seconds 2 --folder ~/runs" + SMALL);
@@ -247,8 +271,15 @@ class LabTest {
     assertThat(execute("lab sweep tidewater --folder ~ --rates 100,0")).isOne();
     assertThat(execute("lab run tidewater --folder ~ --faults kill-owners")).isEqualTo(2);
 
+    assertThat(execute("lab run tidewater --folder ~ --keys 100 --stored 99")).isOne();
+    assertThat(execute("lab run tidewater --folder ~ --ids 101")).isOne();
+    assertThat(execute("lab run tidewater --folder ~ --backend valkey --round-trip-ms 1")).isOne();
+
     assertThat(errors.toString())
         .contains(
+            "--stored must be",
+            "--ids must be",
+            "leasehold or floor",
             "--keys must be",
             "more --members",
             "only with --backend leasehold",

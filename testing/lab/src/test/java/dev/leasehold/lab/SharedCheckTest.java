@@ -46,7 +46,9 @@ class SharedCheckTest {
           "cluster up --port 0 --folder " + folder.resolve("cluster"),
           "The cluster is up");
       String config = " --config " + folder.resolve("cluster/data/cluster.properties");
-      assertThat(onEachHost("lab host hotkey" + load + config)).as("%s", errors).containsOnly(0);
+      assertThat(onEachHost("lab host hotkey --history" + load + config))
+          .as("%s", errors)
+          .containsOnly(0);
       String merge = "lab merge ~ --json ~/figures.json" + config + among;
       assertThat(onEachHost(merge)).as("%s", errors).containsOnly(0);
       long checked = figures().get("operations_checked").asLong();

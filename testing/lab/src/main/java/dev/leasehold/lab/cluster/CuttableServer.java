@@ -1,6 +1,7 @@
 package dev.leasehold.lab.cluster;
 
 import dev.leasehold.lab.process.Cut;
+import dev.leasehold.lab.process.RoundTrip;
 import dev.leasehold.server.Main;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
@@ -16,6 +17,7 @@ final class CuttableServer {
     Thread cuts = new Thread(() -> lab.lines().map(Cut::parse).forEach(Cut::install), "cuts");
     cuts.setDaemon(true);
     cuts.start();
+    RoundTrip.installIfAsked();
     Main.main(args);
   }
 }

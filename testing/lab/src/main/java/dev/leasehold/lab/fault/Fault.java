@@ -13,7 +13,9 @@ public enum Fault {
   PARTITION_OWNER(Target.MEMBERS),
   PARTIAL_PARTITION(Target.MEMBERS),
   ONE_WAY_PARTITION(Target.MEMBERS),
+  SLOW_OWNER(Target.MEMBERS),
   KILL_LEADER(Target.GROUP),
+  SLOW_LEADER(Target.GROUP),
   PAUSE_LEADER(Target.GROUP),
   PARTITION_LEADER(Target.GROUP),
   KILL_FOLLOWER(Target.GROUP),
@@ -37,6 +39,7 @@ public enum Fault {
   RESHARD(Target.SHAPE),
   KILL_ZONE_SERVERS(Target.ZONE),
   KILL_ZONE(Target.ZONE),
+  PAUSE_ZONE(Target.ZONE),
   PARTITION_ZONE(Target.ZONE),
   CUT_ZONE_LINK(Target.ZONE),
   KILL_HOST(Target.OTHER),
@@ -69,7 +72,9 @@ public enum Fault {
    * disks.
    */
   public static Set<Fault> mixed() {
-    Set<Fault> faults = EnumSet.complementOf(EnumSet.of(DROP_PACKETS, HIDE_SHARD, RESHARD));
+    Set<Fault> faults =
+        EnumSet.complementOf(
+            EnumSet.of(DROP_PACKETS, HIDE_SHARD, RESHARD, SLOW_OWNER, SLOW_LEADER));
     faults.removeIf(fault -> fault.target == Target.OTHER || fault.target == Target.ZONE);
     return faults;
   }
@@ -90,6 +95,7 @@ public enum Fault {
         || this == ROLLING_RESTART
         || this == KILL_HOST
         || this == KILL_ZONE
+        || this == PAUSE_ZONE
         || this == KILL_ALL;
   }
 

@@ -46,8 +46,8 @@ public final class FaultOptions {
       names = "--kill-at",
       paramLabel = "UNIX_SECONDS",
       description =
-          "For 'lab host --faults kill-zone': when the zone is lost. Kill its servers then. The"
-              + " steady seconds last until that time.")
+          "For kill-zone and pause-zone in 'lab host': when the zone is lost. Kill or silence its"
+              + " servers then. The steady seconds last until that time.")
   @Nullable Long killAtSeconds;
 
   @Option(
@@ -115,12 +115,14 @@ public final class FaultOptions {
     if (reconnectingPercent < 1 || reconnectingPercent > 100) {
       throw new IllegalArgumentException("--reconnecting must be from 1 to 100");
     }
-    if ((killAtSeconds != null || (!ownServers && faults.contains(Fault.KILL_ZONE)))
+    boolean losesZone = faults.contains(Fault.KILL_ZONE) || faults.contains(Fault.PAUSE_ZONE);
+    if ((killAtSeconds != null || (!ownServers && losesZone))
         && (killAtSeconds == null
             || host.count() < Zones.COUNT
-            || !faults.equals(List.of(Fault.KILL_ZONE)))) {
+            || !losesZone
+            || faults.size() > 1)) {
       throw new IllegalArgumentException(
-          "In 'lab host', kill-zone goes with --kill-at, three hosts or more, and no other fault");
+          "In 'lab host', kill-zone and pause-zone go with --kill-at, three hosts or more, and no other fault");
     }
     if (faults.contains(Fault.UPGRADE) && !upgrades) {
       throw new IllegalArgumentException("The fault upgrade needs --upgrade-from");

@@ -22,6 +22,7 @@ public final class Faults {
   private final FaultOptions options;
   private final Fleet fleet;
 
+  private final Owners owners;
   private final Agenda agenda;
   private final MemberFaults members;
   private final Injector injector;
@@ -46,6 +47,7 @@ public final class Faults {
     this.options = options;
     this.fleet = fleet;
     this.cluster = cluster;
+    this.owners = owners;
     this.say = say;
 
     agenda = new Agenda(fleet);
@@ -70,6 +72,7 @@ public final class Faults {
     }
     for (int i = 0; i < options.faults.size(); i++) {
       Fault fault = options.faults.get(i);
+      owners.forgetOrphans();
       members.hitAtOnce(options.victims(i));
       episode = fault.toString();
       began = fleet.second() - fromSecond;
@@ -103,9 +106,11 @@ public final class Faults {
   private List<Span.Episode> loseZoneOfHosts(int fromSecond, long unixSeconds)
       throws IOException, InterruptedException {
     int at = (int) Math.round(unixSeconds - fleet.instantOf(0).toEpochMilli() / 1000.0);
-    episode = Fault.KILL_ZONE.toString();
+    Fault fault = options.faults.get(0);
+    episode = fault.toString();
     began = at - fromSecond;
-    members.killZoneOfHosts(
+    members.loseZoneOfHosts(
+        fault == Fault.PAUSE_ZONE,
         at,
         () -> {
           endEpisode(fromSecond);

@@ -196,7 +196,7 @@ public final class Injector {
     try {
       switch (fault.target) {
         case GROUP -> {
-          for (Group group : groups(mixed, random)) {
+          for (Group group : groups(fault, mixed, random)) {
             servers(mixed, random).inflict(fault, group);
           }
         }
@@ -218,10 +218,13 @@ public final class Injector {
     }
   }
 
-  private List<Group> groups(boolean mixed, Random random) {
+  private List<Group> groups(Fault fault, boolean mixed, Random random) {
     List<Group> all = cluster().groups();
     if (chosenGroup != null && all.contains(chosenGroup)) {
       return List.of(chosenGroup);
+    }
+    if (fault == Fault.SLOW_LEADER && !cluster().groups(Group.Kind.SHARD).isEmpty()) {
+      return cluster().groups(Group.Kind.SHARD).subList(0, 1);
     }
     return mixed
         ? List.of(all.get(random.nextInt(all.size())))

@@ -50,16 +50,13 @@ final class LongOverload {
       Goodput each = Goodput.of(fleet, second, WINDOW_SECONDS);
       worst = new Goodput(Math.min(worst.calls, each.calls), Math.min(worst.writes, each.writes));
     }
+    Goodput all = Goodput.of(fleet, from, OVERLOAD_SECONDS);
+    fleet.tally().overloaded(all.writes, best.writes);
     int normal = until + RECOVERY_SECONDS;
     long lateErrors = fleet.tally().failed(normal, normal + WINDOW_SECONDS);
     String result =
         "%s were answered under overload, and %s in the worst %d s; %,d calls failed once it was %d s past"
-            .formatted(
-                Goodput.of(fleet, from, OVERLOAD_SECONDS),
-                worst,
-                WINDOW_SECONDS,
-                lateErrors,
-                RECOVERY_SECONDS);
+            .formatted(all, worst, WINDOW_SECONDS, lateErrors, RECOVERY_SECONDS);
     if (worst.calls < LEAST_SHARE_OF_BEST * best.calls || lateErrors > 0) {
       fleet.tally().missedBar(result + ".");
     }
@@ -68,7 +65,8 @@ final class LongOverload {
 
   /** Raises the rate until the cluster falls behind. Each step's first second is left out. */
   private static Goodput findBest(Fleet fleet, double usual) throws InterruptedException {
-    Goodput best = new Goodput(usual, 0);
+    fleet.collect();
+    Goodput best = new Goodput(usual, Goodput.of(fleet, fleet.second() - 1, 1).writes);
     for (double offered = STEP_FACTOR * usual; ; offered *= STEP_FACTOR) {
       int from = fleet.second() + 1;
       fleet.offer(from, offered);

@@ -124,6 +124,7 @@ final class MemberFaults implements Members {
       case KILL_HOST -> killHost();
       case KILL_ALL -> killAllAsAnnounced();
       case PAUSE_OWNER -> pause(victims);
+      case SLOW_OWNER -> slowHottestOwner();
       case ROLLING_RESTART -> restartInTurn(List.copyOf(mixed ? victims : everyone()));
       case PARTITION_OWNER -> isolate(victims, Cut.ALL, "cutting off");
       case ONE_WAY_PARTITION -> {
@@ -137,6 +138,17 @@ final class MemberFaults implements Members {
       case LONG_OVERLOAD -> LongOverload.inflict(fleet, say);
       default -> throw new IllegalArgumentException(fault + " is not a fault of members");
     }
+  }
+
+  /** Its players stay, and their calls are timed. */
+  private void slowHottestOwner() throws IOException, InterruptedException {
+    int owner = owners.owner(World.HOTTEST_KEY);
+    Set<Integer> victims = Set.of(owner < 0 ? world.home(World.HOTTEST_KEY) : owner);
+    say.accept("leaving " + names(victims) + " a tenth of its CPU");
+    fleet.expectHarm(victims);
+    markOrphans(victims);
+    fleet.slow(victims);
+    welcomeBack(victims);
   }
 
   private void partition(Set<Integer> victims, Random random) throws InterruptedException {
@@ -216,8 +228,12 @@ final class MemberFaults implements Members {
     kill(everyone().stream().filter(last::runs).collect(Collectors.toSet()));
   }
 
-  /** Kills the members of the last zone at a given second. Hosts take turns among the zones. */
-  void killZoneOfHosts(int at, Runnable beforeReturn) throws IOException, InterruptedException {
+  /**
+   * Kills or freezes the members of the last zone at a given second. Hosts take turns among the
+   * zones.
+   */
+  void loseZoneOfHosts(boolean silently, int at, Runnable beforeReturn)
+      throws IOException, InterruptedException {
     Set<Integer> victims =
         everyone().stream()
             .filter(member -> member % fleet.host().count() % Zones.COUNT == Zones.COUNT - 1)
@@ -226,18 +242,26 @@ final class MemberFaults implements Members {
     markOrphans(victims); // The first pass over millions of keys could make the kill late.
     agenda.begin(at - AIMING_SECONDS);
     fail(
-        "killing a zone's",
+        silently ? "pausing a zone's" : "killing a zone's",
         victims,
         () -> {
           if (fleet.second() > at) {
             fleet.tally().missedBar("This host was over a second late for the loss of the zone.");
           }
-          fleet.kill(victims);
+          if (silently) {
+            fleet.pause(victims);
+          } else {
+            fleet.kill(victims);
+          }
         },
         0);
     agenda.next(ZONE_AWAY_SECONDS);
     beforeReturn.run();
-    fleet.restart(victims);
+    if (silently) {
+      fleet.resume();
+    } else {
+      fleet.restart(victims);
+    }
     agenda.next(ZONE_START_SECONDS);
     welcomeBack(victims);
   }
@@ -314,14 +338,17 @@ final class MemberFaults implements Members {
     TimeUnit.MILLISECONDS.sleep(leastMillis - millisSince(faultNanos));
   }
 
-  /** Marks the victims' keys, and returns them. Another host's members have their home keys. */
+  /**
+   * Marks the victims' keys, and returns them. Another host's members have their live home keys.
+   */
   private int[] markOrphans(Set<Integer> victims) {
     boolean[] victim = new boolean[world.members()];
     victims.forEach(member -> victim[member] = true);
     IntStream.Builder orphans = IntStream.builder();
     for (int key = 0; key < world.keys(); key++) {
       int owner = owners.owner(key);
-      boolean orphaned = victim[owner < 0 ? world.home(key) : owner];
+      boolean orphaned =
+          owner < 0 ? key < world.firstExtra() && victim[world.home(key)] : victim[owner];
       owners.setOrphaned(key, orphaned);
       if (orphaned) {
         orphans.add(key);

@@ -16,6 +16,8 @@ final class Overload {
   static void inflict(Fleet fleet, Consumer<String> say) throws InterruptedException {
     double usual = fleet.rate();
     double capacity = usual;
+    fleet.collect();
+    double bestWrites = fleet.tally().writes(fleet.second() - 1, fleet.second()).answered();
     for (int step = 0; step < MAX_STEPS; step++) {
       double offered = STEP_FACTOR * capacity;
       int second = fleet.second() + 1;
@@ -24,6 +26,8 @@ final class Overload {
       fleet.collect();
       long answered = fleet.tally().answered(second);
       capacity = Math.max(capacity, (double) answered);
+      bestWrites =
+          Math.max(bestWrites, (double) fleet.tally().writes(second, second + 1).answered());
       if (answered < KEPT_UP_SHARE * offered) {
         break;
       }
@@ -35,5 +39,8 @@ final class Overload {
     fleet.sleepUntil(from + OVERLOAD_SECONDS);
     say.accept("the load is back at %,.0f/s".formatted(usual));
     fleet.sleepUntil(from + 2 * OVERLOAD_SECONDS);
+    fleet.collect();
+    double writes = fleet.tally().writes(from, from + OVERLOAD_SECONDS).answered();
+    fleet.tally().overloaded(writes / OVERLOAD_SECONDS, bestWrites);
   }
 }

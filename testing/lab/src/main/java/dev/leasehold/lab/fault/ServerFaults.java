@@ -3,6 +3,7 @@ package dev.leasehold.lab.fault;
 import dev.leasehold.lab.cluster.Cluster;
 import dev.leasehold.lab.cluster.Server;
 import dev.leasehold.lab.process.Cut;
+import dev.leasehold.lab.process.Throttle;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.disk.Folders;
 import java.io.IOException;
@@ -47,7 +48,7 @@ final class ServerFaults {
     Server follower = followers.get(random.nextInt(followers.size()));
     Server victim =
         switch (fault) {
-          case KILL_LEADER, PAUSE_LEADER, PARTITION_LEADER -> leader;
+          case KILL_LEADER, PAUSE_LEADER, PARTITION_LEADER, SLOW_LEADER -> leader;
           case KILL_FOLLOWER, PAUSE_FOLLOWER, PARTITION_FOLLOWER -> follower;
           default -> random.nextBoolean() ? leader : follower;
         };
@@ -59,6 +60,7 @@ final class ServerFaults {
       case KILL_LEADER, KILL_FOLLOWER -> restart(List.of(victim), DOWN_MILLIS);
       case PAUSE_LEADER, PAUSE_FOLLOWER -> pause(List.of(victim));
       case PARTITION_LEADER, PARTITION_FOLLOWER -> partition(victim, group);
+      case SLOW_LEADER -> Throttle.slow(List.of(victim.pid()));
       case DROP_PACKETS -> Network.cut(victim.pid(), outageMillis, random);
       case STOP_REPLICA -> {
         victim.stop();

@@ -49,6 +49,7 @@ final class ZoneFaults {
     switch (fault) {
       case KILL_ZONE_SERVERS -> killServers();
       case KILL_ZONE -> kill();
+      case PAUSE_ZONE -> pause();
       case PARTITION_ZONE -> partition();
       case CUT_ZONE_LINK -> cutLink((zone + 1) % Zones.COUNT);
       default -> throw new IllegalArgumentException(fault + " is not a fault of a zone");
@@ -78,6 +79,24 @@ final class ZoneFaults {
     restartLeaders(Cut.NONE);
     ServerFaults.start(serversIn(zone));
     fleet.restart(victims);
+    cluster.awaitHealth();
+    fleet.welcomeBack(victims);
+  }
+
+  private void pause() throws IOException, InterruptedException {
+    Set<Integer> victims = members(true);
+    members.fail(
+        "pausing",
+        victims,
+        () -> {
+          fleet.pause(victims);
+          Server.signal("STOP", serversIn(zone));
+        },
+        STAGE_MILLIS);
+    restartLeaders(Cut.NONE);
+    Server.signal("CONT", serversIn(zone));
+    fleet.resume();
+    Thread.sleep(Injector.CALM_MILLIS);
     cluster.awaitHealth();
     fleet.welcomeBack(victims);
   }

@@ -10,6 +10,7 @@ import dev.leasehold.lab.process.Child;
 import dev.leasehold.lab.process.Cut;
 import dev.leasehold.lab.process.Delay;
 import dev.leasehold.lab.process.JvmOptions;
+import dev.leasehold.lab.process.Throttle;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -308,6 +309,11 @@ public final class Fleet {
     awake.putAll(paused);
     tellRate(paused.values());
     paused.clear();
+  }
+
+  /** Leaves members a tenth of their CPU for a while, and returns after that. */
+  public void slow(Set<Integer> members) throws IOException, InterruptedException {
+    Throttle.slow(children(awake(members)).stream().map(child -> child.process().pid()).toList());
   }
 
   /** Drops some of the members' messages, until it is called again. */

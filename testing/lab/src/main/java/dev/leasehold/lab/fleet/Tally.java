@@ -32,6 +32,12 @@ public final class Tally {
     }
   }
 
+  /** Notes the writes a second that were answered under an overload, and at best before it. */
+  public synchronized void overloaded(double writes, double bestWrites) {
+    counters.merge(Span.OVERLOAD_WRITES, Math.round(writes), Long::sum);
+    counters.merge(Span.BEST_WRITES, Math.round(bestWrites), Long::sum);
+  }
+
   /** Notes why the run must fail. It goes on, so that its history is checked too. */
   public synchronized void missedBar(String why) {
     missedBars.add(why);
@@ -63,9 +69,9 @@ public final class Tally {
     return millis == Latencies.FAILED_MILLIS ? "    failed" : "%7.2f ms".formatted(millis);
   }
 
-  /** Returns how many of the operations that were due in a second are known to be answered. */
+  /** Returns how many of the offered operations of a second are known to be answered. */
   public synchronized long answered(int second) {
-    return timeline.sum(second, second + 1, Series.values()).answered();
+    return timeline.reads(second, second + 1).answered() + writes(second, second + 1).answered();
   }
 
   /** Returns how many of those due from {@code from} up to {@code until} have failed. */

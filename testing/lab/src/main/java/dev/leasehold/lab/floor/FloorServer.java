@@ -1,6 +1,7 @@
 package dev.leasehold.lab.floor;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.lab.process.RoundTrip;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -43,6 +44,7 @@ final class FloorServer implements Loop.Handler {
 
   /** The arguments are the log's file, the address and, for the leader, its followers'. */
   public static void main(String[] args) throws IOException {
+    RoundTrip.installIfAsked();
     List<Address> addresses = Stream.of(args).skip(1).map(Address::parse).toList();
     serve(Path.of(args[0]), addresses.get(0), addresses.subList(1, addresses.size()));
   }

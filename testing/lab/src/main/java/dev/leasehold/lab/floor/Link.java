@@ -1,5 +1,6 @@
 package dev.leasehold.lab.floor;
 
+import dev.leasehold.internal.socket.Outlet;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -12,6 +13,7 @@ final class Link {
   private static final int BUFFER_BYTES = 16 * 1024;
 
   private final SocketChannel channel;
+  private final Outlet outlet;
   private final SelectionKey key;
   private final ByteBuffer in = ByteBuffer.allocateDirect(BUFFER_BYTES);
   private ByteBuffer out = ByteBuffer.allocateDirect(BUFFER_BYTES);
@@ -19,6 +21,7 @@ final class Link {
 
   Link(SocketChannel channel, Selector selector) throws IOException {
     this.channel = channel;
+    outlet = Outlet.of(channel);
     channel.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
     key = channel.register(selector, SelectionKey.OP_READ, this);
   }
@@ -35,7 +38,7 @@ final class Link {
 
   synchronized void flush() {
     try {
-      channel.write(out.flip());
+      outlet.write(out.flip());
     } catch (IOException otherSideHasEnded) {
       out.clear();
       return;

@@ -20,10 +20,10 @@ public final class KeptWrites {
   private final CallsByKey calls;
   private final Findings findings;
 
-  private KeptWrites(Path folder, int keys) {
+  private KeptWrites(Path folder, int keys, Clocks clocks) {
     List<Tape> tapes = Tape.openAll(folder, Row.WRITES, Row.WRITE_COLUMNS);
     tapes.addAll(Tape.openAll(folder, Row.READS, Row.READ_COLUMNS));
-    timeline = new Timeline(tapes, Clocks.within(Duration.ZERO));
+    timeline = new Timeline(tapes, clocks);
     calls = new CallsByKey(tapes, keys);
     findings = new Findings(timeline);
   }
@@ -34,7 +34,18 @@ public final class KeptWrites {
    * @param histories gives a key's writes since it was loaded, the oldest first, to any thread
    */
   public static Verdict check(Path folder, int keys, IntFunction<List<KeptWrite>> histories) {
-    KeptWrites check = new KeptWrites(folder, keys);
+    return checkPart(folder, keys, 0, 1, Clocks.within(Duration.ZERO), histories);
+  }
+
+  /** Checks one of several {@link Parts}, given every host's records of it. */
+  public static Verdict checkPart(
+      Path folder,
+      int keys,
+      int part,
+      int parts,
+      Clocks clocks,
+      IntFunction<List<KeptWrite>> histories) {
+    KeptWrites check = new KeptWrites(folder, keys, clocks);
     ForkJoinPool readers = new ForkJoinPool(READERS);
     try {
       long records =
@@ -43,6 +54,7 @@ public final class KeptWrites {
                   () ->
                       IntStream.range(0, keys)
                           .parallel()
+                          .filter(key -> key % parts == part)
                           .mapToLong(key -> check.report(key, histories.apply(key)))
                           .sum())
               .join();

@@ -22,9 +22,11 @@ final class Market {
     this.world = world;
     this.random = random;
     markets =
-        world.workload() == Workload.MARKETS ? Math.min(SEPARATE_MARKETS, world.keys() / 2) : 1;
+        world.workload() == Workload.MARKETS
+            ? Math.min(SEPARATE_MARKETS, world.firstExtra() / 2)
+            : 1;
     double skew = world.workload() == Workload.MARKET_FLAT ? FLAT_SKEW : SKEW;
-    ranks = RejectionInversionZipfSampler.of(random::nextLong, world.keys() / markets, skew);
+    ranks = RejectionInversionZipfSampler.of(random::nextLong, world.firstExtra() / markets, skew);
   }
 
   int account(long elapsedNanos) {
@@ -49,7 +51,7 @@ final class Market {
 
   private int key(int market, int rank, long elapsedNanos) {
     long shifts = world.workload() == Workload.MARKET_SHIFTING ? elapsedNanos / SHIFT_NANOS : 0;
-    long busiest = shifts <= 0 ? World.HOTTEST_KEY : world.draw(shifts, world.keys());
-    return (int) ((busiest + (rank - 1L) * markets + market) % world.keys());
+    long busiest = shifts <= 0 ? World.HOTTEST_KEY : world.draw(shifts, world.firstExtra());
+    return (int) ((busiest + (rank - 1L) * markets + market) % world.firstExtra());
   }
 }

@@ -19,6 +19,7 @@ final class Seats {
   private final int[] rowOfRank;
   private final int[] shiftOfRank;
   private long rounds;
+  private int newcomers;
 
   Seats(World world) {
     this.world = world;
@@ -42,13 +43,18 @@ final class Seats {
     }
   }
 
-  /** Moves a fifth of the players, and swaps a twentieth for ones from the coldest quarter. */
+  /**
+   * Moves a fifth of the players. A twentieth give way to newcomers or, if the store has none, to
+   * ones from the coldest quarter.
+   */
   private void playRound(SplittableRandom random) {
     int ranks = rowOfRank.length;
     for (int rank = 0; rank < ranks; rank++) {
       int lot = random.nextInt(20);
       if (lot < 4 && members > 1) {
         shiftOfRank[rank] = (shiftOfRank[rank] + random.nextInt(1, members)) % members;
+      } else if (lot == 4 && world.spareRows() > 0) {
+        rowOfRank[rank] = world.rowOfNewcomers(newcomers++);
       } else if (lot == 4) {
         int cold = ranks - 1 - random.nextInt(ranks / 4 + 1);
         swap(rowOfRank, rank, cold);

@@ -16,7 +16,7 @@ import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 
 /** Draws one member's operations. One thread draws; any may call {@link #setAway}. */
-public final class Traffic {
+public final class Traffic implements Draws {
   /** In {@code logins}, the share of operations that are the first on their key. */
   static final double LOGIN_SHARE = 0.05;
 
@@ -30,17 +30,9 @@ public final class Traffic {
   private static final double SHARED_SKEW = 0.99;
   private static final double VISITOR_SHARE = 0.02;
   private static final int LAMBDA_ONE_IN = 20;
-  private static final int REQUEST_ID_ONE_IN = 20;
+
   private static final int COSTLY_ONE_IN = 200;
   private static final long COSTLY_GOLD = State.INITIAL_BALANCE * 3 / 2;
-  private static final long SCATTERING_PRIME = 2_654_435_761L;
-
-  /** Takes the operations that are drawn. */
-  public interface Sink {
-    void read(int key);
-
-    void write(Write write, boolean withRequestId);
-  }
 
   /**
    * The other members' players that have come to this one.
@@ -87,8 +79,7 @@ public final class Traffic {
     UniformRandomProvider source = random::nextLong;
     double skew = workload.isEven() ? 0 : PLAYER_SKEW;
     ranks = RejectionInversionZipfSampler.of(source, world.rows(), skew);
-    catalogue =
-        RejectionInversionZipfSampler.of(source, Math.max(1, world.extraKeys()), SHARED_SKEW);
+    catalogue = RejectionInversionZipfSampler.of(source, Workload.CATALOGUE_KEYS, SHARED_SKEW);
     seated =
         IntStream.range(0, workload == Workload.LOGINS ? world.rows() : 0)
             .map(rank -> seats.player(member, rank))
@@ -99,8 +90,9 @@ public final class Traffic {
       return;
     }
     if (workload == Workload.UNSTICKY) {
-      DiscreteSampler any = RejectionInversionZipfSampler.of(source, world.keys(), SHARED_SKEW);
-      sharedKeys = () -> (int) ((any.sample() - 1) * SCATTERING_PRIME % world.keys());
+      DiscreteSampler any =
+          RejectionInversionZipfSampler.of(source, world.firstExtra(), SHARED_SKEW);
+      sharedKeys = () -> World.scatter(any.sample() - 1, world.firstExtra());
       sharedWeight = 1;
       return;
     }
@@ -123,12 +115,12 @@ public final class Traffic {
     return Math.pow(bank + 1, -SHARED_SKEW);
   }
 
-  /** Returns a seed for the times of this member's operations. */
+  @Override
   public long arrivalSeed() {
     return arrivalSeed;
   }
 
-  /** Names the members whose players have gone to the others. */
+  @Override
   public void setAway(Set<Integer> away) {
     guests = away.contains(member) ? noGuests(world.members()) : guestsFrom(away);
   }
@@ -166,7 +158,7 @@ public final class Traffic {
     return workload.isEven() ? 1 : Math.pow(rank + 1, -PLAYER_SKEW);
   }
 
-  /** Returns how many draws this member makes for each operation that the fleet is offered. */
+  @Override
   public double drawsPerOperation() {
     Guests now = guests;
     return (sharedDraws(now) + playerDraws(now)) / world.members();
@@ -180,13 +172,13 @@ public final class Traffic {
     return (1 - workload.shared) * (1 + now.weight);
   }
 
-  /** Lets players roam, as they have by this time since the traffic began. */
+  @Override
   public void advanceTo(long elapsedNanos) {
     this.elapsedNanos = elapsedNanos;
     seats.advanceTo(elapsedNanos);
   }
 
-  /** Draws an operation. */
+  @Override
   public void draw(Sink sink) {
     if (workload == Workload.CATALOGUE && elapsedNanos >= nextRewriteNanos) {
       rewriteCatalogue(sink);
@@ -212,9 +204,9 @@ public final class Traffic {
   /** The members together rewrite each key about every 10 s, whatever the rate. */
   private void rewriteCatalogue(Sink sink) {
     if (nextRewriteNanos > 0) {
-      sink.write(update(world.firstExtra() + random.nextInt(world.extraKeys())), false);
+      sink.write(update(world.firstExtra() + random.nextInt(Workload.CATALOGUE_KEYS)), false);
     }
-    double meanNanos = (double) REWRITE_NANOS * world.members() / world.extraKeys();
+    double meanNanos = (double) REWRITE_NANOS * world.members() / Workload.CATALOGUE_KEYS;
     nextRewriteNanos = elapsedNanos + 1 + (long) (meanNanos * random.nextExponential());
   }
 
@@ -225,11 +217,10 @@ public final class Traffic {
       sink.read(random.nextInt(FIRST_ABSENT_KEY, Integer.MAX_VALUE));
       return;
     }
-    int row = logins++ % (world.extraKeys() / world.members());
-    int key = world.firstExtra() + row * world.members() + member;
+    int key = world.banks() + world.rowOfNewcomers(logins++) * world.members() + member;
     seated[ranks.sample() - 1] = key;
     if (lot <= 2) {
-      sink.write(update(key), random.nextInt(REQUEST_ID_ONE_IN) == 0);
+      sink.write(update(key), carriesId());
     } else {
       sink.read(key);
     }
@@ -242,8 +233,12 @@ public final class Traffic {
       sink.read(browses ? world.firstExtra() + catalogue.sample() - 1 : key);
     } else {
       Write write = random.nextDouble() < workload.transfers ? transfer(key, shared) : update(key);
-      sink.write(write, random.nextInt(REQUEST_ID_ONE_IN) == 0);
+      sink.write(write, carriesId());
     }
+  }
+
+  private boolean carriesId() {
+    return random.nextDouble(100) < world.idPercent();
   }
 
   private Write update(int key) {

@@ -21,7 +21,7 @@ public enum Workload {
   MARKET_SHIFTING(0, 1, 1),
   MARKET_MIXED(0.5, 1, 0.8);
 
-  private static final int CATALOGUE_KEYS = 100;
+  static final int CATALOGUE_KEYS = 100;
 
   /** The share of operations that are reads. */
   public final double reads;
@@ -61,6 +61,11 @@ public enum Workload {
       case CATALOGUE -> CATALOGUE_KEYS;
       default -> 0;
     };
+  }
+
+  /** Returns the fewest such keys that it can run with. Players who have left then log in again. */
+  public int leastExtraKeys(int members) {
+    return this == LOGINS ? members : extraKeys(0);
   }
 
   /**

@@ -9,16 +9,29 @@ import java.util.stream.IntStream;
  * The keys of a run, and which members use them. Every process computes the same.
  *
  * <p>Guild banks come first, hottest first. Players follow in rows, with one player of each row at
- * home in each member. Last come the extra keys: the catalogue, or the players who have yet to log
- * in.
+ * home in each member. Then come the extra keys: the catalogue, and the players who have yet to log
+ * in. Last come the quiet keys, which the workload leaves alone.
  *
  * @param keys how many there are in all
+ * @param quietRate the calls a second on the quiet keys
+ * @param idPercent the share of writes that carry a request id
  */
-public record World(Workload workload, int members, int keys, int extraKeys, long seed)
+public record World(
+    Workload workload,
+    int members,
+    int keys,
+    int extraKeys,
+    int quietRate,
+    double idPercent,
+    long seed)
     implements Serializable {
   /** The key that gets the most operations from several members, in every workload. */
   public static final int HOTTEST_KEY = 0;
 
+  public static final int USUAL_ID_PERCENT = 5;
+
+  private static final int QUIET_KEYS_PER_MEMBER = 256;
+  private static final long SCATTERING_PRIME = 2_654_435_761L;
   private static final int BANK_PERCENT = 3;
   private static final int BANK_SHARERS = 50;
   private static final int ACCOUNT_BYTES = 32;
@@ -39,23 +52,66 @@ public record World(Workload workload, int members, int keys, int extraKeys, lon
     if (members < 1 || members > Short.MAX_VALUE) {
       throw new IllegalArgumentException("--members must be from 1 to " + Short.MAX_VALUE);
     }
-    if (keys - extraKeys < 4 * members) {
+    if (quietRate < 0) {
+      throw new IllegalArgumentException("--quiet-rate must be at least 0");
+    }
+    if (!(idPercent >= 0 && idPercent <= 100)) {
+      throw new IllegalArgumentException("--ids must be from 0 to 100");
+    }
+    if (keys - extraKeys - quietKeys(members, quietRate) < 4 * members) {
       throw new IllegalArgumentException("--keys must be at least four times --members");
     }
   }
 
   /** Makes a world with no extra keys. */
   public World(Workload workload, int members, int keys, long seed) {
-    this(workload, members, keys, 0, seed);
+    this(workload, members, keys, 0, 0, USUAL_ID_PERCENT, seed);
+  }
+
+  /** Returns how many quiet keys that rate needs, so that none gets over a call a second. */
+  public static int quietKeys(int members, int quietRate) {
+    return quietRate <= 0 || members < 1
+        ? 0
+        : members * Math.max(QUIET_KEYS_PER_MEMBER, quietRate / members + 1);
+  }
+
+  /** Returns this world with more extra keys. Its last ones then lie beyond all of this one's. */
+  public World withMoreKeys(int more) {
+    return new World(workload, members, keys + more, extraKeys + more, quietRate, idPercent, seed);
+  }
+
+  int firstQuiet() {
+    return keys - quietKeys(members, quietRate);
+  }
+
+  public boolean isQuiet(int key) {
+    return key >= firstQuiet() && key < keys;
+  }
+
+  /** Returns how many rows of players follow the live ones. */
+  int spareRows() {
+    return extraKeys / members;
+  }
+
+  /** Returns the row of the newcomers of that number. They are far apart, as real ones would be. */
+  int rowOfNewcomers(int number) {
+    return rows() + scatter(number, spareRows());
+  }
+
+  /** Maps the numbers below a bound to the same numbers, with neighbours far apart. */
+  static int scatter(int number, int bound) {
+    return (int) (number * SCATTERING_PRIME % bound);
   }
 
   /** Returns the number of the first extra key, which is how many players and banks there are. */
   public int firstExtra() {
-    return keys - extraKeys;
+    return firstQuiet() - extraKeys;
   }
 
   public boolean inCatalogue(int key) {
-    return workload == Workload.CATALOGUE && key >= firstExtra();
+    return workload == Workload.CATALOGUE
+        && key >= firstExtra()
+        && key < firstExtra() + Workload.CATALOGUE_KEYS;
   }
 
   /** Returns how many players each member is home to. */

@@ -29,8 +29,12 @@ public final class Figures {
 
       {fault}, {seconds} s: {errors} errors, none after {errors_until_s} s; median second's p99 \
       {median_second_read_p99_ms}, {median_second_write_p99_ms} ms; longest read {longest_read_ms}, write \
-      {longest_write_ms} ms; unaffected keys' p99 {other_read_p99_ms}, {other_write_p99_ms} ms; \
+      {longest_write_ms} ms; unaffected keys' p99 {other_read_p99_ms}, {other_write_p99_ms} ms, \
+      {other_errors} of their {other_calls} calls failed; \
       {orphaned_keys} orphans, {recovery_ms} ms, {claims_per_orphaned_key} claims each""";
+
+  private static final String QUIET_LINE =
+      "{quiet_errors} of {quiet_calls} quiet calls failed, write p99 {quiet_write_p99_ms} ms";
 
   private final Map<String, Object> fields = new LinkedHashMap<>();
   private final Map<String, double[]> bySecond = new LinkedHashMap<>();
@@ -63,6 +67,14 @@ public final class Figures {
         "write",
         timeline.sum(0, seconds, Series.WRITE, Series.FIRST_WRITE),
         timeline.sum(0, seconds, Series.AFFECTED_WRITE, Series.RECONNECT_WRITE));
+    putCounts(
+        "other",
+        timeline.sum(0, seconds, Series.READ, Series.FIRST_READ, Series.WRITE, Series.FIRST_WRITE));
+    putCounts("quiet", timeline.sum(0, seconds, Series.QUIET_READ, Series.QUIET_WRITE));
+    put("quiet_write_p99_ms", timeline.sum(0, seconds, Series.QUIET_WRITE).percentileMillis(99));
+    if (span.counters().containsKey(Span.BEST_WRITES)) {
+      put("overload_goodput", ratio(counter(Span.OVERLOAD_WRITES), counter(Span.BEST_WRITES)));
+    }
     putFirst("read", timeline.sum(0, seconds, Series.FIRST_READ));
     putFirst("write", timeline.sum(0, seconds, Series.FIRST_WRITE));
     put("warm_write_p50_ms", timeline.sum(0, seconds, Series.WRITE).percentileMillis(50));
@@ -129,7 +141,7 @@ public final class Figures {
   /** Counters and usage are known only for a whole span, so a part has just those of its line. */
   private Map<String, Object> partFields() {
     Map<String, Object> named = new LinkedHashMap<>(fields);
-    named.keySet().removeIf(name -> !PART_LINE.contains("{" + name + "}"));
+    named.keySet().removeIf(name -> !(PART_LINE + QUIET_LINE).contains("{" + name + "}"));
     return named;
   }
 
@@ -149,6 +161,11 @@ public final class Figures {
   private int afterLast(String name, double limit) {
     double[] values = Objects.requireNonNull(bySecond.get(name));
     return IntStream.range(0, values.length).filter(s -> values[s] > limit).max().orElse(-1) + 1;
+  }
+
+  private void putCounts(String kind, Latencies calls) {
+    fields.put(kind + "_calls", calls.answered() + calls.failed());
+    fields.put(kind + "_errors", calls.failed());
   }
 
   private void putFirst(String kind, Latencies first) {
@@ -291,7 +308,17 @@ public final class Figures {
         + (counter(Span.CATALOGUE_READS) == 0
             ? ""
             : fill("\ncatalogue: local share {catalogue_local_share}"))
-        + parts.stream().map(part -> part.fill(PART_LINE)).collect(Collectors.joining());
+        + quietLine("\nquiet   ")
+        + (fields.containsKey("overload_goodput")
+            ? fill("\noverload: {overload_goodput} of the best rate of writes was answered in time")
+            : "")
+        + parts.stream()
+            .map(part -> part.fill(PART_LINE) + part.quietLine("; "))
+            .collect(Collectors.joining());
+  }
+
+  private String quietLine(String prefix) {
+    return number("quiet_calls") == 0 ? "" : prefix + fill(QUIET_LINE);
   }
 
   /** Puts the figures into a text that names them in braces. */

@@ -24,6 +24,9 @@ public final class Owners {
   private final int membersAt;
   private final int orphansAt;
 
+  /** Says whether any key is marked, so that a run with no faults never fetches the marks. */
+  private final int anyOrphanAt;
+
   public Owners(Path folder, int keys) throws IOException {
     claimsAt = (keys / Integer.SIZE + 1) * Integer.BYTES;
     try (FileChannel file =
@@ -32,18 +35,30 @@ public final class Owners {
             StandardOpenOption.CREATE,
             StandardOpenOption.READ,
             StandardOpenOption.WRITE)) {
-      shared = file.map(FileChannel.MapMode.READ_WRITE, 0, claimsAt + (long) keys * BYTES_PER_KEY);
+      shared =
+          file.map(FileChannel.MapMode.READ_WRITE, 0, claimsAt + (long) keys * BYTES_PER_KEY + 1);
     }
     membersAt = claimsAt + keys * Integer.BYTES;
     orphansAt = membersAt + keys * Short.BYTES;
+    anyOrphanAt = orphansAt + keys;
   }
 
   /** Notes a use of the key, and returns whether it is the first on this host. */
   public boolean firstUse(int key) {
-    int at = key / Integer.SIZE * Integer.BYTES;
-    int bit = 1 << (key % Integer.SIZE);
-    return ((int) INTS.get(shared, at) & bit) == 0
-        && ((int) INTS.getAndBitwiseOr(shared, at, bit) & bit) == 0;
+    return !isUsed(key)
+        && ((int) INTS.getAndBitwiseOr(shared, wordOf(key), bitOf(key)) & bitOf(key)) == 0;
+  }
+
+  public boolean isUsed(int key) {
+    return ((int) INTS.get(shared, wordOf(key)) & bitOf(key)) != 0;
+  }
+
+  private static int wordOf(int key) {
+    return key / Integer.SIZE * Integer.BYTES;
+  }
+
+  private static int bitOf(int key) {
+    return 1 << (key % Integer.SIZE);
   }
 
   public void claimed(int key, int member) {
@@ -62,9 +77,19 @@ public final class Owners {
 
   public void setOrphaned(int key, boolean orphaned) {
     shared.put(orphansAt + key, (byte) (orphaned ? 1 : 0));
+    if (orphaned) {
+      shared.put(anyOrphanAt, (byte) 1);
+    }
+  }
+
+  /** Takes away the marks of earlier faults. */
+  public void forgetOrphans() {
+    if (shared.get(anyOrphanAt) != 0) {
+      shared.put(orphansAt, new byte[anyOrphanAt - orphansAt + 1]);
+    }
   }
 
   public boolean orphaned(int key) {
-    return shared.get(orphansAt + key) != 0;
+    return shared.get(anyOrphanAt) != 0 && shared.get(orphansAt + key) != 0;
   }
 }

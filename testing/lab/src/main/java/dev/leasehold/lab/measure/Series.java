@@ -13,7 +13,15 @@ public enum Series {
   /** Asked of an orphaned key on top of the offered load, so no part of its rate or percentiles. */
   RECONNECT_READ,
   /** See {@link #RECONNECT_READ}. */
-  RECONNECT_WRITE;
+  RECONNECT_WRITE,
+  /** On a key that the workload leaves alone. It too comes on top of the offered load. */
+  QUIET_READ,
+  /** See {@link #QUIET_READ}. */
+  QUIET_WRITE;
+
+  public static Series quiet(boolean write) {
+    return write ? QUIET_WRITE : QUIET_READ;
+  }
 
   /** Returns the series of an operation of the offered load. */
   public static Series of(boolean write, boolean affected, boolean first) {

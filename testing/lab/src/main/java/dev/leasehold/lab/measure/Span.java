@@ -39,6 +39,12 @@ public record Span(
   /** The counter of those that were answered before the call returned. */
   public static final String CATALOGUE_READS_AT_ONCE = "catalogueReadsAtOnce";
 
+  /** The counter of the writes a second that were answered in time under an overload. */
+  public static final String OVERLOAD_WRITES = "overloadWrites";
+
+  /** The counter of the most writes that were answered in a second before that overload. */
+  public static final String BEST_WRITES = "bestWrites";
+
   /** How long the keys of failed owners took to become writable, and the claims made for them. */
   public record Recovery(double millis, long orphans, long claims) {}
 

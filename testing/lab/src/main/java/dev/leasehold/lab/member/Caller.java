@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +49,7 @@ final class Caller {
   private final Recorder recorder;
   private final Meter meter;
   private final Owners owners;
-  private final boolean hasFaults;
+
   private final AtomicLong writeIds;
   private final AtomicInteger inFlight = new AtomicInteger();
   private final AtomicInteger failures = new AtomicInteger();
@@ -64,9 +65,8 @@ final class Caller {
       Recorder recorder,
       Meter meter,
       Owners owners,
-      boolean hasFaults,
       int processNumber) {
-    this.hasFaults = hasFaults;
+
     this.world = world;
     this.backend = backend;
     this.recorder = recorder;
@@ -185,11 +185,18 @@ final class Caller {
   CompletableFuture<Boolean> write(Write write, boolean withRequestId, long dueNanos) {
     long id = writeIds.incrementAndGet();
     RequestId requestId =
-        withRequestId && backend.keepsReceipts() ? RequestId.of(id, Instant.now()) : null;
+        withRequestId && backend.keepsReceipts()
+            ? RequestId.of(orderName(id), Instant.now())
+            : null;
     if (requestId != null && repeats.size() < REPEATS_OF_ANSWERED_WRITES) {
       repeats.offer(new Repeat(write, id, requestId.toString()));
     }
     return send(write, id, requestId, dueNanos);
+  }
+
+  /** Returns a name as long and as scattered as a shop's, which differs for every write. */
+  private static String orderName(long id) {
+    return "order-" + new UUID(State.tag(id), State.tag(~id));
   }
 
   CompletableFuture<Boolean> repeat(Repeat repeat) {
@@ -256,11 +263,10 @@ final class Caller {
       boolean write, boolean first, int key, int toKey, long dueNanos, long end, boolean answered) {
     if (dueNanos != UNTIMED && timing) {
       boolean affected =
-          hasFaults
-              && key < world.keys()
+          key < world.keys()
               && (owners.orphaned(key) || (toKey != Recorder.NO_KEY && owners.orphaned(toKey)));
-      meter.record(
-          Series.of(write, affected, first), dueNanos - originNanos, end - dueNanos, answered);
+      Series series = world.isQuiet(key) ? Series.quiet(write) : Series.of(write, affected, first);
+      meter.record(series, dueNanos - originNanos, end - dueNanos, answered);
     }
   }
 

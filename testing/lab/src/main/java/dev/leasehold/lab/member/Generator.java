@@ -1,6 +1,6 @@
 package dev.leasehold.lab.member;
 
-import dev.leasehold.lab.load.Traffic;
+import dev.leasehold.lab.load.Draws;
 import dev.leasehold.lab.load.Write;
 import dev.leasehold.lab.measure.Meter;
 import java.util.HashSet;
@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
  * Offers a member's traffic in an open loop. Arrivals are Poisson and fall due on the next tick of
  * 1 ms, whatever became of earlier ones, and the thread sleeps until the next tick that has any.
  */
-final class Generator implements Runnable, Traffic.Sink {
+final class Generator implements Runnable, Draws.Sink {
   private static final long TICK_NANOS = 1_000_000;
   private static final int TICKS_PER_SECOND = 1000;
 
   /** A new rate takes effect within one step. The thread sleeps through steps with no arrival. */
   private static final int LONGEST_STEP_TICKS = 20;
 
-  private final Traffic traffic;
+  private final Draws traffic;
   private final Caller caller;
   private final int maxInFlight;
   private final long shedAfterNanos;
@@ -41,8 +41,7 @@ final class Generator implements Runnable, Traffic.Sink {
     LEFT
   }
 
-  Generator(
-      Traffic traffic, Caller caller, int maxInFlight, boolean overloading, long originNanos) {
+  Generator(Draws traffic, Caller caller, int maxInFlight, boolean overloading, long originNanos) {
     // Far past its own capacity, a load that did not shed early would send only calls long overdue.
     shedAfterNanos = overloading ? 100 * TICK_NANOS : Meter.DEADLINE_NANOS;
     this.maxInFlight = maxInFlight;

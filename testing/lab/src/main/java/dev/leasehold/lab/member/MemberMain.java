@@ -1,5 +1,6 @@
 package dev.leasehold.lab.member;
 
+import dev.leasehold.lab.process.RoundTrip;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -22,6 +23,7 @@ final class MemberMain {
           LOG.error("{} failed", thread.getName(), failure);
           Runtime.getRuntime().halt(1);
         });
+    RoundTrip.installIfAsked();
     Pipe pipe = new Pipe(System.in, new FileOutputStream(FileDescriptor.out));
     System.setOut(System.err);
     Pipe.Note first = Objects.requireNonNull(pipe.receive(LOG::warn));

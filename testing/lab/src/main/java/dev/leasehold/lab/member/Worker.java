@@ -3,6 +3,7 @@ package dev.leasehold.lab.member;
 import dev.leasehold.lab.history.Recorder;
 import dev.leasehold.lab.history.TenureRecorder;
 import dev.leasehold.lab.load.Backend;
+import dev.leasehold.lab.load.QuietTraffic;
 import dev.leasehold.lab.load.Retrying;
 import dev.leasehold.lab.load.Traffic;
 import dev.leasehold.lab.load.World;
@@ -60,18 +61,20 @@ public final class Worker {
   private final int member;
   private final int processNumber;
   private final Backend backend;
+  private final Owners owners;
   private final Meter meter = new Meter();
   private final Recorder recorder;
   private final Caller caller;
   private Map<String, Long> reportedCounters = Map.of();
   private volatile @Nullable Generator generator;
+  private volatile @Nullable Generator quiet;
 
   Worker(Settings settings) throws IOException, InterruptedException {
     world = settings.world;
     member = settings.member;
     processNumber = settings.processNumber;
     Path records = Path.of(settings.records);
-    Owners owners = new Owners(records, world.keys());
+    owners = new Owners(records, world.keys());
     recorder = new Recorder(records, "member-" + member);
     TenureRecorder tenures =
         settings.audit ? new TenureRecorder(records, "member-" + member) : null;
@@ -81,7 +84,7 @@ public final class Worker {
             settings.helper ? key -> {} : key -> owners.claimed(key, member),
             tenures);
     backend = settings.connector.connect(member, world, watch);
-    caller = new Caller(world, backend, recorder, meter, owners, settings.audit, processNumber);
+    caller = new Caller(world, backend, recorder, meter, owners, processNumber);
   }
 
   /** Loads this member's share of the keys. */
@@ -102,10 +105,12 @@ public final class Worker {
     return IntStream.iterate(first, key -> key < world.keys(), key -> key + step).toArray();
   }
 
-  /** Writes to this member's share of the keys, which shows that each has an owner again. */
+  /** Writes to this member's share of the keys in use, which shows that each has an owner again. */
   public Visit touch(int window) {
     return Visitor.visit(
-        world.keysOf(member),
+        IntStream.of(world.keysOf(member))
+            .filter(key -> key < world.firstExtra() || owners.isUsed(key))
+            .toArray(),
         window,
         0,
         (key, first) -> caller.write(Write.touch(key), false, Caller.UNTIMED));
@@ -185,22 +190,42 @@ public final class Worker {
             originNanos);
     new Thread(started, "load").start();
     generator = started;
+    if (world.quietRate() > 0) {
+      // It has its own thread and sheds for nobody, so that its failures are the backend's.
+      Generator aside =
+          new Generator(
+              new QuietTraffic(world, member, processNumber),
+              caller,
+              Integer.MAX_VALUE,
+              false,
+              originNanos);
+      new Thread(aside, "quiet-load").start();
+      quiet = aside;
+    }
   }
 
   /** Sets the whole fleet's operations a second, from a time on. */
   public void offer(long fromNanos, double rate) {
     generator().offer(fromNanos, rate);
+    if (quiet != null) {
+      quiet.offer(fromNanos, rate > 0 ? world.quietRate() : 0);
+    }
   }
 
   /** Names the members that have failed and those that have left, whose players are elsewhere. */
   public void setAway(Set<Integer> failed, Set<Integer> left) {
     generator().setAway(member, failed, left);
+    if (quiet != null) {
+      quiet.setAway(member, failed, left);
+    }
   }
 
   /** Waits until what was due before a time has ended, and returns whether it all did. */
   public boolean drain(long dueNanos) throws InterruptedException {
     long start = System.nanoTime();
-    while (!generator().hasPassed(dueNanos) || caller.inFlight() > 0) {
+    while (!generator().hasPassed(dueNanos)
+        || (quiet != null && !quiet.hasPassed(dueNanos))
+        || caller.inFlight() > 0) {
       if (System.nanoTime() - start > DRAIN_NANOS) {
         return false;
       }

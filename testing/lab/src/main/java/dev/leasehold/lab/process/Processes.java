@@ -39,6 +39,7 @@ public final class Processes implements AutoCloseable {
   private final PrintStream toReaper;
   private final List<Child> children = new CopyOnWriteArrayList<>();
   private volatile boolean marksZones;
+  private volatile long roundTripNanos;
   private boolean ending;
 
   /**
@@ -86,6 +87,11 @@ public final class Processes implements AutoCloseable {
     marksZones = true;
   }
 
+  /** Puts a {@link RoundTrip} between the processes that start from now on. */
+  public void addRoundTrip(double millis) {
+    roundTripNanos = Math.round(millis * 1e6);
+  }
+
   /** Starts a server, with its output added to the log of that name. */
   public Child start(String kind, String name, List<String> command) throws IOException {
     return start(kind, name, new ProcessBuilder(command).redirectErrorStream(true));
@@ -113,6 +119,9 @@ public final class Processes implements AutoCloseable {
       }
       command.addAll(builder.command());
       builder.command(command);
+    }
+    if (roundTripNanos > 0) {
+      builder.environment().put(RoundTrip.VARIABLE, Long.toString(roundTripNanos));
     }
     Path log = folder.resolve("logs").resolve(name + ".log");
     Redirect toLog = Redirect.appendTo(log.toFile());

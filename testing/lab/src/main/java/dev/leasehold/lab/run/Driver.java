@@ -86,7 +86,7 @@ final class Driver {
   Span offer(double rate, int warmUpSeconds, int seconds, FaultOptions options)
       throws IOException, InterruptedException, ExecutionException {
     Faults faults = new Faults(options, fleet, cluster, owners, say);
-    fleet.prepare(rate * (warmUpSeconds + seconds));
+    fleet.prepare((rate + fleet.world().quietRate()) * (warmUpSeconds + seconds));
     int start = Math.max(0, fleet.second() + 2);
     int from = start + warmUpSeconds;
     // The rate climbs at first, or code that is not yet compiled would start a backlog.

@@ -1,6 +1,8 @@
 package dev.leasehold.lab.run;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.lab.cluster.Access;
+import dev.leasehold.lab.cluster.KeptHistory;
 import dev.leasehold.lab.fault.FaultOptions;
 import dev.leasehold.lab.fleet.Fleet;
 import dev.leasehold.lab.fleet.Host;
@@ -88,16 +90,18 @@ public final class HostCommand implements Callable<Integer> {
     }
     if (reach.isFloor()) {
       reach.requireAddressesOf(hosts);
-      if (faults.any()) {
-        throw new IllegalArgumentException("The floor runs without faults");
+      if (faults.any() || load.stored != null) {
+        throw new IllegalArgumentException("The floor runs without faults, and without --stored");
       }
     }
     Connector connector = reach.connector(world, load::connector);
+    Access keepingHistory = load.history ? reach.access() : null;
     Path folder = Files.createDirectories(out.toAbsolutePath()).resolve("host-" + index);
     Path records = Files.createDirectory(Files.createDirectory(folder).resolve("records"));
     Path result = folder.resolve(HostResult.FILE);
     HostResult begun =
-        new HostResult(HostResult.FORMAT, world, host, load.values, load.tuned, null, null);
+        new HostResult(
+            HostResult.FORMAT, world, host, load.values, load.tuned, load.history, null, null);
     Json.write(result, begun);
     Progress say = new Progress();
     try (Processes processes = new Processes(folder, List.of(folder.resolve("data")));
@@ -114,6 +118,11 @@ public final class HostCommand implements Callable<Integer> {
       fleet.prepare((double) load.operations());
       // The first meeting can take so long that a start which it set would have passed.
       fleet.meetHosts(PATIENCE);
+      if (keepingHistory != null && index == 0) {
+        try (KeptHistory history = new KeptHistory(keepingHistory, load.values)) {
+          history.turnOn();
+        }
+      }
       long readyMillis = fleet.meetHosts(PATIENCE) + MARGIN_MILLIS + hosts * MILLIS_PER_HOST;
       // The traffic's seconds are then the wall clock's, at one of which others may kill servers.
       long beginMillis = (readyMillis / 1000 + 1) * 1000;

@@ -91,11 +91,19 @@ final class HostOptions {
       }
       return new PeerConnector(PEER, Peers.preparePostgres(postgres));
     }
+    return toLeasehold.apply(access());
+  }
+
+  /** Returns how to reach the cluster, which only history needs besides the members. */
+  Access access() throws IOException {
+    if (config == null) {
+      throw new IllegalArgumentException("--history needs --config");
+    }
     ClusterFile file = ClusterFile.read(config);
     if ((file.shards().isEmpty() && file.gateways().isEmpty()) == (postgres == null)) {
       throw new IllegalArgumentException(
           "Give --postgres if, and only if, the cluster has neither shards nor gateways");
     }
-    return toLeasehold.apply(Access.of(file, listen, firstPort, postgres));
+    return Access.of(file, listen, firstPort, postgres);
   }
 }

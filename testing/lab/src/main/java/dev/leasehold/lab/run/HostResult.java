@@ -28,10 +28,11 @@ record HostResult(
     Host host,
     Values values,
     boolean tuned,
+    boolean history,
     @Nullable ClockOffset clock,
     @Nullable Span span) {
   static final String FILE = "result.json";
-  static final int FORMAT = 3;
+  static final int FORMAT = 4;
 
   /** Each process ties its monotonic clock to the wall clock by two readings in a row. */
   private static final Duration READING_ERROR = Duration.ofNanos(100_000);
@@ -75,6 +76,6 @@ record HostResult(
   }
 
   HostResult with(ClockOffset measured, @Nullable Span done) {
-    return new HostResult(format, world, host, values, tuned, measured, done);
+    return new HostResult(format, world, host, values, tuned, history, measured, done);
   }
 }

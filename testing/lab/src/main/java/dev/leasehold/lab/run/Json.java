@@ -42,6 +42,8 @@ final class Json {
       all.put("tuned", tuned);
       all.put("members", world.members());
       all.put("keys", world.keys());
+      all.put("live_keys", world.firstExtra());
+      all.put("ids_percent", world.idPercent());
       all.put("seed", world.seed());
       all.putAll(findings.fields());
       all.putAll(figures);

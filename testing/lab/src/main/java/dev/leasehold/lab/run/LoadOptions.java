@@ -10,11 +10,16 @@ import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.member.Connector;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The workload and the fleet, as every command that offers load takes them. */
 final class LoadOptions {
+  /**
+   * The file in which the lab notes each key's owner is mapped whole, so it must stay under 2 GiB.
+   */
+  private static final int MOST_STORED = 250_000_000;
 
   @Parameters(paramLabel = "WORKLOAD", description = "One of ${COMPLETION-CANDIDATES}.")
   Workload workload = Workload.TIDEWATER;
@@ -30,6 +35,30 @@ final class LoadOptions {
       paramLabel = "N",
       description = "Operations a second, from all members together. Default: 10000.")
   int rate = 10_000;
+
+  @Option(
+      names = "--stored",
+      paramLabel = "N",
+      description = "Keys in the store, of which --keys are live. New players come from the rest.")
+  @Nullable Integer stored;
+
+  @Option(
+      names = "--quiet-rate",
+      paramLabel = "N",
+      description =
+          "That many more calls a second, half of them writes, on keys that the workload leaves alone.")
+  int quietRate;
+
+  @Option(
+      names = "--ids",
+      paramLabel = "PERCENT",
+      description = "The share of writes that carry a caller's request id. Default: 5.")
+  double idPercent = World.USUAL_ID_PERCENT;
+
+  @Option(
+      names = "--history",
+      description = "Has the table keep its history, and compares that with what callers saw.")
+  boolean history;
 
   @Option(names = "--seconds", paramLabel = "N", description = "The time measured. Default: 30.")
   int seconds = 30;
@@ -91,7 +120,7 @@ final class LoadOptions {
 
   /** Returns how many operations one run of these options offers. */
   long operations() {
-    return (long) rate * (warmUp() + seconds);
+    return ((long) rate + quietRate) * (warmUp() + seconds);
   }
 
   /** Checks the options, and returns the keys and members for a run of that many operations. */
@@ -103,8 +132,21 @@ final class LoadOptions {
       throw new IllegalArgumentException(
           "--rate and --seconds must be at least 1, and --warm-up at least 0");
     }
-    int extraKeys = workload.extraKeys(operations);
-    return new World(workload, members, keys + extraKeys, extraKeys, seed);
+    int extraKeys = stored == null ? workload.extraKeys(operations) : restOfStore(stored);
+    int allKeys = keys + extraKeys + World.quietKeys(members, quietRate);
+    return new World(workload, members, allKeys, extraKeys, quietRate, idPercent, seed);
+  }
+
+  private int restOfStore(int storedKeys) {
+    long least = (long) keys + workload.leastExtraKeys(members);
+    if (storedKeys < least || storedKeys > MOST_STORED) {
+      throw new IllegalArgumentException(
+          "--stored must be from %d to %d here".formatted(least, MOST_STORED));
+    }
+    if (tuned) {
+      throw new IllegalArgumentException("With --tuned every key is live, so it takes no --stored");
+    }
+    return storedKeys - keys;
   }
 
   Connector connector(Access access) {

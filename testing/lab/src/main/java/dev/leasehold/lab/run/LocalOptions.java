@@ -12,6 +12,8 @@ import picocli.CommandLine.Option;
 /** The options of a run whose servers and members are all on this machine. */
 final class LocalOptions {
   static final String LEASEHOLD = "leasehold";
+  static final String FLOOR = "floor";
+  private static final int LONGEST_ROUND_TRIP_MILLIS = 1000;
 
   @Mixin LoadOptions load = new LoadOptions();
   @Mixin ClusterOptions cluster = new ClusterOptions();
@@ -36,9 +38,10 @@ final class LocalOptions {
   boolean serverWeight;
 
   @Option(
-      names = "--history",
-      description = "Has the table keep its history, and compares that with what callers saw.")
-  boolean history;
+      names = "--round-trip-ms",
+      paramLabel = "N",
+      description = "Adds that round trip between every two processes. Default: 0.")
+  double roundTripMillis;
 
   @Option(names = "--timers", description = "Also runs 4,000 timers a second, and checks them.")
   boolean timers;
@@ -60,14 +63,23 @@ final class LocalOptions {
   @Option(names = "--keep", description = "Keeps the logs and the records, even if all went well.")
   boolean keep;
 
-  /** Returns a run's figures, after the label that says whether its servers had more weight. */
+  /** Returns a run's figures, after the labels that say under which conditions it ran. */
   Map<String, Object> labelled(Map<String, Object> figures) {
     Map<String, Object> all = new LinkedHashMap<>(Map.of("server_weight", serverWeight));
+    all.put("round_trip_ms", roundTripMillis);
     all.putAll(figures);
     return all;
   }
 
   void checkBackend(FaultOptions faults) {
+    if (!(roundTripMillis >= 0 && roundTripMillis <= LONGEST_ROUND_TRIP_MILLIS)) {
+      throw new IllegalArgumentException(
+          "--round-trip-ms must be from 0 to " + LONGEST_ROUND_TRIP_MILLIS);
+    }
+    if (roundTripMillis > 0 && !backend.equals(LEASEHOLD) && !backend.equals(FLOOR)) {
+      throw new IllegalArgumentException(
+          "--round-trip-ms works only with --backend leasehold or floor");
+    }
     if (faults.any() && !backend.equals(LEASEHOLD)) {
       throw new IllegalArgumentException("--faults works only with --backend leasehold");
     }

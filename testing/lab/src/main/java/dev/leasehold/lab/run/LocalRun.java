@@ -36,6 +36,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -68,14 +69,19 @@ final class LocalRun implements AutoCloseable {
     this.expectedOperations = expectedOperations;
     this.say = say;
     world = options.load.world(expectedOperations);
-    if (options.backend.equals("floor") && world.workload().hasTransfers()) {
+    if (options.backend.equals(LocalOptions.FLOOR) && world.workload().hasTransfers()) {
       throw new IllegalArgumentException(
           "The floor has no transfers, so it cannot run " + world.workload());
     }
-    if ((options.history || options.feed || options.timers)
+    if ((options.load.history || options.feed || options.timers)
         && !options.backend.equals(LocalOptions.LEASEHOLD)) {
       throw new IllegalArgumentException(
           "--history, --feed and --timers work only with --backend leasehold");
+    }
+    if (options.load.stored != null
+        && Set.of(LocalOptions.FLOOR, "hazelcast").contains(options.backend)) {
+      throw new IllegalArgumentException(
+          "--stored needs a store, and the members of " + options.backend + " hold every key");
     }
     build = options.build == null ? Build.OWN : Build.at(options.build);
     String time = FOLDER_NAME.format(LocalDateTime.now(ZoneId.systemDefault()));
@@ -97,6 +103,7 @@ final class LocalRun implements AutoCloseable {
       processes.lowerWeightOf(MemberProcess.KIND);
       say.accept("the servers have more CPU weight than the members");
     }
+    processes.addRoundTrip(options.roundTripMillis);
     List<String> jvmOptions = new ArrayList<>();
     Connector connector;
     Backend.Provider peer = null;
@@ -132,7 +139,7 @@ final class LocalRun implements AutoCloseable {
             launcher,
             options.load.tuned || (peer != null && peer.isEmbedded()),
             say);
-    if (options.history) {
+    if (options.load.history) {
       try (KeptHistory history = openHistory()) {
         history.turnOn();
       }
@@ -198,7 +205,7 @@ final class LocalRun implements AutoCloseable {
     }
     say.accept("checking");
     Verdict verdict = Checker.check(records, world.keys(), Duration.ZERO);
-    if (options.history) {
+    if (options.load.history) {
       try (KeptHistory history = openHistory()) {
         compare("The keys' histories", history::of, members);
       }

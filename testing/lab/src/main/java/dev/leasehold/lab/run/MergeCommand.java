@@ -1,10 +1,13 @@
 package dev.leasehold.lab.run;
 
+import dev.leasehold.lab.cluster.KeptHistory;
 import dev.leasehold.lab.cluster.LeaseholdConnector;
 import dev.leasehold.lab.fleet.Host;
 import dev.leasehold.lab.fleet.Launcher;
 import dev.leasehold.lab.fleet.Setup;
 import dev.leasehold.lab.history.Checker;
+import dev.leasehold.lab.history.Clocks;
+import dev.leasehold.lab.history.KeptWrites;
 import dev.leasehold.lab.history.Verdict;
 import dev.leasehold.lab.measure.Figures;
 import dev.leasehold.lab.measure.Span;
@@ -23,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -72,9 +76,27 @@ public final class MergeCommand implements Callable<Integer> {
           folder.resolve("host-" + each.host().index()).resolve("records"),
           each.offset().middleNanos());
     }
-    Verdict verdict =
-        Checker.check(folder, first.world().keys(), HostResult.clocks(results, corrections));
-    return report(results, verdict, read.unserved());
+    Clocks clocks = HostResult.clocks(results, corrections);
+    Verdict verdict = Checker.check(folder, first.world().keys(), clocks);
+    return report(
+        results,
+        new Findings(verdict, read.unserved(), checkHistories(first, Host.ONLY, folder, clocks)));
+  }
+
+  /** Returns what is wrong with the histories of a share of the keys, if the run kept any. */
+  private List<String> checkHistories(HostResult run, Host share, Path records, Clocks clocks)
+      throws IOException {
+    if (!run.history()) {
+      return List.of();
+    }
+    try (KeptHistory history = new KeptHistory(reach.access(), run.values())) {
+      Verdict verdict =
+          KeptWrites.checkPart(
+              records, run.world().keys(), share.index(), share.count(), clocks, history::of);
+      String report = "The keys' histories: " + verdict.report();
+      say.accept(report);
+      return verdict.violations() == 0 ? List.of() : List.of(report);
+    }
   }
 
   private Findings checkShare() throws IOException, InterruptedException, ExecutionException {
@@ -83,12 +105,16 @@ public final class MergeCommand implements Callable<Integer> {
     reach.requireAddressesOf(own.host().count());
     List<SharedCheck.Outcome> all =
         new SharedCheck(hostFolder, own, reach.among, say)
-            .run(records -> readBack(own, own.host(), records));
+            .run(
+                records -> readBack(own, own.host(), records),
+                (records, clocks) -> checkHistories(own, own.host(), records, clocks));
     Verdict verdict =
         all.stream().map(SharedCheck.Outcome::verdict).reduce(Verdict::plus).orElseThrow();
     long unserved = all.stream().mapToLong(SharedCheck.Outcome::unserved).sum();
+    Findings findings =
+        new Findings(
+            verdict, unserved, all.stream().flatMap(each -> each.missedBars().stream()).toList());
     if (index > 0) {
-      Findings findings = new Findings(verdict, unserved, List.of());
       System.out.println("This host's keys alone. " + findings.report());
       return findings;
     }
@@ -98,7 +124,7 @@ public final class MergeCommand implements Callable<Integer> {
           "The hosts have recorded %,d calls, but checked %,d"
               .formatted(recorded, verdict.operationsChecked()));
     }
-    return report(all.stream().map(SharedCheck.Outcome::result).toList(), verdict, unserved);
+    return report(all.stream().map(SharedCheck.Outcome::result).toList(), findings);
   }
 
   private Visit readBack(HostResult run, Host share, Path records) throws IOException {
@@ -115,12 +141,16 @@ public final class MergeCommand implements Callable<Integer> {
     }
   }
 
-  private Findings report(List<HostResult> results, Verdict verdict, long unserved)
-      throws IOException {
+  private Findings report(List<HostResult> results, Findings checked) throws IOException {
     List<Span> spans = results.stream().map(HostResult::span).filter(Objects::nonNull).toList();
     Optional<Figures> figures = spans.stream().reduce(Span::plus).map(Figures::new);
     Findings findings =
-        new Findings(verdict, unserved, figures.flatMap(Figures::collapse).stream().toList());
+        new Findings(
+            checked.verdict(),
+            checked.unservedKeys(),
+            Stream.concat(
+                    checked.missedBars().stream(), figures.flatMap(Figures::collapse).stream())
+                .toList());
     System.out.printf("%n%d of %d hosts finished.%n", spans.size(), results.size());
     figures.map(Figures::summary).ifPresent(System.out::println);
     double allowanceMillis = HostResult.clocks(results, Map.of()).skew().toNanos() / 1e6;

@@ -33,11 +33,17 @@ final class SharedCheck {
    * @param recorded how many calls its processes have made, on any key
    * @param verdict on its own keys
    */
-  record Outcome(HostResult result, long recorded, Verdict verdict, long unserved) {}
+  record Outcome(
+      HostResult result, long recorded, Verdict verdict, long unserved, List<String> missedBars) {}
 
   /** Reads a host's keys from the store, and records that in a folder. */
   interface ReadBack {
     Visit into(Path records) throws IOException;
+  }
+
+  /** Compares the kept histories of a host's keys with the records, and says what is wrong. */
+  interface HistoryCheck {
+    List<String> of(Path records, Clocks clocks) throws IOException;
   }
 
   private final HostResult own;
@@ -55,7 +61,7 @@ final class SharedCheck {
   }
 
   /** Returns every host's outcome on the first host, and its own on any other. */
-  List<Outcome> run(ReadBack readBack)
+  List<Outcome> run(ReadBack readBack, HistoryCheck histories)
       throws IOException, InterruptedException, ExecutionException {
     int index = own.host().index();
     Folders.delete(scratch);
@@ -72,7 +78,12 @@ final class SharedCheck {
       Clocks clocks = HostResult.clocks(results, Map.of(finalReads, own.offset().middleNanos()));
       Verdict verdict = Checker.checkPart(part, own.world().keys(), index, hosts.size(), clocks);
       Outcome outcome =
-          new Outcome(own, recorded + read.keys() - read.unserved(), verdict, read.unserved());
+          new Outcome(
+              own,
+              recorded + read.keys() - read.unserved(),
+              verdict,
+              read.unserved(),
+              histories.of(part, clocks));
       Path outcomes = scratch.resolve("outcomes");
       Json.write(outcomes.resolve(index + ".json"), outcome);
       if (index > 0) {

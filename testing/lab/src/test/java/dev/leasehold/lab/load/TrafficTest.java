@@ -8,10 +8,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TrafficTest {
   private static final int OPERATIONS = 400_000;
@@ -25,8 +29,8 @@ class TrafficTest {
         IntStream.range(0, world.members()).filter(m -> !away.contains(m)).toArray()) {
       Traffic traffic = new Traffic(world, member, member);
       traffic.setAway(away);
-      Traffic.Sink sink =
-          new Traffic.Sink() {
+      Draws.Sink sink =
+          new Draws.Sink() {
             @Override
             public void read(int key) {
               drawn.add(new Drawn(member, key, null, false));
@@ -159,7 +163,7 @@ class TrafficTest {
 
   private static World withExtraKeys(Workload workload) {
     int extra = workload.extraKeys(OPERATIONS);
-    return new World(workload, 4, 1000 + extra, extra, 1);
+    return new World(workload, 4, 1000 + extra, extra, 0, World.USUAL_ID_PERCENT, 1);
   }
 
   @Test
@@ -190,6 +194,44 @@ class TrafficTest {
 
     assertThat(IntStream.range(0, 7).flatMap(m -> IntStream.of(world.keysOf(m))).sorted())
         .containsExactlyElementsOf(IntStream.range(0, 1003).boxed().toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 40, 100})
+  void theGivenShareOfWritesCarriesAnId(double percent) {
+    World world = new World(Workload.TRADES, 4, 1000, 0, 0, percent, 1);
+    List<Drawn> writes = only(draw(world, Set.of()), d -> d.write != null);
+
+    assertThat(share(writes, d -> d.withRequestId)).isCloseTo(percent / 100, within(0.01));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noWorkloadUsesAQuietKeyAndOnlyNewcomersUseTheRestOfTheStore(Workload workload) {
+    World world = new World(workload, 2, 100_000, 90_000, 100, 5, 1);
+    IntPredicate stored =
+        key -> key >= world.firstExtra() && !world.inCatalogue(key) && workload != Workload.LOGINS;
+
+    assertThat(
+            draw(world, Set.of()).stream()
+                .flatMapToInt(d -> IntStream.of(d.key, d.write == null ? d.key : d.write.toKey())))
+        .noneMatch(key -> world.isQuiet(key) || stored.test(key));
+  }
+
+  @Test
+  void roamingTakesItsNewPlayersFromTheRestOfTheStore() {
+    World world = new World(Workload.ROAMING, 4, 1_000_000, 960_000, 0, 5, 1);
+    Seats seats = new Seats(world);
+    seats.advanceTo(TimeUnit.SECONDS.toNanos(10));
+    int[] newcomers =
+        IntStream.range(0, world.rows())
+            .map(rank -> seats.player(1, rank))
+            .filter(key -> key >= world.firstExtra())
+            .toArray();
+
+    assertThat((double) newcomers.length / world.rows()).isCloseTo(0.05, within(0.01));
+    assertThat(newcomers).doesNotHaveDuplicates();
+    assertThat(IntStream.of(newcomers).max().orElseThrow()).isBetween(900_000, world.keys() - 1);
   }
 
   @Test

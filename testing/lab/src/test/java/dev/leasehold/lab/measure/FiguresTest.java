@@ -106,6 +106,23 @@ class FiguresTest {
     assertThat(figures.number("loose_from_s")).isEqualTo(7);
   }
 
+  @Test
+  void callsOnQuietKeysAndOnOrphansAreCountedApartFromTheOthers() {
+    record(7, Series.READ, 0, 1, true);
+    record(2, Series.FIRST_WRITE, 0, 1, false);
+    record(30, Series.AFFECTED_WRITE, 0, 1, false);
+    record(40, Series.RECONNECT_READ, 0, 1, false);
+    record(5, Series.QUIET_READ, 0, 1, false);
+    record(500, Series.QUIET_WRITE, 0, 8, true);
+
+    Figures figures = figures(1);
+
+    assertThat(figures.fill("{other_errors}/{other_calls} {quiet_errors}/{quiet_calls}"))
+        .isEqualTo("2/9 5/505");
+    assertThat(figures.number("quiet_write_p99_ms")).isCloseTo(8, within(0.1));
+    assertThat(figures.number("achieved_rate")).isEqualTo(7);
+  }
+
   private Span withFault(int from, int until, double recoveryMillis) {
     var recoveries = List.of(new Span.Recovery(recoveryMillis, 100, 100));
     var episodes = List.of(new Span.Episode("kill-owner", from, until, recoveries));
