@@ -1,5 +1,6 @@
 package dev.leasehold.lab.fleet;
 
+import java.nio.file.Files;
 import dev.leasehold.lab.load.Backend;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.member.Connector;
@@ -25,6 +26,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Launcher {
   /** Leaves each host this many numbers for its processes. */
   private static final int PROCESSES_PER_HOST = 1 << 16;
+
+  /** Leaves room for the keys at which hosts meet. */
+  private static final int KEYS_BEFORE_REHEARSAL = 1 << 17;
 
   private static final int HELPER_WINDOW = 2048;
   private static final int LEAST_HELPER_KEYS = 20_000;
@@ -68,7 +72,7 @@ public final class Launcher {
       Path archive = processes.data().resolve("members.jsa");
       List<String> archiving = new ArrayList<>(options);
       archiving.add("-XX:ArchiveClassesAtExit=" + archive);
-      MemberProcess first = start("class-archive", 0, archiving);
+      MemberProcess first = new MemberProcess(processes, "class-archive", setup.build(), TunedJvm.outOfStep(archiving, 0), rehearsalSettings());
       first.connected().join();
       first.ask(Worker::rehearse).join();
       first.ask((Order.Plain) Worker::leave).join();
@@ -85,6 +89,18 @@ public final class Launcher {
         upgraded.contains(member) ? Build.OWN : setup.build(),
         TunedJvm.outOfStep(options, member),
         settings(member, setup.connector(), false));
+  }
+
+  /** The rehearsal has keys and records of its own, so that it is no part of any key's history. */
+  private Worker.Settings rehearsalSettings() throws IOException {
+    return new Worker.Settings(
+        world.withMoreKeys(KEYS_BEFORE_REHEARSAL),
+        0,
+        processNumbers.incrementAndGet(),
+        setup.connector(),
+        Files.createDirectories(processes.data().resolve("rehearsal")).toString(),
+        setup.audit(),
+        false);
   }
 
   private Worker.Settings settings(int member, Connector connector, boolean helper) {

@@ -55,7 +55,7 @@ public final class Handled {
     return each;
   }
 
-  private void add(Key key, Change change) {
+  void add(Key key, Change change) {
     NavigableMap<History.Id, Change> known = changesOf(key);
     Map.Entry<History.Id, Change> last = known.lastEntry();
     Change first = known.putIfAbsent(change.id(), change);
@@ -137,18 +137,30 @@ public final class Handled {
         handled == count, "feed", () -> key + " has had " + count + " sales, not " + handled);
   }
 
-  /** Compares a key's changes with its history, which began later and has been checked. */
+  /**
+   * Compares a key's changes with its history, which began later and has been checked. The world has
+   * run on since the history was read, so its last value may have expired.
+   */
   public void requireChanges(Key key, List<KeyPast.Write> history) {
     if (history.isEmpty()) {
       return;
     }
     List<String> expected = history.stream().map(write -> tell(asChange(key, write))).toList();
+    KeyPast.Write last = history.get(history.size() - 1);
     List<String> handled =
         changesOf(key).tailMap(history.get(0).record().id()).values().stream()
+            .filter(change -> !isLaterExpiryOf(last, change))
             .map(Handled::tell)
             .toList();
     world.require(
         handled.equals(expected), "feed", () -> key + " has had " + expected + ", not " + handled);
+  }
+
+  private static boolean isLaterExpiryOf(KeyPast.Write write, Change change) {
+    return change.kind() == Kind.EXPIRE
+        && change.id().compareTo(write.record().id()) > 0
+        && write.after().expires()
+        && startsFrom(write.after(), change);
   }
 
   private NavigableMap<History.Id, Change> changesOf(Key key) {
