@@ -20,6 +20,7 @@ import dev.leasehold.lab.run.ReceiveCommand;
 import dev.leasehold.lab.run.RunCommand;
 import dev.leasehold.lab.run.SendCommand;
 import dev.leasehold.lab.run.SweepCommand;
+import dev.leasehold.lab.run.WatchCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Locale;
@@ -47,6 +48,7 @@ public final class Main {
         SweepCommand.class,
         HostCommand.class,
         MergeCommand.class,
+        WatchCommand.class,
         FloorCommand.class,
         SendCommand.class,
         ReceiveCommand.class,

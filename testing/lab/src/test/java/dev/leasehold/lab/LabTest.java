@@ -200,6 +200,7 @@ class LabTest {
           inThread("lab receive ~/here --senders 1 --listen " + address);
       assertThat(execute("lab send ~/there --to " + address)).as(errors.toString()).isZero();
       assertThat(received.get()).isZero();
+      assertThat(execute("lab watch --kind store --seconds 1 --out ~/here " + up.pid())).isZero();
       passes("lab merge ~/here" + config);
 
       up.toHandle().destroyForcibly();

@@ -63,10 +63,10 @@ public final class Faults {
       throws IOException, InterruptedException, ExecutionException {
     members.reconnectOnly(options.reconnectingPercent);
     if (options.killAtSeconds != null) {
-      return loseZoneOfHosts(fromSecond, options.killAtSeconds);
+      return loseZoneOfHosts(fromSecond, firstSecond(fromSecond, untilSecond));
     }
     Random random = new Random(State.tag(fleet.world().seed()));
-    agenda.begin(fromSecond + options.steadySeconds(untilSecond - fromSecond));
+    agenda.begin(firstSecond(fromSecond, untilSecond));
     if (options.upgrades) {
       injector.startUpgrade(random.nextLong());
     }
@@ -102,10 +102,20 @@ public final class Faults {
     return episodes;
   }
 
+  /** Returns the second at which the steady part of a span ends. */
+  public int firstSecond(int fromSecond, int untilSecond) {
+    if (options.killAtSeconds != null) {
+      return (int) Math.round(options.killAtSeconds - fleet.instantOf(0).toEpochMilli() / 1000.0);
+    }
+    return options.any()
+        ? fromSecond + options.steadySeconds(untilSecond - fromSecond)
+        : untilSecond;
+  }
+
   /** The first episode begins with the kill, so that its figures count from then. */
-  private List<Span.Episode> loseZoneOfHosts(int fromSecond, long unixSeconds)
+  private List<Span.Episode> loseZoneOfHosts(int fromSecond, int at)
       throws IOException, InterruptedException {
-    int at = (int) Math.round(unixSeconds - fleet.instantOf(0).toEpochMilli() / 1000.0);
+
     Fault fault = options.faults.get(0);
     episode = fault.toString();
     began = at - fromSecond;

@@ -8,9 +8,11 @@ import dev.leasehold.lab.fleet.Host;
 import dev.leasehold.lab.history.State;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.measure.Owners;
+import dev.leasehold.lab.measure.Phase;
 import dev.leasehold.lab.measure.Span;
 import dev.leasehold.lab.member.Visit;
 import dev.leasehold.lab.process.Cut;
+import dev.leasehold.lab.process.Sampler;
 import dev.leasehold.lab.process.Zones;
 import dev.leasehold.store.Key;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
@@ -315,6 +318,7 @@ final class MemberFaults implements Members {
     markOrphans(victims);
     agenda.next(AIMING_SECONDS);
     long faultNanos = System.nanoTime();
+    double faultSeconds = Sampler.now();
     harm.inflict();
     // Again, for the keys that changed owner in the last moments.
     int[] lost = markOrphans(victims);
@@ -326,13 +330,20 @@ final class MemberFaults implements Members {
     say.accept("%s %s, with %,d keys".formatted(verb, names(victims), lost.length));
     TimeUnit.MILLISECONDS.sleep(NOTICE_MILLIS - millisSince(faultNanos));
     fleet.announceAway();
-    Visit visit = fleet.reconnect(orphans);
+    Map<Integer, Visit> visits = fleet.reconnect(orphans);
+    Visit visit = Visit.sum(List.copyOf(visits.values()));
     if (visit.unserved() > 0) {
       throw new IOException(visit.unserved() + " orphaned keys never took a write again");
     }
     if (visit.keys() > 0) {
       double millis = (visit.lastServedNanos() - faultNanos) / 1e6;
-      recoveries.add(new Span.Recovery(millis, visit.keys(), claims(orphans) - claimsBefore));
+      List<Phase.Share> shares = new ArrayList<>();
+      visits.forEach(
+          (member, own) ->
+              shares.add(
+                  new Phase.Share(member, (own.lastServedNanos() - faultNanos) / 1e6, own.keys())));
+      Phase phase = new Phase(faultSeconds, faultSeconds + millis / 1000, shares);
+      recoveries.add(new Span.Recovery(phase, claims(orphans) - claimsBefore));
       say.accept("all of those keys take writes again, %,.0f ms after the fault".formatted(millis));
     }
     TimeUnit.MILLISECONDS.sleep(leastMillis - millisSince(faultNanos));

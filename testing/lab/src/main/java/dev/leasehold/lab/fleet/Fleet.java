@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -220,7 +219,7 @@ public final class Fleet {
             .ask(Worker::report)
             .thenComposeAsync(
                 report -> {
-                  tally.add(report, excused);
+                  tally.add(member, report, excused);
                   List<Repeat> repeats = report.repeats();
                   return other.ask((Order.Plain) worker -> worker.repeat(repeats));
                 }));
@@ -259,8 +258,8 @@ public final class Fleet {
   }
 
   /** Has the survivors on this host ask for their share of the keys until each takes a write. */
-  public Visit reconnect(int[] orphans) {
-    List<CompletableFuture<Visit>> visits = new ArrayList<>();
+  public Map<Integer, Visit> reconnect(int[] orphans) {
+    Map<Integer, CompletableFuture<Visit>> visits = new TreeMap<>();
     synchronized (this) {
       int[] survivors =
           IntStream.range(0, world.members()).filter(m -> !failed.contains(m)).toArray();
@@ -272,10 +271,13 @@ public final class Fleet {
       shares.forEach(
           (member, share) -> {
             int[] keys = share.stream().mapToInt(Integer::intValue).toArray();
-            awake(List.of(member)).forEach(p -> visits.add(p.ask(w -> w.reconnect(keys))));
+            awake(List.of(member)).forEach(p -> visits.put(member, p.ask(w -> w.reconnect(keys))));
           });
     }
-    return Visit.sum(visits.stream().map(CompletableFuture::join).toList());
+    return visits.keySet().stream()
+        .collect(
+            Collectors.toMap(
+                member -> member, member -> Objects.requireNonNull(visits.get(member)).join()));
   }
 
   /** Ends members as a crash would. */

@@ -1,6 +1,5 @@
 package dev.leasehold.lab.fleet;
 
-import java.nio.file.Files;
 import dev.leasehold.lab.load.Backend;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.member.Connector;
@@ -14,6 +13,7 @@ import dev.leasehold.lab.process.JvmOptions;
 import dev.leasehold.lab.process.Processes;
 import dev.leasehold.lab.process.TunedJvm;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,7 +72,13 @@ public final class Launcher {
       Path archive = processes.data().resolve("members.jsa");
       List<String> archiving = new ArrayList<>(options);
       archiving.add("-XX:ArchiveClassesAtExit=" + archive);
-      MemberProcess first = new MemberProcess(processes, "class-archive", setup.build(), TunedJvm.outOfStep(archiving, 0), rehearsalSettings());
+      MemberProcess first =
+          new MemberProcess(
+              processes,
+              "class-archive",
+              setup.build(),
+              TunedJvm.outOfStep(archiving, 0),
+              rehearsalSettings());
       first.connected().join();
       first.ask(Worker::rehearse).join();
       first.ask((Order.Plain) Worker::leave).join();

@@ -1,6 +1,7 @@
 package dev.leasehold.lab.fleet;
 
 import dev.leasehold.lab.measure.Latencies;
+import dev.leasehold.lab.measure.Phase;
 import dev.leasehold.lab.measure.Series;
 import dev.leasehold.lab.measure.Span;
 import dev.leasehold.lab.measure.Timeline;
@@ -15,14 +16,24 @@ public final class Tally {
   private final Timeline timeline = new Timeline();
   private final Map<String, Long> counters = new TreeMap<>();
   private final List<String> missedBars = new ArrayList<>();
+  private final Map<Integer, Latencies> steadyWrites = new TreeMap<>();
   private Timeline recent = new Timeline();
+  private int steadyFrom;
+  private int steadyUntil;
 
   /**
    * Adds a report.
    *
    * @param harmed whether a fault was aimed at the member, which excuses the loss of its lease
    */
-  synchronized void add(Worker.Report report, boolean harmed) {
+  synchronized void add(int member, Worker.Report report, boolean harmed) {
+    for (Timeline.Slice slice : report.latencies()) {
+      if (slice.series().isOfferedWrite()
+          && slice.second() >= steadyFrom
+          && slice.second() < steadyUntil) {
+        steadyWrites.computeIfAbsent(member, unused -> new Latencies()).add(slice.latencies());
+      }
+    }
     timeline.add(report.latencies());
     recent.add(report.latencies());
     report.counters().forEach((name, growth) -> counters.merge(name, growth, Long::sum));
@@ -30,6 +41,27 @@ public final class Tally {
       counters.merge(
           Span.FALSE_EXPIRIES, report.counters().getOrDefault("expiries", 0L), Long::sum);
     }
+  }
+
+  /**
+   * Begins to keep each member's writes apart, in the seconds from {@code from} up to {@code
+   * until}.
+   */
+  public synchronized void watchSteady(int from, int until) {
+    steadyWrites.clear();
+    steadyFrom = from;
+    steadyUntil = until;
+  }
+
+  /** Returns each member's p99 of those writes. */
+  public synchronized List<Phase.Share> steadyShares() {
+    List<Phase.Share> shares = new ArrayList<>();
+    steadyWrites.forEach(
+        (member, writes) ->
+            shares.add(
+                new Phase.Share(
+                    member, writes.percentileMillis(99), writes.answered() + writes.failed())));
+    return shares;
   }
 
   /** Notes the writes a second that were answered under an overload, and at best before it. */

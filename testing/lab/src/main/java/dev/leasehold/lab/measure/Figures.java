@@ -129,9 +129,7 @@ public final class Figures {
     int until = Math.min(episode.until(), span.seconds());
     if (until > episode.from()) {
       List<Timeline.Slice> slices = timeline.slices(episode.from(), until, 0);
-      Span seconds =
-          new Span(
-              span.offeredRate(), until - episode.from(), slices, Map.of(), Costs.NONE, List.of());
+      Span seconds = new Span(span.offeredRate(), until - episode.from(), slices);
       Figures part = new Figures(seconds, episode.recoveries());
       part.fields.put("fault", episode.fault());
       parts.add(part);
@@ -205,6 +203,7 @@ public final class Figures {
   /** Returns the busiest kinds of thread, each with its cores and its switches a second. */
   private String threads() {
     double seconds = span.seconds();
+    Map<String, Double> switches = span.costs().switches();
     return span.costs().everyThreadSeconds().entrySet().stream()
         .filter(thread -> thread.getValue() / seconds >= NOTABLE_CORES)
         .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
@@ -213,7 +212,7 @@ public final class Figures {
                 "%n        %5.2f cores %,8.0f switches/s  %s"
                     .formatted(
                         thread.getValue() / seconds,
-                        span.costs().switches().getOrDefault(thread.getKey(), 0.0) / seconds,
+                        switches.getOrDefault(thread.getKey(), 0.0) / seconds,
                         thread.getKey()))
         .collect(Collectors.joining());
   }

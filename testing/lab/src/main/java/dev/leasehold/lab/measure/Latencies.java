@@ -36,7 +36,7 @@ public final class Latencies {
     return new Packed(Arrays.copyOf(buffer.array(), length), failed, longestMicros);
   }
 
-  void add(Packed other) {
+  public void add(Packed other) {
     answerMicros.add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(other.answerMicros), 0));
     failed += other.failed;
     longestMicros = Math.max(longestMicros, other.longestMicros);

@@ -19,6 +19,10 @@ public enum Series {
   /** See {@link #QUIET_READ}. */
   QUIET_WRITE;
 
+  public boolean isOfferedWrite() {
+    return this == WRITE || this == FIRST_WRITE || this == AFFECTED_WRITE;
+  }
+
   public static Series quiet(boolean write) {
     return write ? QUIET_WRITE : QUIET_READ;
   }

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
  *
  * @param latencies by second, counted from the start of the span
  * @param counters how much each of the backend's counters grew
+ * @param steady how each member fared before any fault
  */
 public record Span(
     double offeredRate,
@@ -19,6 +20,7 @@ public record Span(
     List<Timeline.Slice> latencies,
     Map<String, Long> counters,
     Costs costs,
+    Phase steady,
     List<Episode> episodes) {
 
   /** The counter of times that the hottest key was claimed. */
@@ -46,7 +48,19 @@ public record Span(
   public static final String BEST_WRITES = "bestWrites";
 
   /** How long the keys of failed owners took to become writable, and the claims made for them. */
-  public record Recovery(double millis, long orphans, long claims) {}
+  public record Recovery(Phase phase, long claims) {
+    double millis() {
+      return phase.millisOf(1);
+    }
+
+    long orphans() {
+      return phase.shares().stream().mapToLong(Phase.Share::work).sum();
+    }
+
+    private Recovery plus(Recovery other) {
+      return new Recovery(phase.plus(other.phase), claims + other.claims);
+    }
+  }
 
   /** One fault and the calm after it, in seconds from the start of the span. */
   public record Episode(String fault, int from, int until, List<Recovery> recoveries) {
@@ -56,8 +70,31 @@ public record Span(
     private Episode plus(Episode other) {
       boolean inStep = from == other.from && until == other.until;
       String name = inStep || fault.endsWith(OUT_OF_STEP) ? fault : fault + OUT_OF_STEP;
-      return new Episode(name, from, until, join(recoveries, other.recoveries));
+      // On several hosts a fault has one recovery, of which each host has a part.
+      return new Episode(
+          name,
+          from,
+          until,
+          join(recoveries, other.recoveries).stream().reduce(Recovery::plus).stream().toList());
     }
+  }
+
+  /** Makes a span of which only the latencies are known. */
+  Span(double offeredRate, int seconds, List<Timeline.Slice> latencies) {
+    this(
+        offeredRate,
+        seconds,
+        latencies,
+        Map.of(),
+        Costs.NONE,
+        new Phase(0, 0, List.of()),
+        List.of());
+  }
+
+  /** Returns the latencies before the first fault. */
+  Span steadyPart() {
+    return new Span(
+        offeredRate, episodes.isEmpty() ? seconds : Math.max(1, episodes.get(0).from), latencies);
   }
 
   /** Adds what another host measured over the same time. */
@@ -68,6 +105,7 @@ public record Span(
         join(latencies, other.latencies),
         add(counters, other.counters, Long::sum),
         costs.plus(other.costs),
+        steady.plus(other.steady),
         IntStream.range(0, episodes.size())
             .mapToObj(i -> episodes.get(i).plus(other.episodes.get(i)))
             .toList());
@@ -77,7 +115,7 @@ public record Span(
     return episodes.stream().flatMap(episode -> episode.recoveries.stream()).toList();
   }
 
-  private static <T> List<T> join(List<T> first, List<T> second) {
+  static <T> List<T> join(List<T> first, List<T> second) {
     List<T> both = new ArrayList<>(first);
     both.addAll(second);
     return both;

@@ -9,9 +9,12 @@ import dev.leasehold.lab.fleet.Launcher;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.measure.Costs;
 import dev.leasehold.lab.measure.Owners;
+import dev.leasehold.lab.measure.Phase;
 import dev.leasehold.lab.measure.Span;
 import dev.leasehold.lab.member.Visit;
+import dev.leasehold.lab.process.Activity;
 import dev.leasehold.lab.process.Processes;
+import dev.leasehold.lab.process.Sampler;
 import dev.leasehold.lab.process.Threads;
 import dev.leasehold.lab.process.Usage;
 import java.io.IOException;
@@ -94,11 +97,16 @@ final class Driver {
     for (int i = 0; i <= climb; i++) {
       fleet.offer(start + i, rate * (i + 1) / (climb + 1));
     }
+    int steadyUntil = faults.firstSecond(from, from + seconds);
+    fleet.tally().watchSteady(from, steadyUntil);
     watch(start, from, " (warming up)");
     fleet.sleepUntil(from);
     Map<String, Double> cpuBefore = Usage.cpuSeconds(processes);
     long hottestBefore = owners.claims(World.HOTTEST_KEY);
-    Threads threadsBefore = new Threads(processes);
+    Sampler sampler = new Sampler(() -> Threads.ownersIn(processes));
+    if (options.any()) {
+      sampler.keepLooking();
+    }
     // With no warm-up, nothing has been counted that is not the span's.
     if (warmUpSeconds > 0) {
       fleet.collect();
@@ -117,7 +125,7 @@ final class Driver {
     fleet.offer(until, 0);
     fleet.sleepUntil(until);
     Map<String, Double> cpu = Usage.cpuSeconds(processes);
-    Threads threads = new Threads(processes);
+    Activity activity = sampler.finish(fleet.host().count() == 1 ? "this one" : "members");
     cpuBefore.forEach((kind, before) -> cpu.merge(kind, -before, Double::sum));
     long hottest = owners.claims(World.HOTTEST_KEY) - hottestBefore;
 
@@ -134,12 +142,13 @@ final class Driver {
         until - from,
         fleet.tally().latencies(from, until),
         counters,
-        new Costs(
-            cpu,
-            Usage.memoryMib(processes),
-            threads.cpuSecondsSince(threadsBefore),
-            threads.switchesSince(threadsBefore)),
+        new Costs(cpu, Usage.memoryMib(processes), List.of(activity)),
+        new Phase(unixSeconds(from), unixSeconds(steadyUntil), fleet.tally().steadyShares()),
         episodes);
+  }
+
+  private double unixSeconds(int second) {
+    return fleet.instantOf(second).toEpochMilli() / 1000.0;
   }
 
   private Future<List<Span.Episode>> start(Faults faults, int from, int until) {

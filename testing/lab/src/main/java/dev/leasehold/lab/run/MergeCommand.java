@@ -11,6 +11,7 @@ import dev.leasehold.lab.history.KeptWrites;
 import dev.leasehold.lab.history.Verdict;
 import dev.leasehold.lab.measure.Figures;
 import dev.leasehold.lab.measure.Span;
+import dev.leasehold.lab.measure.TimeTable;
 import dev.leasehold.lab.member.Connector;
 import dev.leasehold.lab.member.Visit;
 import dev.leasehold.lab.process.Build;
@@ -143,7 +144,11 @@ public final class MergeCommand implements Callable<Integer> {
 
   private Findings report(List<HostResult> results, Findings checked) throws IOException {
     List<Span> spans = results.stream().map(HostResult::span).filter(Objects::nonNull).toList();
-    Optional<Figures> figures = spans.stream().reduce(Span::plus).map(Figures::new);
+    Optional<Span> whole = spans.stream().reduce(Span::plus);
+    if (whole.isPresent()) {
+      System.out.print(TimeTable.of(whole.get(), WatchCommand.readAll(folder)));
+    }
+    Optional<Figures> figures = whole.map(Figures::new);
     Findings findings =
         new Findings(
             checked.verdict(),

@@ -4,8 +4,11 @@ import dev.leasehold.lab.fault.FaultOptions;
 import dev.leasehold.lab.fleet.Host;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.measure.Figures;
+import dev.leasehold.lab.measure.Span;
+import dev.leasehold.lab.measure.TimeTable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -43,16 +46,19 @@ public final class RunCommand implements Callable<Integer> {
     faults.check(world.members(), Host.ONLY, true);
     options.checkBackend(faults);
 
+    Span span;
     Figures figures;
     Findings findings;
     try (LocalRun run = new LocalRun(options, faults.any(), operations, new Progress())) {
       if (faults.cutsZoneLink()) {
         run.markZones();
       }
-      figures = new Figures(run.start().offer(load.rate, load.warmUp(), load.seconds, faults));
+      span = run.start().offer(load.rate, load.warmUp(), load.seconds, faults);
+      figures = new Figures(span);
       run.requireAnswers(figures);
       findings = run.check();
     }
+    System.out.print(TimeTable.of(span, List.of()));
     System.out.println("\n" + figures.summary() + "\n" + findings.report());
     Json.writeResult(
         options.json,

@@ -1,6 +1,7 @@
 package dev.leasehold.lab.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.leasehold.lab.cluster.Cluster;
 import dev.leasehold.lab.cluster.ClusterOptions;
 import dev.leasehold.lab.cluster.LeaseholdConnector;
@@ -32,13 +33,15 @@ class LauncherTest {
     World world = new World(Workload.TIDEWATER, JvmOptions.LARGE_FLEET + 1, 300, 1);
     try (Processes processes = new Processes(folder, List.of());
         Cluster cluster =
-            new Cluster(processes, ClusterOptions.small(), Build.OWN, false, Ports::reserve, 1, null)) {
+            new Cluster(
+                processes, ClusterOptions.small(), Build.OWN, false, Ports::reserve, 1, null)) {
       Connector connector = LeaseholdConnector.helper(cluster.access(), Values.BINARY);
       Setup tuned = new Setup(connector, Build.OWN, true, false, List.of());
       Path records = Files.createDirectory(folder.resolve("records"));
       Launcher launcher = new Launcher(processes, world, Host.ONLY, tuned, records);
 
-      assertThat(launcher.optionsFor(world.members())).anyMatch(o -> o.contains("SharedArchiveFile"));
+      assertThat(launcher.optionsFor(world.members()))
+          .anyMatch(o -> o.contains("SharedArchiveFile"));
       launcher.load();
       launcher.readBack();
 

@@ -19,7 +19,7 @@ class FiguresTest {
   }
 
   private Figures figures(int seconds) {
-    return new Figures(new Span(0, seconds, meter.take(), Map.of(), Costs.NONE, List.of()));
+    return new Figures(new Span(0, seconds, meter.take()));
   }
 
   @Test
@@ -124,9 +124,10 @@ class FiguresTest {
   }
 
   private Span withFault(int from, int until, double recoveryMillis) {
-    var recoveries = List.of(new Span.Recovery(recoveryMillis, 100, 100));
+    Phase phase = new Phase(0, 1, List.of(new Phase.Share(0, recoveryMillis, 100)));
+    var recoveries = List.of(new Span.Recovery(phase, 100));
     var episodes = List.of(new Span.Episode("kill-owner", from, until, recoveries));
-    return new Span(0, 20, meter.take(), Map.of(), Costs.NONE, episodes);
+    return new Span(0, 20, meter.take(), Map.of(), Costs.NONE, phase, episodes);
   }
 
   @Test

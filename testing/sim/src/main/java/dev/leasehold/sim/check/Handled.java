@@ -138,8 +138,8 @@ public final class Handled {
   }
 
   /**
-   * Compares a key's changes with its history, which began later and has been checked. The world has
-   * run on since the history was read, so its last value may have expired.
+   * Compares a key's changes with its history, which began later and has been checked. The world
+   * has run on since the history was read, so its last value may have expired.
    */
   public void requireChanges(Key key, List<KeyPast.Write> history) {
     if (history.isEmpty()) {

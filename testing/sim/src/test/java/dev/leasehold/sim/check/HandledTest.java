@@ -2,6 +2,7 @@ package dev.leasehold.sim.check;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.leasehold.History;
 import dev.leasehold.History.Kind;
 import dev.leasehold.internal.history.ChangeBody.Change;
@@ -24,10 +25,20 @@ class HandledTest {
     History.Id first = new History.Id(1, 0);
     handled.add(KEY, new Change(first, 5, Kind.PUT, null, "", List.of(), Value.ABSENT, written));
     handled.add(
-        KEY, new Change(new History.Id(2, 0), 9, removal, null, "", List.of(), written, Value.ABSENT));
+        KEY,
+        new Change(new History.Id(2, 0), 9, removal, null, "", List.of(), written, Value.ABSENT));
     HistoryRecord record =
         new HistoryRecord(
-            first, 5, Kind.PUT, null, "", 0, History.ArgumentStatus.KEPT, null, List.of(), new byte[0]);
+            first,
+            5,
+            Kind.PUT,
+            null,
+            "",
+            0,
+            History.ArgumentStatus.KEPT,
+            null,
+            List.of(),
+            new byte[0]);
     handled.requireChanges(KEY, List.of(new KeyPast.Write(record, Value.ABSENT, written)));
   }
 
@@ -38,7 +49,8 @@ class HandledTest {
 
   @Test
   void noOtherChangeMayFollowTheHistory() {
-    assertThatThrownBy(() -> check(LASTING.expiringAt(8), Kind.DELETE)).hasMessageContaining("has had");
+    assertThatThrownBy(() -> check(LASTING.expiringAt(8), Kind.DELETE))
+        .hasMessageContaining("has had");
     assertThatThrownBy(() -> check(LASTING, Kind.EXPIRE)).hasMessageContaining("has had");
   }
 }
