@@ -36,12 +36,15 @@ final class LongOverload {
 
   static void inflict(Fleet fleet, Consumer<String> say) throws InterruptedException {
     double usual = fleet.rate();
+    fleet.setOverloading(true);
     Goodput best = findBest(fleet, usual);
     int from = fleet.second() + 2;
     int until = from + OVERLOAD_SECONDS;
     fleet.offer(from, TIMES_BEST * best.calls);
     fleet.offer(until, usual);
     say.accept("overload: %d times the best rate, of %s".formatted(TIMES_BEST, best));
+    fleet.sleepUntil(until);
+    fleet.setOverloading(false);
     fleet.sleepUntil(until + RECOVERY_SECONDS + 2 * WINDOW_SECONDS);
     fleet.collect();
 

@@ -18,6 +18,7 @@ final class Overload {
     double capacity = usual;
     fleet.collect();
     double bestWrites = fleet.tally().writes(fleet.second() - 1, fleet.second()).answered();
+    fleet.setOverloading(true);
     for (int step = 0; step < MAX_STEPS; step++) {
       double offered = STEP_FACTOR * capacity;
       int second = fleet.second() + 1;
@@ -38,6 +39,7 @@ final class Overload {
     say.accept("overload: %d times a capacity of %,.0f/s".formatted(TIMES_CAPACITY, capacity));
     fleet.sleepUntil(from + OVERLOAD_SECONDS);
     say.accept("the load is back at %,.0f/s".formatted(usual));
+    fleet.setOverloading(false);
     fleet.sleepUntil(from + 2 * OVERLOAD_SECONDS);
     fleet.collect();
     double writes = fleet.tally().writes(from, from + OVERLOAD_SECONDS).answered();

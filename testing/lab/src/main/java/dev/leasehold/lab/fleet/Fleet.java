@@ -169,6 +169,11 @@ public final class Fleet {
     tell(awake.values(), worker -> worker.offer(fromNanos, rate));
   }
 
+  /** While this is set, a member's load sheds what it is 100 ms late for. */
+  public void setOverloading(boolean now) {
+    tell(awake.values(), worker -> worker.setOverloading(now));
+  }
+
   public synchronized double rate() {
     return rate;
   }

@@ -24,12 +24,13 @@ final class Generator implements Runnable, Draws.Sink {
   private final Draws traffic;
   private final Caller caller;
   private final int maxInFlight;
-  private final long shedAfterNanos;
+  private final boolean alwaysOverloading;
   private final long originNanos;
   private final ConcurrentSkipListMap<Long, Double> rateChanges = new ConcurrentSkipListMap<>();
   private volatile long offeredUpToNanos;
   private volatile Presence presence = Presence.LEFT;
   private volatile @Nullable Thread thread;
+  private volatile boolean overloading;
   private long dueNanos;
   private boolean shedding;
 
@@ -42,8 +43,7 @@ final class Generator implements Runnable, Draws.Sink {
   }
 
   Generator(Draws traffic, Caller caller, int maxInFlight, boolean overloading, long originNanos) {
-    // Far past its own capacity, a load that did not shed early would send only calls long overdue.
-    shedAfterNanos = overloading ? 100 * TICK_NANOS : Meter.DEADLINE_NANOS;
+    this.alwaysOverloading = overloading;
     this.maxInFlight = maxInFlight;
     this.traffic = traffic;
     this.caller = caller;
@@ -54,6 +54,17 @@ final class Generator implements Runnable, Draws.Sink {
   void offer(long fromNanos, double rate) {
     rateChanges.put(fromNanos, rate);
     LockSupport.unpark(thread);
+  }
+
+  void setOverloading(boolean now) {
+    overloading = now;
+  }
+
+  /**
+   * Far past its own capacity, a load that did not shed early would send only calls long overdue.
+   */
+  private long shedAfterNanos() {
+    return alwaysOverloading || overloading ? 100 * TICK_NANOS : Meter.DEADLINE_NANOS;
   }
 
   void setAway(int member, Set<Integer> failed, Set<Integer> left) {
@@ -119,7 +130,7 @@ final class Generator implements Runnable, Draws.Sink {
     Presence now = presence;
     boolean backlogOfNobody = now == Presence.FAILED && lateNanos > 100 * TICK_NANOS;
     if (now != Presence.LEFT && !backlogOfNobody) {
-      shedding = lateNanos > shedAfterNanos || caller.inFlight() >= maxInFlight;
+      shedding = lateNanos > shedAfterNanos() || caller.inFlight() >= maxInFlight;
       for (int i = 0; i < draws; i++) {
         traffic.draw(this);
       }

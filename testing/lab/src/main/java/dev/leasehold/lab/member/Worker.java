@@ -212,6 +212,11 @@ public final class Worker {
     }
   }
 
+  /** Says whether more is offered than the load's own thread may be able to send. */
+  public void setOverloading(boolean now) {
+    generator().setOverloading(now);
+  }
+
   /** Names the members that have failed and those that have left, whose players are elsewhere. */
   public void setAway(Set<Integer> failed, Set<Integer> left) {
     generator().setAway(member, failed, left);
