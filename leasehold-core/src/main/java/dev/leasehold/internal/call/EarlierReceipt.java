@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.internal.call.PendingCall.Step;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Fingerprints;
@@ -56,6 +57,7 @@ public final class EarlierReceipt {
       write.router.backOff(write);
       return;
     }
+    write.await(Step.AWAITS_RECEIPT, this::cancel);
     search =
         ReceiptSearch.start(
             write.router.context.store(),
@@ -63,7 +65,10 @@ public final class EarlierReceipt {
             write.router.context.retentionMillis(),
             stamp.givenId(),
             write.keys,
-            found -> write.answered(judge(stamp, found, reused)));
+            found -> {
+              write.goOnFrom(Step.AWAITS_RECEIPT);
+              write.answered(judge(stamp, found, reused));
+            });
   }
 
   private Result judge(Stamp stamp, ReceiptSearch.Found found, Result reused) {
@@ -113,7 +118,7 @@ public final class EarlierReceipt {
     }
   }
 
-  void cancel() {
+  private void cancel() {
     if (search != null) {
       search.cancel();
     }

@@ -4,9 +4,11 @@ import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Key;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,16 +16,29 @@ import org.jspecify.annotations.Nullable;
  * needed, and ends it at its deadline; a subclass says what to ask and what the answers mean.
  */
 public abstract class PendingCall extends Timer {
-  /** What a call is doing. Only the methods of this class change it. */
+  /**
+   * What a call waits for. It is in one step at a time, and goes from each wait through {@link
+   * #ACTIVE} to the next, or to its end.
+   */
   enum Step {
     /** It waits to be admitted. */
     HELD,
-    /** It is making an attempt, or waits for something of its own, such as the store. */
+    /** It is making an attempt. A call that is no write also waits here for a server. */
     ACTIVE,
+    /** Its table's entry has yet to admit this build. */
+    AWAITS_SCHEMA,
     /** It is a write, and waits for an earlier one of its thread. */
     BLOCKED,
+    /** Its code must run here, and waits for the key's newest value. */
+    AWAITS_RESERVATION,
+    /** That code is on the side thread, or in line for it. */
+    COMPUTING,
     /** A forward is out. */
     SENT,
+    /** The owner says that its id was reused, and the store is asked for that receipt. */
+    AWAITS_RECEIPT,
+    /** It has met a field that it may not keep or set, and seeks a {@link SecondChance}. */
+    SEEKS_CHANCE,
     /** It makes its next attempt at {@link PendingCall#retryNanos}. */
     PAUSED,
     ENDED
@@ -67,24 +82,13 @@ public abstract class PendingCall extends Timer {
   int redirects;
   int pauses;
 
-  /** Whether a copy that got no clear answer may have run, or may yet. */
-  boolean inDoubt;
-
-  /** Whether a copy got no answer at all, and so may still be on its way to an owner. */
-  boolean hasLostCopy;
-
-  /** When no owner starts the last copy any more, and when none starts any that got no answer. */
-  long copyStartByNanos;
-
-  long lostStartByNanos;
-
-  /** The last member that was sent a copy and then fell silent; 0 if none has. */
-  long silentCallee;
-
   /** Why an owner last turned it away, other than that time had run out. */
   Result.@Nullable Plain refusal;
 
   private Step step = Step.HELD;
+
+  /** Ends what it waits for, should the call end first. */
+  private @Nullable Runnable cancelWait;
 
   // The last forward. The peer is null if it went to this member.
   private long lastNumber;
@@ -141,18 +145,24 @@ public abstract class PendingCall extends Timer {
     return retryNanos;
   }
 
-  /** Leaves the step in which it has been waiting. */
-  final void goOnFrom(Step awaited) {
-    enter(Step.ACTIVE, step == awaited);
+  /** Begins a wait that needs nothing undone if the call ends first. */
+  final void await(Step wait) {
+    await(wait, null);
   }
 
-  /** A blocked write may be run with the lambda before it, and so be sent or blocked anew. */
-  final void block() {
-    enter(Step.BLOCKED, step == Step.ACTIVE || step == Step.BLOCKED);
+  final void await(Step wait, @Nullable Runnable cancel) {
+    move(Step.ACTIVE, wait);
+    cancelWait = cancel;
+  }
+
+  /** Leaves the step in which it has been waiting. */
+  final void goOnFrom(Step awaited) {
+    move(awaited, Step.ACTIVE);
+    cancelWait = null;
   }
 
   final void sent(long number, Member to, @Nullable Peer at, long nowNanos) {
-    enter(Step.SENT, step == Step.ACTIVE || step == Step.BLOCKED);
+    await(Step.SENT);
     lastNumber = number;
     callee = to;
     peer = at;
@@ -160,19 +170,25 @@ public abstract class PendingCall extends Timer {
   }
 
   final void pauseUntil(long nanos) {
-    enter(Step.PAUSED, step == Step.ACTIVE);
+    await(Step.PAUSED);
     retryNanos = nanos;
   }
 
   final void end() {
-    step = Step.ENDED;
+    move(step, Step.ENDED);
+    Runnable cancel = cancelWait;
+    cancelWait = null;
+    if (cancel != null) {
+      cancel.run();
+    }
   }
 
-  private void enter(Step next, boolean allowed) {
-    if (!allowed) {
-      Invariant.check(false, "a call that is " + step + " is not " + next + " next");
+  /** Nothing else changes the step. */
+  private void move(Step from, Step to) {
+    if (step != from) {
+      Invariant.check(false, "a call that is " + step + " does not go from " + from + " to " + to);
     }
-    step = next;
+    step = to;
   }
 
   /** Returns the bytes that it carries or is likely to bring back. */
@@ -197,6 +213,24 @@ public abstract class PendingCall extends Timer {
 
   /** Returns what to ask of {@code owner}, which is about to be sent it. */
   abstract Ask ask(Member owner);
+
+  /**
+   * Sends a forward, in time for the owner to start it.
+   *
+   * @param at null if the owner is this member
+   */
+  void forward(Member owner, @Nullable Peer at, boolean confirmed, long nowNanos) {
+    router.post(this, owner, at, confirmed, nowNanos, Forward.ANY_TIME, 0, List.of(), false);
+  }
+
+  /** Hears that a copy may have run, though no answer says with what outcome. */
+  void copyMayHaveRun() {}
+
+  /** Hears that the last copy is no longer waited for. It may still be on its way to an owner. */
+  void copyIsLost() {}
+
+  /** Hears that the member which has the last copy has fallen silent. */
+  void calleeIsSilent(Member silent) {}
 
   /** Takes an answer from the key's owner. */
   abstract void answered(Result result);

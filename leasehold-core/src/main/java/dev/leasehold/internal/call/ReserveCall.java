@@ -26,6 +26,7 @@ final class ReserveCall extends PendingCall {
   }
 
   static void join(Router router, WriteCall write) {
+    write.await(Step.AWAITS_RESERVATION);
     ReserveCall reserve = router.reserving.get(write.key);
     if (reserve != null) {
       reserve.waiting.add(write);
@@ -65,18 +66,19 @@ final class ReserveCall extends PendingCall {
     long bytes = 0;
     for (int i = 0; i < chain.size(); i++) {
       WriteCall write = chain.get(i);
-      if (!router.context.joined() || bytes > MAX_CHAIN_BYTES || write.isBarred()) {
+      if (!router.context.joined() || bytes > MAX_CHAIN_BYTES || write.localRun().isBarred()) {
         tryAgain(chain, i);
         return;
       }
+      write.goOnFrom(write.step() == Step.BLOCKED ? Step.BLOCKED : Step.AWAITS_RESERVATION);
       Supplier<SideThread.Run> setAside = endingAside(chain, i, owner, name, value);
-      if (write.runsAside(owner, value)) {
+      if (write.localRun().belongsAside(owner, value)) {
         router.sideThread.run(setAside.get(), false);
         return;
       }
       bytes += value.size();
       boolean last = i == chain.size() - 1 || bytes > MAX_CHAIN_BYTES;
-      Value after = write.runOn(owner, name, value, last, setAside);
+      Value after = write.localRun().runOn(owner, name, value, last, setAside);
       if (write.step() == Step.SENT) {
         name = write.number();
         value = after;
@@ -91,7 +93,8 @@ final class ReserveCall extends PendingCall {
       // Until that write is through, another reservation would get the value from before it.
       ReserveCall next = new ReserveCall(router, key);
       router.reserving.put(key, next);
-      SideThread.Run run = chain.get(index).setAside(owner, name, value, next::startIfWanted);
+      SideThread.Run run =
+          chain.get(index).localRun().setAside(owner, name, value, next::startIfWanted);
       tryAgain(chain, index + 1);
       return run;
     };
@@ -100,7 +103,8 @@ final class ReserveCall extends PendingCall {
   /** Leaves the rest of a chain to the next reservation. */
   private static void tryAgain(List<WriteCall> chain, int from) {
     for (WriteCall write : chain.subList(from, chain.size())) {
-      if (write.step() != Step.BLOCKED) {
+      if (write.step() == Step.AWAITS_RESERVATION) {
+        write.goOnFrom(Step.AWAITS_RESERVATION);
         write.attempt();
       }
     }
@@ -141,6 +145,7 @@ final class ReserveCall extends PendingCall {
       if (write.deadlineNanos <= deadlineNanos) {
         router.giveUp(write, reason);
       } else {
+        write.goOnFrom(Step.AWAITS_RESERVATION);
         router.pause(write, 0);
       }
     }

@@ -11,7 +11,6 @@ import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.SideThread;
-import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.member.TurnGuard;
@@ -130,15 +129,6 @@ public final class Router {
     return next -> next.order.inherit(places);
   }
 
-  /** Frees an ended write's place, once no owner would start a copy of it. */
-  void leaveOrder(WriteCall write) {
-    if (write.hasLostCopy && context.now() < write.lostStartByNanos) {
-      context.timers.set(Timer.of(unused -> order.remove(write)), write.lostStartByNanos);
-    } else {
-      order.remove(write);
-    }
-  }
-
   private void borrow(
       Key key, Member caller, Ask.Plain ask, long deadlineNanos, Borrower.Reply reply) {
     // Asking the directory would take longer, and could win a player's key from its own process.
@@ -220,35 +210,33 @@ public final class Router {
 
   void send(PendingCall call, Member to, boolean confirmed) {
     long nowNanos = context.now();
-    long startByNanos = startByNanos(call);
-    if (startByNanos - nowNanos < Timing.MILLISECOND_NANOS) {
+    if (budgetMillis(call, nowNanos) < 1) {
       expire(call);
-      return;
+    } else {
+      Peer peer = context.isSelf(to.address()) ? null : peers.at(to.address());
+      call.forward(to, peer, confirmed, nowNanos);
     }
-    Peer peer = context.isSelf(to.address()) ? null : peers.at(to.address());
-    int budgetMillis = (int) ((startByNanos - nowNanos) / Timing.MILLISECOND_NANOS);
-    if (peer != null && call instanceof WriteCall write && write.failsFast) {
-      startByNanos = Math.min(startByNanos, FailFast.startByNanos(write, nowNanos));
-    }
-    long after = 0;
-    long startByMillis = PeerMessage.Forward.ANY_TIME;
-    if (call instanceof WriteCall write) {
-      after = order.after(write, to, peer == null || peer.keepsOrder(to.id()));
-      if (after == WriteOrder.WAIT) {
-        setTimer(call);
-        write.endAttempt();
-        return;
-      }
-      // This thread too may stall before it takes the call, and a budget would then start anew.
-      startByMillis =
-          peer == null
-              ? context.steadyClock.millis(nowNanos) + budgetMillis
-              : peer.clockBy(to.id(), startByNanos);
-    }
+  }
+
+  /** Returns how long a forward that is sent now may wait at its owner. */
+  static int budgetMillis(PendingCall call, long nowNanos) {
+    return (int) ((startByNanos(call) - nowNanos) / Timing.MILLISECOND_NANOS);
+  }
+
+  /** Sends a call's forward. The last four arguments are those of {@link PeerMessage.Forward}. */
+  void post(
+      PendingCall call,
+      Member to,
+      @Nullable Peer peer,
+      boolean confirmed,
+      long nowNanos,
+      long startByMillis,
+      long after,
+      List<Long> alsoAfter,
+      boolean retry) {
     Ask ask = call.ask(to);
     long number = context.nextNumber();
     call.sent(number, to, peer, nowNanos);
-    call.copyStartByNanos = startByNanos;
     out.put(number, call);
     setTimer(call);
     if (peer != null) {
@@ -269,15 +257,12 @@ public final class Router {
             confirmed,
             wantsKey,
             host.mover.reportedLoad(call.key, wantsKey, nowNanos),
-            budgetMillis,
+            budgetMillis(call, nowNanos),
             ask,
             after,
             startByMillis,
-            call instanceof WriteCall write && write.isRetry(to),
-            call instanceof WriteCall write ? write.alsoAfter : List.of()));
-    if (call instanceof WriteCall write) {
-      order.sent(write);
-    }
+            retry,
+            alsoAfter));
   }
 
   /** A call with a short timeout is never sent again, so the next one is overdue in its place. */
@@ -312,11 +297,12 @@ public final class Router {
     if (result != Result.Plain.EXPIRED) {
       call.refusal = result instanceof Result.Plain plain ? plain : null;
     }
+    if (result.leavesDoubt(call.peer() != null)) {
+      call.copyMayHaveRun();
+    }
     if (result instanceof Result.Redirect redirect && call.followsKey()) {
       follow(call, redirect);
     } else if (result == Result.Plain.GONE) {
-      // The network may repeat a message, and the member that is gone may have run the first copy.
-      call.inDoubt |= call.peer() != null;
       waitOut(call);
     } else if (result == Result.Plain.OVERLOADED) {
       call.overloaded();
@@ -342,7 +328,6 @@ public final class Router {
   }
 
   private void follow(PendingCall call, Result.Redirect redirect) {
-    call.inDoubt |= redirect.inDoubt();
     call.redirects++;
     // Hints can form a circle, so after a few of them only the directory is believed.
     Member owner =
@@ -360,7 +345,7 @@ public final class Router {
   private void waitOut(PendingCall call) {
     Member callee = Objects.requireNonNull(call.callee());
     if (call.step() == Step.SENT) {
-      call.silentCallee = callee.id();
+      call.calleeIsSilent(callee);
     }
     forget(call);
     if (call.peer() == null && (!context.joined() || callee.id() == context.self().id())) {
@@ -432,9 +417,7 @@ public final class Router {
   private void forget(PendingCall call) {
     if (call.step() == Step.SENT) {
       stopWaiting(call);
-      call.inDoubt = true;
-      call.hasLostCopy = true;
-      call.lostStartByNanos = Math.max(call.lostStartByNanos, call.copyStartByNanos);
+      call.copyIsLost();
     }
   }
 

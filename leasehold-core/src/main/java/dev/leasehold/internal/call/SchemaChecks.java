@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.internal.call.PendingCall.Step;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
@@ -28,6 +29,7 @@ final class SchemaChecks extends Timer {
     if (awaited(call) == null) {
       call.attempt();
     } else {
+      call.await(Step.AWAITS_SCHEMA);
       held.add(call);
       context.timers.setBy(this, context.now() + Tuning.FIRST_PAUSE_NANOS);
     }
@@ -69,6 +71,7 @@ final class SchemaChecks extends Timer {
             "The call on %s timed out waiting for %s, against which this build's fields are checked"
                 .formatted(call.key, schema.key));
       } else {
+        call.goOnFrom(Step.AWAITS_SCHEMA);
         attempt(call);
       }
     }

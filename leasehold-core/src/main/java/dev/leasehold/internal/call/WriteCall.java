@@ -3,12 +3,10 @@ package dev.leasehold.internal.call;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.UpdateFailedException;
-import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.codec.FieldRefusal;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Invocation;
-import dev.leasehold.internal.member.SideThread;
-import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Loan;
@@ -29,16 +27,24 @@ import dev.leasehold.store.Receipt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A write. A procedure runs at the owner, and a plain value is sent as it is. Code that only this
- * process has runs here, on the value that the owner reserves for it, and commits through the owner
- * on condition that no other write came between.
+ * process has makes a {@link LocalRun}. Its {@link Step} says what it waits for, and its {@link
+ * Doubt} whether it can still end as "not applied".
  */
 public final class WriteCall extends PendingCall {
+  /** What the copies that it has sent, or that an earlier call has sent, may have done. */
+  private enum Doubt {
+    /** None has run, and none will. */
+    NONE,
+    /** One may have run. */
+    MAY_HAVE_RUN,
+    /** One got no answer at all, so it may have run, or may yet. */
+    MAY_YET_RUN
+  }
+
   /** A move or a takeover turns a thread's writes away once or twice. */
   private static final int MOST_MISSES = 2;
 
@@ -77,20 +83,21 @@ public final class WriteCall extends PendingCall {
   /** When an owner last could not run it, or the transaction that it followed in running here. */
   private long sentBackNanos;
 
-  /** What its code did here in this attempt, and what it threw. */
-  private Ask.@Nullable Swap swap;
+  private Doubt doubt;
 
-  private @Nullable Throwable cause;
-  private @Nullable Runnable afterAttempt;
+  /** When no owner starts the last copy any more, and when none starts any that got no answer. */
+  private long copyStartByNanos;
+
+  private long lostStartByNanos;
+
+  /** The last member that was sent a copy and then fell silent; 0 if none has. */
+  private long silentCallee;
+
+  /** Null until its code has to run here. */
+  private @Nullable LocalRun localRun;
 
   /** Null until it has met a field that this build does not know. */
   private @Nullable SecondChance secondChance;
-
-  /** How long its code took when it last ran here. */
-  private long ranNanos;
-
-  /** The results of the attempts that may have landed. */
-  private List<Value> sentInDoubt = List.of();
 
   /** {@code thread} names the thread that made the call. */
   public WriteCall(Router router, Change change, long thread, Completion<Value> completion) {
@@ -105,8 +112,45 @@ public final class WriteCall extends PendingCall {
     countsResult = resultSize != null && !resultSize.admitsProbe(router.context.now());
     places = new WriteOrder.Place[keys.size()];
     runsHere = change.plain() == null && change.procedure() == null;
-    Stamp stamp = change.stamp();
-    inDoubt = stamp.retriesUnknown();
+    doubt = change.stamp().retriesUnknown() ? Doubt.MAY_HAVE_RUN : Doubt.NONE;
+  }
+
+  Change change() {
+    return change;
+  }
+
+  LocalRun localRun() {
+    localRun = localRun != null ? localRun : new LocalRun(this);
+    return localRun;
+  }
+
+  /** Returns what its code did here in this attempt, if it ran here. */
+  private Ask.@Nullable Swap swap() {
+    return localRun == null ? null : localRun.swap();
+  }
+
+  boolean isInDoubt() {
+    return doubt != Doubt.NONE;
+  }
+
+  boolean hasLostCopy() {
+    return doubt == Doubt.MAY_YET_RUN;
+  }
+
+  @Override
+  void copyMayHaveRun() {
+    doubt = hasLostCopy() ? doubt : Doubt.MAY_HAVE_RUN;
+  }
+
+  @Override
+  void copyIsLost() {
+    doubt = Doubt.MAY_YET_RUN;
+    lostStartByNanos = Math.max(lostStartByNanos, copyStartByNanos);
+  }
+
+  @Override
+  void calleeIsSilent(Member silent) {
+    silentCallee = silent.id();
   }
 
   /**
@@ -146,6 +190,7 @@ public final class WriteCall extends PendingCall {
 
   /** Whether it was computed from the value that another write leaves, and so needs that one. */
   boolean isChainedTo(WriteCall earlier) {
+    Ask.Swap swap = swap();
     return swap != null && swap.after() == earlier.number();
   }
 
@@ -159,8 +204,10 @@ public final class WriteCall extends PendingCall {
 
   @Override
   void attempt() {
-    endAttempt();
-    dropSwap();
+    if (localRun != null) {
+      localRun.endAttempt();
+      localRun.dropSwap();
+    }
     WriteOrder.Place earlier = router.order.earlier(this);
     if (earlier != null && keys.size() > 1) {
       joinIfBorrowing(earlier.write());
@@ -170,10 +217,10 @@ public final class WriteCall extends PendingCall {
 
     } else if (earlier != null
         && ((runsHere && !borrowsAll()) || !router.order.areEarlierSent(this))) {
-      block();
+      await(Step.BLOCKED);
     } else if (borrowsAll()) {
       router.send(this, router.context.self(), true);
-    } else if (runsHere && isBarred()) {
+    } else if (runsHere && localRun().isBarred()) {
       refusal = Result.Plain.FUNCTION_STUCK;
       router.backOff(this);
     } else if (runsHere) {
@@ -204,12 +251,27 @@ public final class WriteCall extends PendingCall {
     }
   }
 
-  private void dropSwap() {
-    if (swap != null && inDoubt && swap.outcome() == Receipt.Outcome.APPLIED) {
-      sentInDoubt = new ArrayList<>(sentInDoubt);
-      sentInDoubt.add(swap.result());
+  /** It names the writes that it must follow, and a time by which it must have started. */
+  @Override
+  void forward(Member owner, @Nullable Peer at, boolean confirmed, long nowNanos) {
+    long after = router.order.after(this, owner, at == null || at.keepsOrder(owner.id()));
+    if (after == WriteOrder.WAIT) {
+      router.setTimer(this);
+      endAttempt();
+      return;
     }
-    swap = null;
+    copyStartByNanos = Router.startByNanos(this);
+    if (at != null && failsFast) {
+      copyStartByNanos = Math.min(copyStartByNanos, FailFast.startByNanos(this, nowNanos));
+    }
+    // This thread too may stall before it takes the call, and a budget would then start anew.
+    long startByMillis =
+        at == null
+            ? router.context.steadyClock.millis(nowNanos) + Router.budgetMillis(this, nowNanos)
+            : at.clockBy(owner.id(), copyStartByNanos);
+    router.post(
+        this, owner, at, confirmed, nowNanos, startByMillis, after, alsoAfter, isRetry(owner));
+    router.order.sent(this);
   }
 
   /** A transfer that ran here and could not borrow its other key goes to that one, once. */
@@ -227,6 +289,7 @@ public final class WriteCall extends PendingCall {
 
   @Override
   Ask ask(Member owner) {
+    Ask.Swap swap = swap();
     if (swap != null) {
       return swap;
     } else if (change.plain() != null) {
@@ -259,186 +322,89 @@ public final class WriteCall extends PendingCall {
     return loans;
   }
 
-  private Invocation invocation() {
+  Invocation invocation() {
     String function = Objects.requireNonNull(change.logic()).function();
     return Invocation.of(function, keys, change.argument(), change.stamp());
   }
 
-  /** See {@link SideThread#bars}. */
-  boolean isBarred() {
-    return change.logic() != null && router.sideThread.bars(invocation());
-  }
-
-  /** Whether its code belongs on the side thread. */
-  boolean runsAside(Member owner, Value value) {
-    return change.logic() != null
-        && (isRetry(owner)
-            || isLargeOn(value)
-            || outlastsReservation()
-            || router.sideThread.hasLeftBehind(invocation()));
-  }
-
-  private boolean outlastsReservation() {
-    return ranNanos > Tuning.SHORTEST_RESERVATION_NANOS;
-  }
-
-  private boolean isLargeOn(Value value) {
-    return SideThread.isLarge((long) value.size() + change.argument().size());
-  }
-
-  /**
-   * Runs the code on a reserved value, sends the outcome to the owner, and returns the new value.
-   *
-   * @param moveAside see {@link dev.leasehold.internal.member.TurnGuard#run}
-   */
-  Value runOn(
-      Member owner,
-      long name,
-      Value value,
-      boolean endsReservation,
-      Supplier<SideThread.Run> moveAside) {
-    long beganNanos = router.context.now();
-    Clock clock = router.context.env.clock();
-    Effect effect =
-        change.logic() == null
-            ? effectOn(value, clock)
-            : router.turnGuard.run(() -> effectOn(value, clock), moveAside);
-    ranNanos = router.context.now() - beganNanos;
-    send(owner, name, value, effect, endsReservation);
-    return effect.values().get(0);
-  }
-
-  /**
-   * Returns a run that does as {@link #runOn}, but later, and as the last of its reservation.
-   * {@code then} runs once this attempt is over.
-   */
-  SideThread.Run setAside(Member owner, long name, Value value, Runnable then) {
-    if (step() == Step.BLOCKED) {
-      goOnFrom(Step.BLOCKED);
-    }
-    long beganNanos = router.context.now();
-    Clock now = router.context.env.clock().stopped();
-    afterAttempt = then;
-    if (outlastsReservation()) {
-      keepReserved(owner, then, beganNanos + 2 * ranNanos);
-    }
-    Consumer<Effect> send =
-        effect -> {
-          ranNanos = router.context.now() - beganNanos;
-          if (router.context.joined()) {
-            send(owner, name, value, effect, true);
-          } else {
-            attempt();
-          }
-        };
-    return new SideThread.Run(
-        invocation(),
-        true,
-        isLargeOn(value) ? deadlineNanos - startNanos : 0,
-        List.of(value),
-        () -> effectOn(value, now),
-        () -> !hasEnded(),
-        send);
-  }
-
-  /**
-   * Keeps other writes from passing this run as they passed the last. Only code that has returned
-   * once is waited for, and only for about as long again, so none that hangs holds a key.
-   */
-  private void keepReserved(Member owner, Runnable attempt, long untilNanos) {
-    long nowNanos = router.context.now();
-    if (afterAttempt == attempt
-        && step() == Step.ACTIVE
-        && nowNanos < untilNanos
-        && router.context.joined()) {
-      router.context.send(
-          owner.address(), new PeerMessage.KeepReserved(key, router.context.self().id()));
-      router.context.timers.set(
-          Timer.of(unused -> keepReserved(owner, attempt, untilNanos)),
-          nowNanos + Tuning.EXTEND_LOAN_NANOS);
-    }
-  }
-
-  private Effect effectOn(Value value, Clock clock) {
-    return change.logic() == null
-        ? new Effect(Receipt.Outcome.APPLIED, List.of(change.argument()), Value.ABSENT, null)
-        : Effect.of(change.logic(), keys, List.of(change.codec()), List.of(value), clock);
-  }
-
-  private void send(Member owner, long name, Value before, Effect effect, boolean endsReservation) {
-    boolean applied = effect.outcome() == Receipt.Outcome.APPLIED;
-    Value left = effect.values().get(0);
-    Value after =
-        applied
-            ? left
-            : Ask.Swap.unapplied(
-                !change.stamp().outlives(effect.cause()), before.expires() && !left.expires());
-    dropSwap();
-    swap =
-        new Ask.Swap(
-            change.stamp(),
-            name,
-            endsReservation,
-            effect.outcome(),
-            after,
-            effect.result(),
-            change.cause(),
-            effect.intents());
-    cause = effect.cause();
-    router.send(this, owner, false);
-  }
-
   @Override
   void answered(Result result) {
-    if (result instanceof Result.Done ran && isPutOff(ran)) {
-      inDoubt = true;
-      router.backOff(this);
-    } else if (result instanceof Result.Done ran) {
-      finish(ran.outcome(), ran.result(), ran.cause());
-    } else if (result == Result.Plain.OK && swap != null) {
-      finish(swap.outcome(), swap.result(), cause);
-    } else if (result == Result.Plain.OK && change.plain() instanceof Ask.Swap) {
-      finish(Receipt.Outcome.APPLIED, Value.ABSENT, null);
-    } else if (result == Result.Plain.AWAITS_PERMIT) {
-      refusal = Result.Plain.AWAITS_PERMIT;
-      router.backOff(this);
-    } else if (result == Result.Plain.TIMER_IN_DOUBT) {
-      inDoubt = true;
-      router.giveUp(this, "The timer may have been changed since it was read");
-    } else if (result == Result.Plain.STORE_LACKS_TIMERS) {
-      reject("The write to " + key + " failed: this store cannot keep timers or events");
-    } else if (result == Result.Plain.CONFLICT) {
-      attempt();
-    } else if (result == Result.Plain.OUT_OF_ORDER) {
-      missed = new ArrayList<>(alsoAfter);
-      missed.add(afterNumber);
-      tryAgainInOrder();
-    } else if (result == Result.Plain.NO_PROCEDURE && change.logic() != null) {
-      if (secondChance != null) {
-        secondChance.sentBackBy(callee());
-      }
-      runsHere = true;
-      sentBackNanos = router.context.now();
-      attempt();
-    } else if (result == Result.Plain.NO_PROCEDURE) {
-      router.giveUp(this, "The store cannot erase " + key);
-    } else if (result == Result.Plain.FORGOTTEN) {
-      router.end(this);
-      String reason = "The request is too old to tell whether it has run, so it was not run again";
-      completion.fail(new OutcomeUnknownException(reason, change.stamp().givenId(), true));
-    } else if (result instanceof Result.Reused
-        && earlierReceipt != null
-        && !earlierReceipt.wasSought()) {
-      endAttempt();
-      earlierReceipt.seek(this, change.stamp(), result);
+    if (result instanceof Result.Done done) {
+      ran(done);
+    } else if (result == Result.Plain.OK) {
+      committedAsSent();
+    } else if (result instanceof Result.Plain reason) {
+      turnedAway(reason);
     } else if (Endings.covers(result)) {
-      endWithOutcome();
-      dropSwap();
-      Endings.tell(completion, change, result, sentInDoubt);
-    } else if (result == Result.Plain.TOO_LARGE) {
-      reject(Effect.TOO_LARGE);
+      ranEarlier(result);
     } else {
       throw unexpected(result);
+    }
+  }
+
+  /** A copy that was only slow can bring this in any step. */
+  private void ran(Result.Done done) {
+    if (isPutOff(done)) {
+      copyMayHaveRun();
+      router.backOff(this);
+    } else {
+      finish(done.outcome(), done.result(), done.cause());
+    }
+  }
+
+  private void committedAsSent() {
+    Ask.Swap swap = swap();
+    if (swap != null) {
+      finish(swap.outcome(), swap.result(), localRun().cause());
+    } else if (change.plain() instanceof Ask.Swap) {
+      finish(Receipt.Outcome.APPLIED, Value.ABSENT, null);
+    } else {
+      throw unexpected(Result.Plain.OK);
+    }
+  }
+
+  private void turnedAway(Result.Plain reason) {
+    switch (reason) {
+      case CONFLICT -> attempt();
+      case OUT_OF_ORDER -> tryAgainInOrder();
+      case NO_PROCEDURE -> runHereInstead();
+      case AWAITS_PERMIT -> router.backOff(this);
+      case TIMER_IN_DOUBT ->
+          router.giveUp(this, "The timer may have been changed since it was read");
+      case STORE_LACKS_TIMERS ->
+          reject("The write to " + key + " failed: this store cannot keep timers or events");
+      case TOO_LARGE -> reject(Effect.TOO_LARGE);
+      case FORGOTTEN -> {
+        router.end(this);
+        String text = "The request is too old to tell whether it has run, so it was not run again";
+        completion.fail(new OutcomeUnknownException(text, change.stamp().givenId(), true));
+      }
+      default -> throw unexpected(reason);
+    }
+  }
+
+  private void runHereInstead() {
+    if (change.logic() == null) {
+      router.giveUp(this, "The store cannot erase " + key);
+      return;
+    }
+    if (secondChance != null) {
+      secondChance.sentBackBy(callee());
+    }
+    runsHere = true;
+    sentBackNanos = router.context.now();
+    attempt();
+  }
+
+  /** Its id has a receipt, which does not give this call a result. */
+  private void ranEarlier(Result result) {
+    if (result instanceof Result.Reused && earlierReceipt != null && !earlierReceipt.wasSought()) {
+      endAttempt();
+      earlierReceipt.seek(this, change.stamp(), result);
+    } else {
+      endWithOutcome();
+      localRun().dropSwap();
+      Endings.tell(completion, change, result, localRun().sentInDoubt());
     }
   }
 
@@ -460,6 +426,8 @@ public final class WriteCall extends PendingCall {
    * those with little time left make way.
    */
   private void tryAgainInOrder() {
+    missed = new ArrayList<>(alsoAfter);
+    missed.add(afterNumber);
     if (++misses > MOST_MISSES && router.context.now() >= lastStartNanos()) {
       router.expire(this, "The write to " + key + " timed out behind earlier ones of its thread");
     } else {
@@ -474,6 +442,7 @@ public final class WriteCall extends PendingCall {
       return;
     }
     endAttempt();
+    await(Step.SEEKS_CHANCE);
     secondChance = secondChance != null ? secondChance : new SecondChance(this);
     secondChance.seek(
         refusal,
@@ -481,9 +450,11 @@ public final class WriteCall extends PendingCall {
         worthAnotherTry -> {
           if (hasEnded()) {
             return;
-          } else if (worthAnotherTry) {
+          }
+          goOnFrom(Step.SEEKS_CHANCE);
+          if (worthAnotherTry) {
             runsHere = change.procedure() == null;
-          } else if (inDoubt && change.stamp().hasOwnId()) {
+          } else if (isInDoubt() && change.stamp().hasOwnId()) {
             // Only a receipt can settle what became of the copy that got no answer.
             change = change.conclusive();
             runsHere = true;
@@ -496,7 +467,7 @@ public final class WriteCall extends PendingCall {
   }
 
   private void conclude(Receipt.Outcome outcome, Value result, @Nullable Throwable thrown) {
-    if (inDoubt && change.stamp().outlives(thrown)) {
+    if (isInDoubt() && change.stamp().outlives(thrown)) {
       // No receipt stops an earlier copy, which may yet reach a build that can run it.
       router.giveUp(
           this,
@@ -523,7 +494,7 @@ public final class WriteCall extends PendingCall {
     // The receipt must stay if another copy may still arrive, or if the caller may ask again.
     Stamp stamp = change.stamp();
     Member callee = callee();
-    if (heard && !inDoubt && !stamp.supplied() && callee != null) {
+    if (heard && !isInDoubt() && !stamp.supplied() && callee != null) {
       router.peers.sendWithNextCall(callee.address(), new PeerMessage.Settled(key, stamp.id()));
     }
   }
@@ -540,14 +511,14 @@ public final class WriteCall extends PendingCall {
 
   /** The request has a receipt now, so a copy that is still on its way changes nothing. */
   private void endWithOutcome() {
-    hasLostCopy = false;
+    doubt = isInDoubt() ? Doubt.MAY_HAVE_RUN : doubt;
     router.flow.committed(this);
     router.end(this);
   }
 
   /** Ends a write that left no receipt. An earlier copy that is in doubt may have run. */
   private void reject(String reason) {
-    if (inDoubt) {
+    if (isInDoubt()) {
       router.giveUp(this, reason);
     } else {
       router.end(this);
@@ -557,21 +528,13 @@ public final class WriteCall extends PendingCall {
 
   @Override
   void ended() {
-    if (earlierReceipt != null) {
-      earlierReceipt.cancel();
-    }
     endAttempt();
-    router.leaveOrder(this);
+    router.order.leave(this, lostStartByNanos);
   }
 
-  /**
-   * Lets a reservation that waits for this try go ahead. An earlier write may be waiting for it.
-   */
-  void endAttempt() {
-    Runnable then = afterAttempt;
-    afterAttempt = null;
-    if (then != null) {
-      then.run();
+  private void endAttempt() {
+    if (localRun != null) {
+      localRun.endAttempt();
     }
   }
 
@@ -582,7 +545,7 @@ public final class WriteCall extends PendingCall {
       return "the store and the coordinator to hear that timers or events are in use";
     } else if (refusal == Result.Plain.FUNCTION_STUCK) {
       return "earlier calls of its function, which have not returned";
-    } else if ((afterAttempt != null && step() == Step.ACTIVE)
+    } else if (step() == Step.COMPUTING
         || (change.logic() != null && router.sideThread.hasLeftBehind(invocation()))) {
       return "its function to return";
     }
@@ -606,7 +569,7 @@ public final class WriteCall extends PendingCall {
   @Override
   void giveUp(String reason) {
     completion.fail(
-        inDoubt
+        isInDoubt()
             ? new OutcomeUnknownException(reason, change.stamp().givenId())
             : new NotAppliedException(reason));
   }

@@ -202,7 +202,8 @@ final class WriteOrder implements Lines.Line {
       for (Place place = last; place != null; place = place.earlier) {
         WriteCall write = place.write;
         boolean lost =
-            write != null && (write.hasLostCopy || (place.isAt(Step.SENT) && write.peer() != null));
+            write != null
+                && (write.hasLostCopy() || (place.isAt(Step.SENT) && write.peer() != null));
         long nanos = write != null && lost ? Router.startByNanos(write) : place.startByNanos;
         last.startByNanos = Math.max(last.startByNanos, nanos);
       }
@@ -270,12 +271,12 @@ final class WriteOrder implements Lines.Line {
           || !owner.equals(earlier.callee())
           || earlier.borrowsAll() != write.borrowsAll()
           || !(ownerKeepsOrder || write.isChainedTo(earlier))) {
-        write.block();
+        write.await(Step.BLOCKED);
         return WAIT;
       }
       if (place.lane != null && !place.counted && isFull(place.lane, write, earlier)) {
         place.lane.waitingForRoom = place;
-        write.block();
+        write.await(Step.BLOCKED);
         return WAIT;
       }
       after = place.key.equals(write.key) ? earlier.number() : after;
@@ -304,7 +305,16 @@ final class WriteOrder implements Lines.Line {
     }
   }
 
-  void remove(WriteCall write) {
+  /** Frees an ended write's places, once no owner would start a copy of it. */
+  void leave(WriteCall write, long lostStartByNanos) {
+    if (write.hasLostCopy() && context.now() < lostStartByNanos) {
+      context.timers.set(Timer.of(unused -> remove(write)), lostStartByNanos);
+    } else {
+      remove(write);
+    }
+  }
+
+  private void remove(WriteCall write) {
     for (Place place : write.places) {
       remove(place);
     }

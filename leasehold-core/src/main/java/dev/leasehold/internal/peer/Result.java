@@ -21,6 +21,18 @@ public sealed interface Result {
         || this instanceof ResultGone;
   }
 
+  /**
+   * Whether the write that it answers may have run, with an outcome that it does not tell.
+   *
+   * @param travelled whether the write crossed the network. That may repeat a message, and a member
+   *     that is gone may have run the first copy
+   */
+  default boolean leavesDoubt(boolean travelled) {
+    return this == Plain.TIMER_IN_DOUBT
+        || (this == Plain.GONE && travelled)
+        || (this instanceof Redirect redirect && redirect.inDoubt());
+  }
+
   static Result get(Buffer in) {
     int kind = in.readUnsignedByte();
     return switch (kind) {

@@ -1,0 +1,201 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.call.PendingCall.Step;
+import dev.leasehold.internal.member.SideThread;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.value.Effect;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Receipt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a write's code in its caller's process, on a value that the owner has reserved. The outcome
+ * goes to the owner as a swap, which commits on condition that no other write came between.
+ */
+final class LocalRun {
+  private final WriteCall write;
+  private final Router router;
+
+  /** What the code did in this attempt, and what it threw. */
+  private Ask.@Nullable Swap swap;
+
+  private @Nullable Throwable cause;
+
+  /** Lets the reservation go ahead that waits for this attempt's run aside. */
+  private @Nullable Runnable afterAttempt;
+
+  /** How long the code took when it last ran. */
+  private long ranNanos;
+
+  /** The results of the attempts that may have landed. */
+  private List<Value> sentInDoubt = List.of();
+
+  LocalRun(WriteCall write) {
+    this.write = write;
+    router = write.router;
+  }
+
+  Ask.@Nullable Swap swap() {
+    return swap;
+  }
+
+  @Nullable Throwable cause() {
+    return cause;
+  }
+
+  List<Value> sentInDoubt() {
+    return sentInDoubt;
+  }
+
+  void dropSwap() {
+    if (swap != null && write.isInDoubt() && swap.outcome() == Receipt.Outcome.APPLIED) {
+      sentInDoubt = new ArrayList<>(sentInDoubt);
+      sentInDoubt.add(swap.result());
+    }
+    swap = null;
+  }
+
+  /**
+   * Lets a reservation that waits for this try go ahead. An earlier write may be waiting for it.
+   */
+  void endAttempt() {
+    Runnable then = afterAttempt;
+    afterAttempt = null;
+    if (then != null) {
+      then.run();
+    }
+  }
+
+  /** See {@link SideThread#bars}. */
+  boolean isBarred() {
+    return write.change().logic() != null && router.sideThread.bars(write.invocation());
+  }
+
+  /** Whether the code belongs on the side thread. */
+  boolean belongsAside(Member owner, Value value) {
+    return write.change().logic() != null
+        && (write.isRetry(owner)
+            || isLargeOn(value)
+            || outlastsReservation()
+            || router.sideThread.hasLeftBehind(write.invocation()));
+  }
+
+  private boolean outlastsReservation() {
+    return ranNanos > Tuning.SHORTEST_RESERVATION_NANOS;
+  }
+
+  private boolean isLargeOn(Value value) {
+    return SideThread.isLarge((long) value.size() + write.change().argument().size());
+  }
+
+  /**
+   * Runs the code on a reserved value, sends the outcome to the owner, and returns the new value.
+   *
+   * @param moveAside see {@link dev.leasehold.internal.member.TurnGuard#run}
+   */
+  Value runOn(
+      Member owner,
+      long name,
+      Value value,
+      boolean endsReservation,
+      Supplier<SideThread.Run> moveAside) {
+    long beganNanos = router.context.now();
+    Clock clock = router.context.env.clock();
+    Effect effect =
+        write.change().logic() == null
+            ? effectOn(value, clock)
+            : router.turnGuard.run(() -> effectOn(value, clock), moveAside);
+    ranNanos = router.context.now() - beganNanos;
+    send(owner, name, value, effect, endsReservation);
+    return effect.values().get(0);
+  }
+
+  /**
+   * Returns a run that does as {@link #runOn}, but later, and as the last of its reservation.
+   * {@code then} runs once this attempt is over.
+   */
+  SideThread.Run setAside(Member owner, long name, Value value, Runnable then) {
+    write.await(Step.COMPUTING);
+    long beganNanos = router.context.now();
+    Clock now = router.context.env.clock().stopped();
+    afterAttempt = then;
+    if (outlastsReservation()) {
+      keepReserved(owner, then, beganNanos + 2 * ranNanos);
+    }
+    Consumer<Effect> send =
+        effect -> {
+          write.goOnFrom(Step.COMPUTING);
+          ranNanos = router.context.now() - beganNanos;
+          if (router.context.joined()) {
+            send(owner, name, value, effect, true);
+          } else {
+            write.attempt();
+          }
+        };
+    return new SideThread.Run(
+        write.invocation(),
+        true,
+        isLargeOn(value) ? write.timeoutNanos() : 0,
+        List.of(value),
+        () -> effectOn(value, now),
+        () -> !write.hasEnded(),
+        send);
+  }
+
+  /**
+   * Keeps other writes from passing this run as they passed the last. Only code that has returned
+   * once is waited for, and only for about as long again, so none that hangs holds a key.
+   */
+  private void keepReserved(Member owner, Runnable attempt, long untilNanos) {
+    long nowNanos = router.context.now();
+    if (afterAttempt == attempt
+        && write.step() == Step.COMPUTING
+        && nowNanos < untilNanos
+        && router.context.joined()) {
+      router.context.send(
+          owner.address(), new PeerMessage.KeepReserved(write.key, router.context.self().id()));
+      router.context.timers.set(
+          Timer.of(unused -> keepReserved(owner, attempt, untilNanos)),
+          nowNanos + Tuning.EXTEND_LOAN_NANOS);
+    }
+  }
+
+  private Effect effectOn(Value value, Clock clock) {
+    Change change = write.change();
+    return change.logic() == null
+        ? new Effect(Receipt.Outcome.APPLIED, List.of(change.argument()), Value.ABSENT, null)
+        : Effect.of(change.logic(), write.keys, List.of(change.codec()), List.of(value), clock);
+  }
+
+  private void send(Member owner, long name, Value before, Effect effect, boolean endsReservation) {
+    Change change = write.change();
+    Value left = effect.values().get(0);
+    Value after =
+        effect.outcome() == Receipt.Outcome.APPLIED
+            ? left
+            : Ask.Swap.unapplied(
+                !change.stamp().outlives(effect.cause()), before.expires() && !left.expires());
+    dropSwap();
+    swap =
+        new Ask.Swap(
+            change.stamp(),
+            name,
+            endsReservation,
+            effect.outcome(),
+            after,
+            effect.result(),
+            change.cause(),
+            effect.intents());
+    cause = effect.cause();
+    router.send(write, owner, false);
+  }
+}
