@@ -152,9 +152,41 @@ public final class Host implements Directory.Listener {
   }
 
   private void receive(Address from, PeerMessage.Forward forward, boolean local, long nowNanos) {
-    Ask ask = forward.ask();
     OwnedTable table = keys.table(forward.key().table());
     Entry entry = table.entries.get(forward.key().name());
+    if (!forward.ask().reads()
+        || entry == null
+        || !showsAtOnce(from, forward, entry, local, nowNanos)) {
+      admit(from, forward, table, entry, local, nowNanos);
+    }
+  }
+
+  /** Answers a read of a value that may be shown, which needs no job and no room. */
+  private boolean showsAtOnce(
+      Address from, PeerMessage.Forward forward, Entry entry, boolean local, long nowNanos) {
+    Value value = takesCall(forward, local) ? entry.peek(context.env.clock()) : null;
+    if (value == null) {
+      return false;
+    }
+    account(from, forward, entry, local, nowNanos);
+    context.respond(from, forward.call(), new Result.Found(value));
+    if (forward.ask() == Ask.Plain.WATCH) {
+      alarms.shown(from, forward);
+    } else if (!local) {
+      copyGrants.read(from, forward.key(), entry, nowNanos);
+    }
+    return true;
+  }
+
+  /** Makes a job of a call, unless it must be turned away. */
+  private void admit(
+      Address from,
+      PeerMessage.Forward forward,
+      OwnedTable table,
+      @Nullable Entry entry,
+      boolean local,
+      long nowNanos) {
+    Ask ask = forward.ask();
     long expiresNanos = expiry(forward, nowNanos);
     Result result = screen(from, forward, entry, local, nowNanos);
     if (result == null && expiresNanos <= nowNanos) {
@@ -162,15 +194,6 @@ public final class Host implements Directory.Listener {
     }
     if (result == null && entry != null) {
       account(from, forward, entry, local, nowNanos);
-      Value value = ask.reads() ? entry.peek(context.env.clock()) : null;
-      if (value != null) {
-        context.respond(from, forward.call(), new Result.Found(value));
-        alarms.shown(from, forward);
-        if (!local && ask == Ask.Plain.READ) {
-          copyGrants.read(from, forward.key(), entry, nowNanos);
-        }
-        return;
-      }
     }
     if (result == Result.Plain.NO_PROCEDURE && entry != null && !local) {
       mover.lacksProcedure(entry, from, forward, nowNanos);
@@ -247,6 +270,10 @@ public final class Host implements Directory.Listener {
     return context.joined() && forward.toMember() == context.self().id();
   }
 
+  private boolean takesCall(PeerMessage.Forward forward, boolean local) {
+    return isFor(forward) && (local || !leaving);
+  }
+
   /** Returns why a call cannot be taken here, or null if it can. */
   private @Nullable Result screen(
       Address from,
@@ -254,7 +281,7 @@ public final class Host implements Directory.Listener {
       @Nullable Entry entry,
       boolean local,
       long nowNanos) {
-    if (!isFor(forward) || (leaving && !local)) {
+    if (!takesCall(forward, local)) {
       return Result.Plain.GONE;
     }
     if (entry == null && forward.ask() == Ask.Plain.RELEASE) {
@@ -295,13 +322,11 @@ public final class Host implements Directory.Listener {
 
   private boolean hasRoom(PeerMessage.Forward forward, @Nullable Entry entry, boolean local) {
     Key key = forward.key();
-    if (local
-        ? forward.ask() instanceof Ask.Write && jobs.isFullOfOwnWrites(key)
-        : jobs.isFull(key)) {
-      // A read that is answered at once takes none.
-      return forward.ask().reads() && entry != null && entry.peek(context.env.clock()) != null;
-    }
-    return entry != null || !agenda.isCrowded(key);
+    boolean isFull =
+        local
+            ? forward.ask() instanceof Ask.Write && jobs.isFullOfOwnWrites(key)
+            : jobs.isFull(key);
+    return !isFull && (entry != null || !agenda.isCrowded(key));
   }
 
   /**
