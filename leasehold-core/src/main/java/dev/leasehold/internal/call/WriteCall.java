@@ -302,7 +302,7 @@ public final class WriteCall extends PendingCall {
         keys,
         keys.size() > 1 && !runsHere ? lendAhead(owner) : List.of(),
         change.livesMillis(),
-        runsHere ? change.logic() : null);
+        runsHere && router.context.isSelf(owner.address()) ? change.logic() : null);
   }
 
   private List<Loan> lendAhead(Member owner) {
