@@ -1,106 +1,91 @@
 package dev.leasehold.server.store;
 
+import org.rocksdb.AbstractEventListener;
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactionJobInfo;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import dev.leasehold.server.store.Storage.Entry;
+import java.util.function.Function;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.AbstractEventListener;
-import org.rocksdb.AbstractNativeReference;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.Checkpoint;
-import org.rocksdb.CompactionJobInfo;
-import org.rocksdb.CompactionOptionsUniversal;
-import org.rocksdb.CompactionStyle;
-import org.rocksdb.CompressionType;
-import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
-import org.rocksdb.RateLimiter;
+import java.nio.file.Path;
+import java.util.function.Predicate;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.SizeApproximationFlag;
+import java.util.Set;
 import org.rocksdb.Slice;
-import org.rocksdb.Snapshot;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Supplier;
+import java.io.UncheckedIOException;
 import org.rocksdb.Status;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
+import dev.leasehold.server.store.Families.Pin;
 
-/** An open RocksDB database, with no write-ahead log of its own. Every failure is thrown. */
+/**
+ * An open RocksDB database, with no write-ahead log of its own. It is one sorted map, though its
+ * {@link Families} keep what expires apart from what lasts. Every failure is thrown.
+ */
 final class Database implements AutoCloseable {
-  private static final long MEGABYTE = 1 << 20;
+  /** The memory that a shard's database may use outside the heap. */
+  static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 2;
 
-  private static final long PACE_MICROS = 5000;
   private static final int MOST_SKIPPED = 1024;
-  private static final int FILES_BEFORE_COMPACTION = 8;
 
-  /** A read after a range's deletion takes time for all those in memory, squared if they nest. */
-  private static final int RANGES_BEFORE_FLUSH = 1000;
+  /** A period is busy once it has had this share of a write buffer. */
+  private static final int BUSY_PERIODS_IN_BUFFER = 64;
 
-  /** New files are merged with each other, and with the oldest only once they are as large. */
-  private static final int MOST_NEW_PERCENT = 100;
+  private static final String SHARED = "default";
 
-  private static final int LIKE_SIZE_PERCENT = 20;
+  final FullMerges merges;
 
   private final Path folder;
-  private final ArrayDeque<AbstractNativeReference> owned = new ArrayDeque<>();
-  private final WriteOptions unlogged = own(new WriteOptions().setDisableWAL(true));
-  private final FlushOptions waiting = own(new FlushOptions().setWaitForFlush(true));
-  private final RateLimiter limiter =
-      own(new RateLimiter(Backlog.LEAST_DISK_BYTES_PER_SECOND, PACE_MICROS));
   private final CompletableFuture<UncheckedIOException> failedCompaction =
       new CompletableFuture<>();
+
+  /** The names of the column families that have not been dropped. */
+  private final Set<String> names = ConcurrentHashMap.newKeySet();
+
+  private final DatabaseOptions options;
   private final RocksDB rocks;
+  private final Families families;
 
   /**
    * Opens a database that is given about {@code bufferBytes} between flushes.
    *
-   * @param onFailure told, on RocksDB's thread, if a compaction fails. No flush succeeds after that
+   * @param onFailure told, on another thread, if a compaction fails. No flush succeeds after that
    */
   @SuppressWarnings("FutureReturnValueIgnored") // The task is itself the report of a failure.
-  Database(Path folder, boolean create, long bufferBytes, Consumer<Throwable> onFailure)
+  Database(
+      Path folder, boolean create, long bufferBytes, long cacheBytes, Consumer<Throwable> onFailure)
       throws IOException {
     this.folder = folder;
-    // A row that is read is seldom read again soon, and caching its block costs a third more.
-    BlockBasedTableConfig tables =
-        new BlockBasedTableConfig().setFilterPolicy(own(new BloomFilter(10))).setNoBlockCache(true);
-    Options options =
-        own(new Options())
-            .setCreateIfMissing(create)
-            .setListeners(List.of(own(new CompactionWatch())))
-            .setTableFormatConfig(tables)
-            .setCompressionType(CompressionType.LZ4_COMPRESSION)
-            .setWriteBufferSize(2 * bufferBytes)
-            .setMemtableMaxRangeDeletions(RANGES_BEFORE_FLUSH)
-            .setLevel0FileNumCompactionTrigger(FILES_BEFORE_COMPACTION)
-            .setCompactionStyle(CompactionStyle.UNIVERSAL)
-            .setCompactionOptionsUniversal(
-                own(new CompactionOptionsUniversal())
-                    .setMaxSizeAmplificationPercent(MOST_NEW_PERCENT)
-                    .setSizeRatio(LIKE_SIZE_PERCENT))
-            .setRateLimiter(limiter)
-            // One flush and two compactions, so that new files are merged during a merge of all.
-            .setMaxBackgroundJobs(3)
-            .setBytesPerSync(MEGABYTE)
-            .setAvoidFlushDuringShutdown(true)
-            .setMaxLogFileSize(4 * MEGABYTE)
-            .setKeepLogFileNum(2);
+    this.options = new DatabaseOptions(create, bufferBytes, cacheBytes, new CompactionWatch());
+    List<Family> opened = new ArrayList<>();
     try {
-      this.rocks = own(RocksDB.open(options, folder.toString()));
+      this.rocks = open(opened);
     } catch (RocksDBException e) {
-      close();
+      options.close();
       throw failure(e).getCause();
     }
+    this.families =
+        new Families(
+            rocks,
+            options,
+            new FamilyMap(rocks.getDefaultColumnFamily(), opened),
+            names,
+            bufferBytes / BUSY_PERIODS_IN_BUFFER);
+    this.merges =
+        new FullMerges(rocks, families, names, e -> failedCompaction.complete(failure(e)));
     failedCompaction.thenAccept(
         failure -> {
           onFailure.accept(failure);
@@ -109,12 +94,44 @@ final class Database implements AutoCloseable {
         });
   }
 
+  private RocksDB open(List<Family> opened) throws RocksDBException {
+    List<String> periods;
+    try (Options listing = new Options()) {
+      // The list is empty if it cannot be read. Opening then fails, since it needs all families.
+      periods =
+          RocksDB.listColumnFamilies(listing, folder.toString()).stream()
+              .map(name -> new String(name, StandardCharsets.UTF_8))
+              .filter(name -> !name.equals(SHARED))
+              .toList();
+    }
+    names.add(SHARED);
+    names.addAll(periods);
+    List<ColumnFamilyDescriptor> all = new ArrayList<>();
+    for (String name : periods) {
+      all.add(
+          new ColumnFamilyDescriptor(
+              name.getBytes(StandardCharsets.UTF_8), options.of(Family.periodIn(name))));
+    }
+    all.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.shared));
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    RocksDB database = RocksDB.open(options.whole, folder.toString(), all, handles);
+    for (int i = 0; i < periods.size(); i++) {
+      opened.add(Family.of(periods.get(i), handles.get(i)));
+    }
+    return database;
+  }
+
   /** Whether RocksDB never changes this file, so that a hard link is as good as a copy. */
   static boolean isImmutable(Path file) {
     return file.toString().endsWith(".sst");
   }
 
   byte @Nullable [] get(byte[] key) {
+    if (Kinds.periodOf(key) != null) {
+      try (Pin now = pin()) {
+        return get(List.of(key), now).stream().map(Entry::value).findAny().orElse(null);
+      }
+    }
     try {
       return rocks.get(key);
     } catch (RocksDBException e) {
@@ -122,13 +139,14 @@ final class Database implements AutoCloseable {
     }
   }
 
-  List<Entry> get(List<byte[]> keys, Snapshot pinned) {
-    try (ReadOptions options = new ReadOptions().setSnapshot(pinned)) {
+  /** It asks for one after another, since RocksDB's {@code multiGetAsList} hides failures. */
+  List<Entry> get(List<byte[]> keys, Pin pinned) {
+    try (ReadOptions reading = new ReadOptions().setSnapshot(pinned.snapshot)) {
       return Entry.found(
           keys,
           key -> {
             try {
-              return rocks.get(options, key);
+              return rocks.get(pinned.map.handleOf(key), reading, key);
             } catch (RocksDBException e) {
               throw failure(e);
             }
@@ -138,20 +156,12 @@ final class Database implements AutoCloseable {
 
   /** Writes records, of which an empty one is a deletion, and then deletes ranges. */
   void write(Iterator<Entry> entries, List<Range> expired) {
-    try (WriteBatch batch = new WriteBatch()) {
+    try {
       while (entries.hasNext()) {
-        for (Entry entry : Entry.page(() -> entries.hasNext() ? entries.next() : null)) {
-          if (entry.value().length == 0) {
-            batch.delete(entry.key());
-          } else {
-            batch.put(entry.key(), entry.value());
-          }
-        }
-        rocks.write(unlogged, batch);
-        batch.clear();
+        families.write(Entry.page(() -> entries.hasNext() ? entries.next() : null));
       }
       for (Range range : expired) {
-        rocks.deleteRange(unlogged, range.from, range.to);
+        families.delete(range);
       }
     } catch (RocksDBException e) {
       throw failure(e);
@@ -160,46 +170,51 @@ final class Database implements AutoCloseable {
 
   /** Sets how fast flushes and compactions may write, together. Any thread may call it. */
   void limit(long bytesPerSecond) {
-    limiter.setBytesPerSecond(bytesPerSecond);
+    options.limiter.setBytesPerSecond(bytesPerSecond);
   }
 
   void flush() {
     try {
-      rocks.flush(waiting);
+      families.flush();
     } catch (RocksDBException e) {
       throw failure(e);
     }
   }
 
-  List<Entry> scan(Range range, @Nullable Snapshot pinned) {
-    return scan(range, pinned, Entry::page);
+  /** Reads a page of a long pass through the records, which leaves the cache alone. */
+  List<Entry> scan(Range range, @Nullable Pin pinned) {
+    return read(range, pinned, false, cursor -> Entry.page(cursor.from(range.from)));
   }
 
   /** Gives the reader a source of the range's records, which ends with null. */
-  <T> T scan(
-      Range range, @Nullable Snapshot pinned, Function<Supplier<@Nullable Entry>, T> reader) {
-    try (Slice end = new Slice(range.to);
-        ReadOptions options =
-            new ReadOptions().setFillCache(false).setIterateUpperBound(end).setSnapshot(pinned);
-        RocksIterator records = rocks.newIterator(options)) {
-      Storage.Cursor cursor = new RocksCursor(records);
-      cursor.seek(range.from);
-      return reader.apply(() -> take(cursor));
+  <T> T scan(Range range, @Nullable Pin pinned, Function<Supplier<@Nullable Entry>, T> reader) {
+    return read(range, pinned, true, cursor -> reader.apply(cursor.from(range.from)));
+  }
+
+  <T> T read(@Nullable Pin pinned, Function<Storage.Cursor, T> reader) {
+    return read(Range.ALL, pinned, true, reader::apply);
+  }
+
+  private <T> T read(Range range, @Nullable Pin pinned, boolean fillsCache, Function<FamilyCursor, T> reader) {
+    if (pinned == null) {
+      try (Pin now = pin()) {
+        return read(range, now, fillsCache, reader);
+      }
+    }
+    try (FamilyCursor cursor = new FamilyCursor(rocks, pinned, range.to, fillsCache, this::failure)) {
+      return reader.apply(cursor);
     }
   }
 
-  /**
-   * Passes on a range's keys, until the answer is false or too many deleted ones lie in the way.
-   * Returns whether it came to the end.
+/**
+   * Passes on the keys of a range that is in no period, until the answer is false or too many
+   * deleted ones lie in the way. Returns whether it came to the end.
    */
   boolean forFewKeys(Range range, Predicate<byte[]> goOn) {
     try (Slice end = new Slice(range.to);
-        ReadOptions options =
-            new ReadOptions()
-                .setFillCache(false)
-                .setIterateUpperBound(end)
-                .setMaxSkippableInternalKeys(MOST_SKIPPED);
-        RocksIterator records = rocks.newIterator(options)) {
+        ReadOptions reading =
+            new ReadOptions().setIterateUpperBound(end).setMaxSkippableInternalKeys(MOST_SKIPPED);
+        RocksIterator records = rocks.newIterator(reading)) {
       for (records.seek(range.from); records.isValid(); records.next()) {
         if (!goOn.test(records.key())) {
           return false;
@@ -215,42 +230,26 @@ final class Database implements AutoCloseable {
     }
   }
 
-  private static @Nullable Entry take(Storage.Cursor cursor) {
-    byte[] key = cursor.key();
-    if (key == null) {
-      return null;
-    }
-    Entry entry = new Entry(key, cursor.value());
-    cursor.next();
-    return entry;
-  }
-
-  <T> T read(@Nullable Snapshot pinned, Function<Storage.Cursor, T> reader) {
-    try (ReadOptions options = new ReadOptions().setFillCache(false).setSnapshot(pinned);
-        RocksIterator records = rocks.newIterator(options)) {
-      return reader.apply(new RocksCursor(records));
-    }
-  }
-
   long bytesIn(Range range) {
-    try (Slice from = new Slice(range.from);
-        Slice to = new Slice(range.to)) {
-      return rocks
-          .getApproximateSizes(
-              List.of(new org.rocksdb.Range(from, to)), SizeApproximationFlag.INCLUDE_FILES)[0];
-    }
+    return families.bytesIn(range);
   }
 
-  Snapshot pin() {
-    return rocks.getSnapshot();
+  /** Returns how much of its cache is in use. */
+  long cachedBytes() {
+    return options.cache.getUsage();
   }
 
-  void unpin(Snapshot pinned) {
-    rocks.releaseSnapshot(pinned);
+  Pin pin() {
+    return families.pin();
+  }
+
+  void unpin(Pin pinned) {
+    pinned.close();
   }
 
   /** Makes a new folder that holds the database, mostly as hard links, and returns it. */
   Path checkpoint(Path target) {
+    flush();
     try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
       checkpoint.createCheckpoint(target.toString());
       return target;
@@ -261,17 +260,15 @@ final class Database implements AutoCloseable {
 
   @Override
   public void close() {
-    while (!owned.isEmpty()) {
-      owned.pop().close();
+    if (rocks.isOwningHandle()) {
+      merges.close();
+      families.close();
+      rocks.close();
+      options.close();
     }
   }
 
-  private <T extends AbstractNativeReference> T own(T resource) {
-    owned.push(resource);
-    return resource;
-  }
-
-  private UncheckedIOException failure(RocksDBException e) {
+  private UncheckedIOException failure(Exception e) {
     return failedCompaction.getNow(
         new UncheckedIOException(
             new IOException(
@@ -289,50 +286,40 @@ final class Database implements AutoCloseable {
 
     @Override
     public void onCompactionCompleted(RocksDB database, CompactionJobInfo job) {
-      Status status = job.status();
-      if (status.getCode() != Status.Code.Ok) {
-        failedCompaction.complete(failure(new RocksDBException(status)));
+      // The compaction of a family that has been dropped is cut short, which is no failure.
+      if (names.contains(new String(job.columnFamilyName(), StandardCharsets.UTF_8))) {
+        Status status = job.status();
+        if (status.getCode() != Status.Code.Ok) {
+          failedCompaction.complete(failure(new RocksDBException(status)));
+        }
       }
-    }
-  }
-
-  private final class RocksCursor implements Storage.Cursor {
-    private final RocksIterator records;
-
-    RocksCursor(RocksIterator records) {
-      this.records = records;
-    }
-
-    @Override
-    public void seek(byte[] key) {
-      records.seek(key);
-    }
-
-    @Override
-    public byte @Nullable [] key() {
-      if (records.isValid()) {
-        return records.key();
-      }
-      try {
-        // An iterator that fails looks like one that has ended.
-        records.status();
-        return null;
-      } catch (RocksDBException e) {
-        throw failure(e);
-      }
-    }
-
-    @Override
-    public byte[] value() {
-      return records.value();
-    }
-
-    @Override
-    public void next() {
-      records.next();
     }
   }
 
   /** The keys from one up to, and not including, another. */
-  record Range(byte[] from, byte[] to) {}
+  record Range(byte[] from, byte[] to) {
+ static final Range ALL = new Range(new byte[0], new byte[] {-1, -1});
+    /** Returns the keys that have a prefix, of which some byte must be below the highest. */
+    static Range startingWith(byte[] prefix) {
+      int last = prefix.length - 1;
+      while (prefix[last] == -1) {
+        last--;
+      }
+      byte[] end = Arrays.copyOf(prefix, last + 1);
+      end[last]++;
+      return new Range(prefix, end);
+    }
+
+    boolean contains(byte[] key) {
+      return Arrays.compareUnsigned(from, key) <= 0 && Arrays.compareUnsigned(key, to) < 0;
+    }
+
+    boolean contains(Range other) {
+      return contains(other.from) && Arrays.compareUnsigned(other.to, to) <= 0;
+    }
+
+    boolean overlaps(Range other) {
+      return contains(other.from) || other.contains(from);
+    }
+  }
 }

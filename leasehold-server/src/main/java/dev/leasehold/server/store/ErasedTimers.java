@@ -61,7 +61,7 @@ final class ErasedTimers {
             entry -> {
               byte[] key = entry.key();
               return mayHide(key)
-                      && hides(TimerLayout.keyOf(key), named.get(TimerLayout.nameKeyOf(key)))
+                      && hides(TimerLayout.keyIn(key), named.get(TimerLayout.nameKeyOf(key)))
                   ? new Entry(key, new byte[0])
                   : entry;
             })
@@ -71,7 +71,7 @@ final class ErasedTimers {
   private boolean mayHide(byte[] recordKey) {
     return !versions.isEmpty()
         && TimerLayout.holds(recordKey)
-        && versions.containsKey(TimerLayout.keyOf(recordKey));
+        && versions.containsKey(TimerLayout.keyIn(recordKey));
   }
 
   /** Returns these as they are now, for a search on another thread or of a view. */

@@ -18,11 +18,23 @@ import java.nio.ByteBuffer;
  *
  * The part and the position are the key's. For the serial, see {@link HistoryTables}.
  */
-final class FeedLayout {
-  private static final int PERIOD_BYTES = 2 * Long.BYTES;
+final class FeedLayout implements Kind {
   private static final int PLACE_BYTES = 1 + Long.BYTES + Integer.BYTES;
 
-  private FeedLayout() {}
+  @Override
+  public byte[] firstBytes() {
+    return new byte[] {Records.FEED_ENTRIES[0], Records.FEED_LOCATORS[0]};
+  }
+
+  @Override
+  public Key keyOf(byte[] recordKey) {
+    return keyIn(recordKey);
+  }
+
+  @Override
+  public int periodLength(byte[] recordKey) {
+    return HistoryLayout.lengthUpToPeriod(recordKey);
+  }
 
   /**
    * An entry's place in its part of a feed. Two entries have one serial only if they were filed by
@@ -65,7 +77,7 @@ final class FeedLayout {
     return Records.written(out.writeLong(version));
   }
 
-  static Key keyOf(byte[] recordKey) {
+  static Key keyIn(byte[] recordKey) {
     boolean isEntry = recordKey[0] == Records.FEED_ENTRIES[0];
     return Encodings.getKey(afterPeriod(recordKey).skipBytes(isEntry ? PLACE_BYTES : 0));
   }
@@ -80,7 +92,6 @@ final class FeedLayout {
   }
 
   private static Buffer afterPeriod(byte[] recordKey) {
-    Buffer in = new Buffer(recordKey).skipBytes(1);
-    return in.skipBytes(Wire.getCount(in) + PERIOD_BYTES);
+    return new Buffer(recordKey).skipBytes(HistoryLayout.lengthUpToPeriod(recordKey));
   }
 }

@@ -152,7 +152,7 @@ final class FeedSearch {
     }
     FeedQuery.Entry entry =
         new FeedQuery.Entry(
-            FeedLayout.keyOf(record.key()), FeedLayout.versionOf(record.key()), record.value());
+            FeedLayout.keyIn(record.key()), FeedLayout.versionOf(record.key()), record.value());
     if (place.position() < query.from() || place.position() >= to || isErased(entry, records)) {
       room.passed++;
     } else {

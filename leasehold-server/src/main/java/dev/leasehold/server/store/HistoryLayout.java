@@ -24,13 +24,38 @@ import java.util.function.Consumer;
  * belongs to the record's key, and moves with it. The mark of an erasure hides the key's older
  * records, and its older entries in feeds, until they have been deleted.
  */
-final class HistoryLayout {
+final class HistoryLayout implements Kind {
   static final byte[] ERASURES = {5};
 
   private static final int FILED = 0;
   private static final int MENTION = 1;
 
-  private HistoryLayout() {}
+  @Override
+  public byte[] firstBytes() {
+    return new byte[] {Records.HISTORY[0], ERASURES[0]};
+  }
+
+  @Override
+  public Key keyOf(byte[] recordKey) {
+    return Records.isHistory(recordKey)
+        ? Place.of(recordKey).key()
+        : Encodings.getKey(new Buffer(recordKey).skipBytes(1));
+  }
+
+  @Override
+  public int periodLength(byte[] recordKey) {
+    return Records.isHistory(recordKey) ? lengthUpToPeriod(recordKey) : 0;
+  }
+
+  /** Returns the length of what {@link #in} has written, or 0 if the key is too short to tell. */
+  static int lengthUpToPeriod(byte[] recordKey) {
+    if (recordKey.length < 2 * Long.BYTES) {
+      return 0;
+    }
+    Buffer in = new Buffer(recordKey).skipBytes(1);
+    int nameBytes = Math.toIntExact(Wire.getNumber(in));
+    return in.readerIndex() + nameBytes + 2 * Long.BYTES;
+  }
 
   /** Returns the least key of any of a table's records of one kind, or of a feed's. */
   static byte[] startOf(byte[] kind, String table) {

@@ -180,9 +180,9 @@ final class Records {
     if (isHistory(recordKey)) {
       return HistoryLayout.Place.of(recordKey).key();
     } else if (FeedLayout.holds(recordKey)) {
-      return FeedLayout.keyOf(recordKey);
+      return FeedLayout.keyIn(recordKey);
     } else if (TimerLayout.holds(recordKey)) {
-      return TimerLayout.keyOf(recordKey);
+      return TimerLayout.keyIn(recordKey);
     }
     int prefix = recordKey[0] == RECEIPTS[0] ? 1 + Long.BYTES : 1;
     return Encodings.getKey(new Buffer(recordKey).skipBytes(prefix));

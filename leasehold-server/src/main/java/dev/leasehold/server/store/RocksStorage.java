@@ -24,7 +24,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Snapshot;
 
 /**
  * Storage in RocksDB, behind a large write buffer. The role's thread writes only to the buffer,
@@ -93,6 +92,7 @@ public final class RocksStorage implements Storage {
             Files.createDirectories(databaseFolder()),
             true,
             bufferBytes,
+            Database.CACHE_BYTES,
             failure::completeExceptionally);
     this.deleter = new SlowDeleter(folder.resolve("links"));
   }
@@ -297,7 +297,7 @@ public final class RocksStorage implements Storage {
     }
     // In this order, since a buffer leaves the list only once the database has all of it.
     List<RecordTable> buffers = List.copyOf(frozen);
-    Snapshot pinned = database.pin();
+    Families.Pin pinned = database.pin();
     CompletableFuture<T> result =
         CompletableFuture.supplyAsync(
             () -> {
@@ -331,7 +331,7 @@ public final class RocksStorage implements Storage {
 
   @Override
   public View view() {
-    CompletableFuture<Snapshot> pinned = whenDrained(true, () -> database.pin());
+    CompletableFuture<Families.Pin> pinned = whenDrained(true, () -> database.pin());
     return new View() {
       private CompletableFuture<?> lastUse = pinned;
 
@@ -400,7 +400,7 @@ public final class RocksStorage implements Storage {
       database.close();
       Folders.delete(databaseFolder());
       Folders.share(snapshot, Files.createDirectory(databaseFolder()), Database::isImmutable);
-      database = new Database(databaseFolder(), false, bufferBytes, failure::completeExceptionally);
+      database = new Database(databaseFolder(), false, bufferBytes, Database.CACHE_BYTES, failure::completeExceptionally);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

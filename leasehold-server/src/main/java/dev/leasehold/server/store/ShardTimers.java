@@ -146,7 +146,7 @@ final class ShardTimers {
    */
   void expect(byte[] recordKey) {
     if (TimerLayout.holds(recordKey)) {
-      sweep.finish(TimerLayout.keyOf(recordKey));
+      sweep.finish(TimerLayout.keyIn(recordKey));
     }
   }
 

@@ -13,7 +13,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Snapshot;
 
 /**
  * Reads one {@link Storage.Index} from the write buffers and the database together, on a thread of
@@ -66,7 +65,7 @@ final class SortedReads {
     sort();
     // In this order, since a buffer leaves the list only once the database has all of it.
     List<SortedBuffer> shown = List.copyOf(buffers);
-    Snapshot pinned = database.pin();
+    Families.Pin pinned = database.pin();
     CompletableFuture<T> result =
         lastRead
             .thenCombineAsync(
@@ -103,7 +102,7 @@ final class SortedReads {
     thread.shutdown();
   }
 
-  private record Merged(List<SortedBuffer> buffers, Database database, Snapshot pinned)
+  private record Merged(List<SortedBuffer> buffers, Database database, Families.Pin pinned)
       implements Storage.Sorted {
     @Override
     public byte @Nullable [] get(byte[] key) {

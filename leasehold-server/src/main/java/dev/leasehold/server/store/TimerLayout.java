@@ -16,14 +16,22 @@ import java.nio.ByteBuffer;
  * 8 failing due key name     the rest of the timer, in one of two queues
  * </pre>
  */
-final class TimerLayout {
+final class TimerLayout implements Kind {
   /** The length of what all keys of a queue start with. */
   private static final int QUEUE_BYTES = 2;
 
   /** Follows a prefix, and is above every name as it is written. */
   private static final byte[] AFTER_ALL_NAMES = {-1, -1, -1, -1, -1};
 
-  private TimerLayout() {}
+  @Override
+  public byte[] firstBytes() {
+    return new byte[] {Records.TIMER_NAMES[0], Records.TIMER_QUEUES[0]};
+  }
+
+  @Override
+  public Key keyOf(byte[] recordKey) {
+    return keyIn(recordKey);
+  }
 
   /**
    * Which timer has a name, and where it is in the queues.
@@ -83,7 +91,7 @@ final class TimerLayout {
 
   /** Returns the {@link #namesOf} that a name's key starts with. */
   static byte[] namesIn(byte[] nameKey) {
-    return namesOf(keyOf(nameKey));
+    return namesOf(keyIn(nameKey));
   }
 
   /** Returns the end of the range that starts at a {@link #namesOf}. */
@@ -125,7 +133,7 @@ final class TimerLayout {
     return ByteBuffer.wrap(queueKey).getLong(QUEUE_BYTES);
   }
 
-  static Key keyOf(byte[] recordKey) {
+  static Key keyIn(byte[] recordKey) {
     return Encodings.getKey(fromKey(recordKey));
   }
 

@@ -98,7 +98,7 @@ final class TimerSearch {
     if (!goesOnTo(record)) {
       return false;
     }
-    Key key = TimerLayout.keyOf(record.key());
+    Key key = TimerLayout.keyIn(record.key());
     if (wanted.test(key.position()) && !isHidden(key, record.key())) {
       add(record.key(), record.value());
     } else {

@@ -1,0 +1,122 @@
+package dev.leasehold.server.store;
+
+import java.util.function.Supplier;
+import java.util.Arrays;
+import dev.leasehold.server.store.Storage.Entry;
+import java.util.function.Function;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import java.util.TreeMap;
+/** Reads a database's records in the order of their keys, from one column family after another. */
+final class FamilyCursor implements Storage.Cursor, AutoCloseable {
+  private final RocksDB rocks;
+  private final Families.Pin pin;
+  private final byte[] end;
+ private final boolean fillsCache;
+  private final Function<RocksDBException, RuntimeException> failure;
+
+  /** The stretches of keys that it has been in, by their ends. Each lies in one family. */
+  private final Map<byte[], Stretch> stretches = new TreeMap<>(Arrays::compareUnsigned);
+
+  private @Nullable Stretch at;
+
+  /** Its bound keeps the iterator from passing over the deleted records of later stretches. */
+  private record Stretch(byte[] end, Slice bound, ReadOptions options, RocksIterator records) {}
+
+  FamilyCursor(
+      RocksDB rocks,
+      Families.Pin pin,
+      byte[] end, boolean fillsCache, Function<RocksDBException, RuntimeException> failure) {
+ this.fillsCache = fillsCache;
+    this.rocks = rocks;
+    this.pin = pin;
+    this.end = end;
+    this.failure = failure;
+  }
+
+  @Override
+  public void seek(byte[] key) {
+    at = null;
+    for (byte[] from = key; at == null && Arrays.compareUnsigned(from, end) < 0; ) {
+      Stretch stretch = stretchAt(from);
+      stretch.records.seek(from);
+      at = hasEnded(stretch) ? null : stretch;
+      from = stretch.end;
+    }
+  }
+
+  private Stretch stretchAt(byte[] key) {
+    byte[] change = pin.map.endOfStretch(key);
+    return stretches.computeIfAbsent(
+        change == null || Arrays.compareUnsigned(end, change) < 0 ? end : change,
+        to -> {
+          Slice bound = new Slice(to);
+          ReadOptions options =
+              new ReadOptions().setFillCache(fillsCache).setIterateUpperBound(bound).setSnapshot(pin.snapshot);
+          return new Stretch(to, bound, options, rocks.newIterator(pin.map.handleOf(key), options));
+        });
+  }
+
+  private boolean hasEnded(Stretch stretch) {
+    if (stretch.records.isValid()) {
+      return false;
+    }
+    try {
+      // An iterator that fails looks like one that has ended.
+      stretch.records.status();
+      return true;
+    } catch (RocksDBException e) {
+      throw failure.apply(e);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] key() {
+    return at == null ? null : at.records.key();
+  }
+
+  @Override
+  public byte[] value() {
+    return Objects.requireNonNull(at).records.value();
+  }
+
+  @Override
+  public void next() {
+    Stretch stretch = Objects.requireNonNull(at);
+    stretch.records.next();
+    if (hasEnded(stretch)) {
+      seek(stretch.end);
+    }
+  }
+
+  /** Returns a source of the records from this key on, which ends with null. */
+  Supplier<@Nullable Entry> from(byte[] key) {
+    seek(key);
+    return this::take;
+  }
+
+  private @Nullable Entry take() {
+byte[] key = key();
+    if (key == null) {
+      return null;
+    }
+    Entry entry = new Entry(key, value());
+    next();
+    return entry;
+  }
+
+  @Override
+  public void close() {
+    for (Stretch stretch : stretches.values()) {
+      stretch.records.close();
+      stretch.options.close();
+      stretch.bound.close();
+    }
+  }
+}
