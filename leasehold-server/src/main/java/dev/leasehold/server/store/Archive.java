@@ -2,15 +2,16 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
+import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import dev.leasehold.store.Store;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,36 +19,90 @@ import org.jspecify.annotations.Nullable;
  * rewritten when it is erased. Instead each ends with the version of the row that archived it, the
  * key keeps the version that last erased it, and no older receipt leaves here with its data.
  */
-final class Archive {
+final class Archive implements Keeper {
+  final NameIndex names;
+
   private final Storage storage;
   private final Summary summary;
-  private final NameIndex names;
 
-  Archive(Storage storage, Summary summary, NameIndex names) {
-    this.names = names;
-    this.storage = storage;
-    this.summary = summary;
+  Archive(ShardState state) {
+    this.storage = state.storage;
+    this.summary = state.summary;
+    this.names = new NameIndex(state.ownStorage, summary, state.env);
   }
 
-  /** Does the archive's part of a write. */
-  void write(Commit.Write write) {
+  @Override
+  public void write(Commit commit) {
+    for (int i = 0; i < commit.writes().size(); i++) {
+      write(commit.writes().get(i));
+    }
+  }
+
+  private void write(Commit.Write write) {
     long version = write.row().version();
     if (write.erases()) {
-      summary.hasErased = true;
-      storage.put(markKey(write.key()), Wire.toBytes(out -> Wire.putNumber(out, version)));
+      storage.put(markKey(write.key()), Records.numberValue(version));
     }
     for (Receipt receipt : write.archive()) {
       if (receipt.id().issuedAtMillis() > summary.horizonMillis) {
-        storage.put(Records.receiptKey(write.key(), receipt.id()), toBytes(receipt, version));
+        storage.put(ReceiptLayout.receiptKey(write.key(), receipt.id()), toBytes(receipt, version));
         names.add(write.key(), receipt.id());
       }
     }
   }
 
-  /** Drops what is kept for a key whose receipts have all expired. */
-  void purge(Key key) {
-    if (storage.get(markKey(key)) != null) {
-      storage.delete(markKey(key));
+  @Override
+  public void horizonMoved(long beforeMillis) {
+    if (summary.horizonMillis > beforeMillis) {
+      storage.expire(Records.RECEIPTS, ReceiptLayout.receiptsFrom(summary.horizonMillis + 1));
+      names.expire();
+    } else {
+      // The ranges that have expired would otherwise take new records with them.
+      storage.deleteRange(Records.RECEIPTS, ReceiptLayout.receiptsFrom(beforeMillis + 1));
+      storage.deleteRange(Records.NAMES, ReceiptLayout.namesFrom(beforeMillis + 1));
+    }
+  }
+
+  @Override
+  public void take(Entry record, Storage into) {
+    into.put(record.key(), record.value());
+    names.adopt(record);
+  }
+
+  @Override
+  public void restored() {
+    names.build();
+  }
+
+  @Override
+  public boolean isPreparing() {
+    return !summary.namesIndexed;
+  }
+
+  @Override
+  public void stop() {
+    names.stopBuilding();
+  }
+
+  @Override
+  public void lead(Leading leading) {
+    leading.onRead(FindReceipt.class, (caller, find) -> lookUp(caller, find, leading));
+  }
+
+  private void lookUp(Caller caller, FindReceipt find, Leading leading) {
+    Supplier<Store.Lookup> lookup =
+        () -> {
+          long toldMillis = leading.time.horizonMillis();
+          return new Store.Lookup(
+              find(find.key(), find.id(), leading.time.hiddenMillis(find.id(), toldMillis)),
+              toldMillis);
+        };
+    // Until the receipts are indexed, one is sure to be found only by its exact time.
+    if (isPreparing() && !find.id().generated() && lookup.get().receipt() == null) {
+      caller.busy();
+    } else {
+      leading.time.asked(find.id());
+      leading.keyQueries.add(caller, find.key(), () -> new ReceiptFound(lookup.get()));
     }
   }
 
@@ -64,35 +119,24 @@ final class Archive {
 
   private @Nullable Receipt findExactly(Key key, RequestId id, long horizonMillis) {
     byte[] stored =
-        id.issuedAtMillis() > horizonMillis ? storage.get(Records.receiptKey(key, id)) : null;
+        id.issuedAtMillis() > horizonMillis ? storage.get(ReceiptLayout.receiptKey(key, id)) : null;
     return stored == null ? null : shown(stored, storage.get(markKey(key)), summary.horizonMillis);
   }
 
-  /** Returns the keys of the marks that could erase a page's receipts. */
-  static List<byte[]> marksFor(List<Entry> page) {
-    return page.stream()
-        .filter(entry -> Records.isReceipt(entry.key()))
-        .map(entry -> markKey(Records.keyOf(entry.key())))
-        .toList();
-  }
+  @Override
+  public Screen screen() {
+    long horizonMillis = summary.horizonMillis;
+    return new Screen() {
+      @Override
+      public byte[] markOf(byte[] recordKey) {
+        return markKey(Records.keyOf(recordKey));
+      }
 
-  /**
-   * Returns a page of records as a backup may have it. The marks and the horizon must be of the
-   * same moment as the page: a mark goes when its key is purged, or moves to another shard.
-   */
-  static List<Entry> withoutErased(List<Entry> page, List<Entry> marks, long horizonMillis) {
-    Map<Key, byte[]> byKey = new HashMap<>();
-    marks.forEach(mark -> byKey.put(Records.keyOf(mark.key()), mark.value()));
-    return page.stream()
-        .map(
-            entry -> {
-              if (!Records.isReceipt(entry.key())) {
-                return entry;
-              }
-              byte[] mark = byKey.get(Records.keyOf(entry.key()));
-              return new Entry(entry.key(), toBytes(shown(entry.value(), mark, horizonMillis), 0));
-            })
-        .toList();
+      @Override
+      public byte[] shown(Entry record, byte @Nullable [] mark) {
+        return toBytes(Archive.shown(record.value(), mark, horizonMillis), 0);
+      }
+    };
   }
 
   private static Receipt shown(byte[] stored, byte @Nullable [] mark, long horizonMillis) {

@@ -12,6 +12,7 @@ import dev.leasehold.server.store.BackupMessages.Scan;
 import dev.leasehold.server.store.Steps.Tick;
 import dev.leasehold.server.store.Storage.Entry;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +36,7 @@ final class BackupSource {
   private long heldUntilNanos;
   private boolean released;
   private Storage.@Nullable View view;
-  private long viewHorizonMillis;
-  private ErasedTimers viewErased = new ErasedTimers();
+  private Screens viewScreens = new Screens(Map.of());
   private long viewMapVersion;
   private long viewUsedNanos;
   private boolean scanning;
@@ -86,8 +86,7 @@ final class BackupSource {
     if (view == null && holdsCommits()) {
       state.saveSummary();
       view = state.storage.view();
-      viewHorizonMillis = state.summary.horizonMillis;
-      viewErased = state.summary.erasedTimers.copy();
+      viewScreens = state.keepers.screens();
       viewMapVersion = state.holdings.map().version();
       viewUsedNanos = env.clock().nanos();
     }
@@ -128,18 +127,9 @@ final class BackupSource {
       caller.verdict(false);
       return;
     }
-    long horizonMillis = viewHorizonMillis;
-    boolean history = !page.isEmpty() && Records.hasReachedHistory(page.get(0).key());
-    ErasedTimers erased = viewErased;
+    Screens screens = viewScreens;
     Tasks.then(
-        scanned
-            .get(history ? ShardHistory.marksFor(page) : Archive.marksFor(page))
-            .thenCombine(
-                scanned.get(erased.namesFor(page)),
-                (marks, names) ->
-                    history
-                        ? erased.withoutHidden(ShardHistory.withoutErased(page, marks), names)
-                        : Archive.withoutErased(page, marks, horizonMillis)),
+        scanned.get(screens.marksFor(page)).thenApply(marks -> screens.shown(page, marks)),
         env,
         shown -> {
           scanning = false;

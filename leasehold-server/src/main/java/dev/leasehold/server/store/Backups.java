@@ -97,7 +97,7 @@ public final class Backups {
         floors.hasTimers |= cut.summary(shard).hasTimers;
         rows += copy(cut, shard, Records.KEYS, file);
         if (cut.summary(shard).hasAttached()) {
-          copy(cut, shard, Records.HISTORY, file);
+          copy(cut, shard, Records.ATTACHED, file);
         }
       }
       cut.map().owners().forEach(shard -> cut.summary(shard).history.joining(floors.history));

@@ -1,35 +1,35 @@
 package dev.leasehold.server.store;
 
-import org.rocksdb.AbstractEventListener;
+import dev.leasehold.server.store.Families.Pin;
+import dev.leasehold.server.store.Storage.Entry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractEventListener;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactionJobInfo;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import dev.leasehold.server.store.Storage.Entry;
-import java.util.function.Function;
-import java.io.IOException;
-import java.util.Iterator;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
-import java.nio.file.Path;
-import java.util.function.Predicate;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import java.util.Set;
 import org.rocksdb.Slice;
-import java.nio.charset.StandardCharsets;
-import java.util.function.Supplier;
-import java.io.UncheckedIOException;
 import org.rocksdb.Status;
-import dev.leasehold.server.store.Families.Pin;
 
 /**
  * An open RocksDB database, with no write-ahead log of its own. It is one sorted map, though its
@@ -195,18 +195,20 @@ final class Database implements AutoCloseable {
     return read(Range.ALL, pinned, true, reader::apply);
   }
 
-  private <T> T read(Range range, @Nullable Pin pinned, boolean fillsCache, Function<FamilyCursor, T> reader) {
+  private <T> T read(
+      Range range, @Nullable Pin pinned, boolean fillsCache, Function<FamilyCursor, T> reader) {
     if (pinned == null) {
       try (Pin now = pin()) {
         return read(range, now, fillsCache, reader);
       }
     }
-    try (FamilyCursor cursor = new FamilyCursor(rocks, pinned, range.to, fillsCache, this::failure)) {
+    try (FamilyCursor cursor =
+        new FamilyCursor(rocks, pinned, range.to, fillsCache, this::failure)) {
       return reader.apply(cursor);
     }
   }
 
-/**
+  /**
    * Passes on the keys of a range that is in no period, until the answer is false or too many
    * deleted ones lie in the way. Returns whether it came to the end.
    */
@@ -298,7 +300,8 @@ final class Database implements AutoCloseable {
 
   /** The keys from one up to, and not including, another. */
   record Range(byte[] from, byte[] to) {
- static final Range ALL = new Range(new byte[0], new byte[] {-1, -1});
+    static final Range ALL = new Range(new byte[0], new byte[] {-1, -1});
+
     /** Returns the keys that have a prefix, of which some byte must be below the highest. */
     static Range startingWith(byte[] prefix) {
       int last = prefix.length - 1;

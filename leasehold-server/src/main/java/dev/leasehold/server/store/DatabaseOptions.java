@@ -1,8 +1,9 @@
 package dev.leasehold.server.store;
 
+import java.util.ArrayDeque;
+import java.util.List;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.AbstractNativeReference;
-import java.util.ArrayDeque;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -14,9 +15,9 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
-import java.util.List;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.WriteBufferManager;
+
 /** How RocksDB is set up, and the native objects that this takes. They outlive the database. */
 final class DatabaseOptions implements AutoCloseable {
   private static final long MEGABYTE = 1 << 20;
@@ -80,7 +81,7 @@ final class DatabaseOptions implements AutoCloseable {
             .setTableFormatConfig(tables().setFilterPolicy(filter));
     readInRanges = period(bufferBytes, tables());
     // These may outgrow the cache, so they are read in small pieces, as all indexes are.
- lookedUp = period(bufferBytes, tables().setFilterPolicy(filter).setPartitionFilters(true));
+    lookedUp = period(bufferBytes, tables().setFilterPolicy(filter).setPartitionFilters(true));
   }
 
   /** Returns the options of a period's family. */
@@ -89,19 +90,19 @@ final class DatabaseOptions implements AutoCloseable {
   }
 
   private BlockBasedTableConfig tables() {
-    return new BlockBasedTableConfig().setBlockCache(cache).setCacheIndexAndFilterBlocks(true).setIndexType(IndexType.kTwoLevelIndexSearch);
+    return new BlockBasedTableConfig()
+        .setBlockCache(cache)
+        .setCacheIndexAndFilterBlocks(true)
+        .setIndexType(IndexType.kTwoLevelIndexSearch);
   }
 
-  
   private ColumnFamilyOptions period(long bufferBytes, BlockBasedTableConfig tables) {
     return family(bufferBytes)
         .setCompressionType(CompressionType.ZSTD_COMPRESSION)
         .setCompressionOptions(own(new CompressionOptions()).setLevel(1))
         .setTargetFileSizeBase(256 * MEGABYTE)
         .setTableFormatConfig(
-            tables
-                .setBlockSize(PERIOD_BLOCK_BYTES)
-                .setMetadataBlockSize(PERIOD_BLOCK_BYTES));
+            tables.setBlockSize(PERIOD_BLOCK_BYTES).setMetadataBlockSize(PERIOD_BLOCK_BYTES));
   }
 
   private ColumnFamilyOptions family(long bufferBytes) {

@@ -5,12 +5,9 @@ import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Key;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>This is each replica's own, as its {@link TimerSweep} is. All give the same answers, since a
  * hidden timer cannot be told from a deleted one.
  */
-final class ErasedTimers {
+final class ErasedTimers implements Keeper.Screen {
   private final Map<Key, Long> versions = new LinkedHashMap<>();
 
   void add(Key key, long version) {
@@ -47,31 +44,15 @@ final class ErasedTimers {
     return named == null || (version != 0 && TimerLayout.Named.of(named).erasure() < version);
   }
 
-  /** Returns the keys of the records that tell which of a page's are hidden. */
-  List<byte[]> namesFor(List<Entry> page) {
-    return page.stream().map(Entry::key).filter(this::mayHide).map(TimerLayout::nameKeyOf).toList();
+  /** The record under a timer's name tells whether it is hidden. */
+  @Override
+  public byte @Nullable [] markOf(byte[] recordKey) {
+    return versionOf(TimerLayout.keyIn(recordKey)) == 0 ? null : TimerLayout.nameKeyOf(recordKey);
   }
 
-  /** Returns a page with an empty value for each hidden record, given its {@link #namesFor}. */
-  List<Entry> withoutHidden(List<Entry> page, List<Entry> names) {
-    Map<byte[], byte[]> named = new TreeMap<>(Arrays::compareUnsigned);
-    names.forEach(name -> named.put(name.key(), name.value()));
-    return page.stream()
-        .map(
-            entry -> {
-              byte[] key = entry.key();
-              return mayHide(key)
-                      && hides(TimerLayout.keyIn(key), named.get(TimerLayout.nameKeyOf(key)))
-                  ? new Entry(key, new byte[0])
-                  : entry;
-            })
-        .toList();
-  }
-
-  private boolean mayHide(byte[] recordKey) {
-    return !versions.isEmpty()
-        && TimerLayout.holds(recordKey)
-        && versions.containsKey(TimerLayout.keyIn(recordKey));
+  @Override
+  public byte[] shown(Entry record, byte @Nullable [] named) {
+    return hides(TimerLayout.keyIn(record.key()), named) ? new byte[0] : record.value();
   }
 
   /** Returns these as they are now, for a search on another thread or of a view. */

@@ -1,31 +1,31 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.server.store.Database.Range;
+import dev.leasehold.server.store.Storage.Entry;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import org.rocksdb.ColumnFamilyDescriptor;
-import org.rocksdb.ColumnFamilyHandle;
 import java.util.Deque;
-import dev.leasehold.server.store.Storage.Entry;
-import org.rocksdb.FlushOptions;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import java.util.Set;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
-import java.nio.charset.StandardCharsets;
-import java.util.TreeMap;
+import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
-import dev.leasehold.server.store.Database.Range;
-import org.rocksdb.Snapshot;
 
 /**
  * Writes a database's records to its column families, and makes and drops those. Each record is in
@@ -39,7 +39,9 @@ final class Families implements AutoCloseable {
   /** To make or drop a family takes 0.4 ms for each one that there is. */
   private static final int MOST_FAMILIES = 512;
 
-  /** An earlier release's period stays where it is if it is this many times as large as a busy one. */
+  /**
+   * An earlier release's period stays where it is if it is this many times as large as a busy one.
+   */
   private static final int TOO_LARGE_TO_MOVE = 8;
 
   private final RocksDB rocks;
@@ -52,7 +54,9 @@ final class Families implements AutoCloseable {
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final WriteBatch batch = new WriteBatch();
 
-  /** How much has been written to each period of the shared family since the database was opened. */
+  /**
+   * How much has been written to each period of the shared family since the database was opened.
+   */
   private final NavigableMap<byte[], Long> sharedBytes = new TreeMap<>(Arrays::compareUnsigned);
 
   private final Set<ColumnFamilyHandle> unflushed =
@@ -283,8 +287,9 @@ final class Families implements AutoCloseable {
         Slice to = new Slice(range.to())) {
       return rocks
           .getApproximateSizes(
-              family, List.of(new org.rocksdb.Range(from, to)), SizeApproximationFlag.INCLUDE_FILES)[
-          0];
+              family,
+              List.of(new org.rocksdb.Range(from, to)),
+              SizeApproximationFlag.INCLUDE_FILES)[0];
     }
   }
 

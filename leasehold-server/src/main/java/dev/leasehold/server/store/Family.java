@@ -1,9 +1,10 @@
 package dev.leasehold.server.store;
 
 import java.util.Arrays;
-import org.rocksdb.ColumnFamilyHandle;
 import java.util.HexFormat;
 import java.util.concurrent.ThreadLocalRandom;
+import org.rocksdb.ColumnFamilyHandle;
+
 /**
  * A period that has a column family of its own.
  *

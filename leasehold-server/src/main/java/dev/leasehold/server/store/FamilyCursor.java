@@ -1,24 +1,25 @@
 package dev.leasehold.server.store;
 
-import java.util.function.Supplier;
-import java.util.Arrays;
 import dev.leasehold.server.store.Storage.Entry;
-import java.util.function.Function;
+import java.util.Arrays;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import java.util.TreeMap;
+
 /** Reads a database's records in the order of their keys, from one column family after another. */
 final class FamilyCursor implements Storage.Cursor, AutoCloseable {
   private final RocksDB rocks;
   private final Families.Pin pin;
   private final byte[] end;
- private final boolean fillsCache;
+  private final boolean fillsCache;
   private final Function<RocksDBException, RuntimeException> failure;
 
   /** The stretches of keys that it has been in, by their ends. Each lies in one family. */
@@ -32,8 +33,10 @@ final class FamilyCursor implements Storage.Cursor, AutoCloseable {
   FamilyCursor(
       RocksDB rocks,
       Families.Pin pin,
-      byte[] end, boolean fillsCache, Function<RocksDBException, RuntimeException> failure) {
- this.fillsCache = fillsCache;
+      byte[] end,
+      boolean fillsCache,
+      Function<RocksDBException, RuntimeException> failure) {
+    this.fillsCache = fillsCache;
     this.rocks = rocks;
     this.pin = pin;
     this.end = end;
@@ -58,7 +61,10 @@ final class FamilyCursor implements Storage.Cursor, AutoCloseable {
         to -> {
           Slice bound = new Slice(to);
           ReadOptions options =
-              new ReadOptions().setFillCache(fillsCache).setIterateUpperBound(bound).setSnapshot(pin.snapshot);
+              new ReadOptions()
+                  .setFillCache(fillsCache)
+                  .setIterateUpperBound(bound)
+                  .setSnapshot(pin.snapshot);
           return new Stretch(to, bound, options, rocks.newIterator(pin.map.handleOf(key), options));
         });
   }
@@ -102,7 +108,7 @@ final class FamilyCursor implements Storage.Cursor, AutoCloseable {
   }
 
   private @Nullable Entry take() {
-byte[] key = key();
+    byte[] key = key();
     if (key == null) {
       return null;
     }

@@ -2,12 +2,13 @@ package dev.leasehold.server.store;
 
 import java.util.Arrays;
 import java.util.Collection;
-import org.rocksdb.ColumnFamilyHandle;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+
 /** Which column family has which keys, at one moment. It never changes. */
 final class FamilyMap {
   /** The family of every key that is in no other. */

@@ -2,11 +2,11 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The feeds' part of a shard's {@link Records}. They have eras and periods as history has.
@@ -19,11 +19,24 @@ import java.nio.ByteBuffer;
  * The part and the position are the key's. For the serial, see {@link HistoryTables}.
  */
 final class FeedLayout implements Kind {
+  static final byte[] ENTRIES = {6};
+  static final byte[] LOCATORS = {9};
+
   private static final int PLACE_BYTES = 1 + Long.BYTES + Integer.BYTES;
 
   @Override
+  public Keeper keeperFor(ShardState state) {
+    return new ShardFeeds(state);
+  }
+
+  @Override
+  public Storage.@Nullable Index indexOf(byte[] recordKey) {
+    return recordKey[0] == ENTRIES[0] ? Storage.Index.FEEDS : null;
+  }
+
+  @Override
   public byte[] firstBytes() {
-    return new byte[] {Records.FEED_ENTRIES[0], Records.FEED_LOCATORS[0]};
+    return new byte[] {ENTRIES[0], LOCATORS[0]};
   }
 
   @Override
@@ -55,10 +68,6 @@ final class FeedLayout implements Kind {
     }
   }
 
-  static boolean holds(byte[] recordKey) {
-    return recordKey[0] == Records.FEED_ENTRIES[0] || recordKey[0] == Records.FEED_LOCATORS[0];
-  }
-
   /** Returns the least key of any entry of this period and part that is at a place or after it. */
   static byte[] entriesFrom(HistorySetting feed, long period, int part, Place place) {
     return Records.written(at(feed, period, part, place));
@@ -72,13 +81,13 @@ final class FeedLayout implements Kind {
   }
 
   static byte[] locatorKey(HistorySetting feed, long period, Key key, long version) {
-    Buffer out = HistoryLayout.in(Records.FEED_LOCATORS, feed, period);
+    Buffer out = HistoryLayout.in(LOCATORS, feed, period);
     Encodings.putKey(out, key);
     return Records.written(out.writeLong(version));
   }
 
   static Key keyIn(byte[] recordKey) {
-    boolean isEntry = recordKey[0] == Records.FEED_ENTRIES[0];
+    boolean isEntry = recordKey[0] == ENTRIES[0];
     return Encodings.getKey(afterPeriod(recordKey).skipBytes(isEntry ? PLACE_BYTES : 0));
   }
 
@@ -87,7 +96,7 @@ final class FeedLayout implements Kind {
   }
 
   private static Buffer at(HistorySetting feed, long period, int part, Place place) {
-    Buffer out = HistoryLayout.in(Records.FEED_ENTRIES, feed, period).writeByte(part);
+    Buffer out = HistoryLayout.in(ENTRIES, feed, period).writeByte(part);
     return out.writeLong(place.serial).writeInt((int) place.position);
   }
 

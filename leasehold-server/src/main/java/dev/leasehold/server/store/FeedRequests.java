@@ -1,35 +1,26 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.shard.FeedMessages.FeedRead;
-import dev.leasehold.server.replication.Figure;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.FeedQuery;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** How a leader answers the readers of feeds. Each came before it last made sure that it leads. */
 final class FeedRequests {
   private final ShardState state;
-  private final HistoryUpkeep upkeep;
+  private final Erasures erasures;
   private final RangeReads<RangeReads.SortedWork> reads;
-  private long entriesRead;
+  private final LongAdder entriesRead;
 
-  FeedRequests(ShardState state, HistoryUpkeep upkeep, LockWaits lockWaits, Env env) {
+  FeedRequests(ShardState state, RangeReads<RangeReads.SortedWork> reads, LongAdder entriesRead) {
     this.state = state;
-    this.upkeep = upkeep;
-    this.reads = RangeReads.in(Storage.Index.FEEDS, state, lockWaits, env);
-  }
-
-  Figure figure() {
-    return new Figure(
-        "store_feed_entries_read_total", "Entries of feeds sent to readers", entriesRead);
-  }
-
-  void endTurn() {
-    reads.endTurn();
+    this.erasures = state.keepers.get(Erasures.class);
+    this.reads = reads;
+    this.entriesRead = entriesRead;
   }
 
   void read(Caller caller, FeedQuery query) {
@@ -53,7 +44,7 @@ final class FeedRequests {
       return null;
     }
     long to = Math.min(query.to(), map.endAt(query.from()));
-    FeedSearch search = new FeedSearch(query, to, state.summary, upkeep.mayHaveMarks());
+    FeedSearch search = new FeedSearch(query, to, state.summary, erasures.mayHaveMarks());
     if (search.isAtEnd()) {
       answer(caller, search.page());
       return null;
@@ -66,7 +57,7 @@ final class FeedRequests {
   }
 
   private void answer(Caller caller, FeedQuery.Page page) {
-    entriesRead += page.entries().size();
+    entriesRead.add(page.entries().size());
     caller.reply(new FeedRead(page));
   }
 }

@@ -163,8 +163,8 @@ final class FeedSearch {
   }
 
   private boolean isErased(FeedQuery.Entry entry, Storage.Sorted records) {
-    byte[] mark = mayHaveMarks ? records.get(HistoryLayout.erasureKey(entry.key())) : null;
-    return mark != null && entry.version() < HistoryLayout.numberIn(mark);
+    byte[] mark = mayHaveMarks ? records.get(ErasureMarks.of(entry.key())) : null;
+    return mark != null && entry.version() < Records.numberIn(mark);
   }
 
   FeedQuery.Page page() {

@@ -1,23 +1,24 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Clock;
+import java.io.File;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyMetaData;
 import org.rocksdb.CompactRangeOptions;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.concurrent.Executors;
-import java.io.File;
-import java.util.HashSet;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.Set;
 import org.rocksdb.SstFileMetaData;
-import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Merges all of a column family's files where RocksDB would not. It goes by the files alone, so a
  * restart makes it forget nothing.
@@ -45,7 +46,8 @@ final class FullMerges implements AutoCloseable {
   private final Consumer<Exception> onFailure;
   private final long startNanos = Clock.SYSTEM.nanos();
   private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "leasehold-store-merges"));
+      Executors.newSingleThreadScheduledExecutor(
+          task -> new Thread(task, "leasehold-store-merges"));
 
   /** Takes the names of the families that have not been dropped, which go on changing. */
   @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failures.
@@ -83,7 +85,8 @@ final class FullMerges implements AutoCloseable {
         Family family = all.get(i);
         boolean closed = i + 1 < all.size() && family.isFollowedBy(all.get(i + 1));
         boolean slowsLookUps = closed && Kinds.isLookedUp(family.range().from());
-        if (((slowsLookUps && isScattered(family.handle())) || (byAge && isOverdue(family.handle())))
+        if (((slowsLookUps && isScattered(family.handle()))
+                || (byAge && isOverdue(family.handle())))
             && done.add(family.name())) {
           merge(family);
           return true;

@@ -3,6 +3,7 @@ package dev.leasehold.server.store;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.shard.HistoryForm;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.HistorySetting;
@@ -17,34 +18,40 @@ import java.util.function.Consumer;
  * <pre>
  * 4 table era period 0 name ~version                   a {@link Filed}; a key's newest comes first
  * 4 table era period 1 partner name version            a mention: the partner's life
- * 5 key                                                the version that erased the key
  * </pre>
  *
  * A mention says that a filed record has the argument of a transaction with that partner. It
- * belongs to the record's key, and moves with it. The mark of an erasure hides the key's older
- * records, and its older entries in feeds, until they have been deleted.
+ * belongs to the record's key, and moves with it.
  */
 final class HistoryLayout implements Kind {
-  static final byte[] ERASURES = {5};
+  static final byte[] START = {4};
 
   private static final int FILED = 0;
   private static final int MENTION = 1;
 
   @Override
+  public Keeper keeperFor(ShardState state) {
+    return new ShardHistory(state);
+  }
+
+  @Override
+  public Message.Reader steps() {
+    return HistorySteps.READER;
+  }
+
+  @Override
   public byte[] firstBytes() {
-    return new byte[] {Records.HISTORY[0], ERASURES[0]};
+    return START;
   }
 
   @Override
   public Key keyOf(byte[] recordKey) {
-    return Records.isHistory(recordKey)
-        ? Place.of(recordKey).key()
-        : Encodings.getKey(new Buffer(recordKey).skipBytes(1));
+    return Place.of(recordKey).key();
   }
 
   @Override
   public int periodLength(byte[] recordKey) {
-    return Records.isHistory(recordKey) ? lengthUpToPeriod(recordKey) : 0;
+    return lengthUpToPeriod(recordKey);
   }
 
   /** Returns the length of what {@link #in} has written, or 0 if the key is too short to tell. */
@@ -88,13 +95,9 @@ final class HistoryLayout implements Kind {
     return Records.written(out);
   }
 
-  static byte[] erasureKey(Key key) {
-    return Wire.toBytes(out -> Encodings.putKey(out.writeBytes(ERASURES), key));
-  }
-
   /** Passes a key's records and the mark of its erasure. */
   static Storage.KeyFilter ofKey(HistorySetting setting, Key key) {
-    byte[] mark = erasureKey(key);
+    byte[] mark = ErasureMarks.of(key);
     return Storage.KeyFilter.anyOf(
         List.of(
             inAnyPeriod(setting, filedOf(setting, 0, key.name())),
@@ -105,24 +108,13 @@ final class HistoryLayout implements Kind {
 
   /** Passes the keys that have this prefix, apart from its period. */
   static Storage.KeyFilter inAnyPeriod(HistorySetting setting, byte[] prefix) {
-    int after = startOf(Records.HISTORY, setting, 0).length;
+    int after = startOf(START, setting, 0).length;
     int before = after - Long.BYTES;
     return (bytes, start, length) ->
         length >= prefix.length
             && Arrays.equals(
                 bytes, start + after, start + prefix.length, prefix, after, prefix.length)
             && Arrays.equals(bytes, start, start + before, prefix, 0, before);
-  }
-
-  /** Returns the value of a mention, of an erasure's mark or of a feed's locator. */
-  static byte[] numberValue(long number) {
-    Buffer out = Records.scratch();
-    Wire.putNumber(out, number);
-    return Records.written(out);
-  }
-
-  static long numberIn(byte[] value) {
-    return Wire.getNumber(new Buffer(value));
   }
 
   /** Starts the key of a record in a period. */
@@ -133,13 +125,13 @@ final class HistoryLayout implements Kind {
   }
 
   private static Buffer named(HistorySetting setting, long period, String name) {
-    Buffer out = in(Records.HISTORY, setting, period).writeByte(FILED);
+    Buffer out = in(START, setting, period).writeByte(FILED);
     Wire.putString(out, name);
     return out;
   }
 
   private static Buffer mentioning(HistorySetting setting, long period, Key partner) {
-    Buffer out = in(Records.HISTORY, setting, period).writeByte(MENTION);
+    Buffer out = in(START, setting, period).writeByte(MENTION);
     Encodings.putKey(out, partner);
     return out;
   }

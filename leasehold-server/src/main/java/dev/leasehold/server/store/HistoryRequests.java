@@ -1,7 +1,6 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
@@ -10,7 +9,9 @@ import dev.leasehold.internal.shard.HistoryMessages.HistoryRead;
 import dev.leasehold.internal.shard.HistoryMessages.HistorySettings;
 import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
 import dev.leasehold.internal.shard.HistoryMessages.ListHistory;
+import dev.leasehold.internal.shard.HistoryMessages.ReadHistory;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.store.BackupMessages.LoadHistory;
 import dev.leasehold.server.store.HistorySteps.Blank;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
@@ -19,9 +20,7 @@ import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,37 +33,47 @@ final class HistoryRequests {
   private final Proposals proposals;
   private final RangeReads<RangeReads.Work> reads;
   private final Clock clock;
-  private final BooleanSupplier leading;
+  private final Leading leading;
 
-  HistoryRequests(
-      ShardState state,
-      Proposals proposals,
-      LockWaits lockWaits,
-      Env env,
-      BooleanSupplier leading) {
+  HistoryRequests(ShardState state, Leading leading) {
     this.state = state;
     this.tables = state.summary.history;
-    this.proposals = proposals;
-    this.reads = RangeReads.withCursor(state, lockWaits, env);
-    this.clock = env.clock();
+    this.proposals = leading.proposals;
+    this.reads = leading.cursorReads();
+    this.clock = leading.env.clock();
     this.leading = leading;
   }
 
-  void endTurn() {
-    reads.endTurn();
+  void takeOn() {
+    leading.onRead(ReadHistory.class, (caller, read) -> read(caller, read.query()));
+    leading.onQuery(
+        ListHistory.class, (caller, list) -> answer(caller, list.map(), tables.settings()));
+    leading.onChange(LoadHistory.class, this::load);
+    leading.onChange(KeepHistory.class, this::keep);
+    leading.onChange(
+        EraseArguments.class,
+        (caller, erase) -> leading.queries.add(caller, () -> eraseArguments(caller, erase)));
   }
 
-  void keep(Caller caller, KeepHistory request, CopiedSettings copy) {
+  private void load(Caller caller, LoadHistory request) {
+    proposals.propose(
+        request,
+        outcome ->
+            leading.copiedSettings.await(
+                caller, tables.settings(), () -> caller.verdict(outcome.accepted())));
+  }
+
+  private void keep(Caller caller, KeepHistory request) {
+    if (state.summary.loading) {
+      caller.busy();
+      return;
+    }
     proposals.propose(
         request,
         outcome -> {
           List<HistorySetting> kept = List.of(tables.of(request.setting().table()).setting());
-          copy.await(caller, kept, () -> answer(caller, request.map(), kept));
+          leading.copiedSettings.await(caller, kept, () -> answer(caller, request.map(), kept));
         });
-  }
-
-  void list(Caller caller, ListHistory request) {
-    answer(caller, request.map(), tables.settings());
   }
 
   /** Sealed keys may be at their target already, under the settings that went with them. */
@@ -77,7 +86,7 @@ final class HistoryRequests {
   }
 
   /** Answers a query that wants no record. */
-  Message settingOf(Key key) {
+  private Message settingOf(Key key) {
     return page(
         tables.of(key.table()).setting(),
         horizonOf(key),
@@ -85,7 +94,15 @@ final class HistoryRequests {
         new HistorySearch.Found(List.of(), false));
   }
 
-  void read(Caller caller, HistoryQuery query, Supplier<Store.Reading> row) {
+  private void read(Caller caller, HistoryQuery query) {
+    if (query.limit() == 0) {
+      leading.keyQueries.add(caller, query.key(), () -> settingOf(query.key()));
+    } else {
+      leading.queries.add(caller, () -> readRecords(caller, query));
+    }
+  }
+
+  private void readRecords(Caller caller, HistoryQuery query) {
     Key key = query.key();
     reads.add(
         caller,
@@ -97,7 +114,8 @@ final class HistoryRequests {
           }
           TableHistory.Extent table = tables.of(key.table()).extent();
           long horizonMillis = horizonOf(key);
-          Store.Reading reading = query.wantsRow() ? row.get() : null;
+          Store.Reading reading =
+              query.wantsRow() ? state.rows.read(key, leading.time.horizonMillis()) : null;
           return new RangeReads.Work(
               HistoryLayout.ofKey(table.setting(), key),
               cursor -> {
@@ -124,7 +142,7 @@ final class HistoryRequests {
   }
 
   /** Logs one step after another, and answers when a search finds no mention. */
-  void eraseArguments(Caller caller, EraseArguments request) {
+  private void eraseArguments(Caller caller, EraseArguments request) {
     eraseFrom(new byte[0], caller, request);
   }
 
@@ -163,7 +181,7 @@ final class HistoryRequests {
       caller.verdict(true);
     } else if (step.mentions().isEmpty()) {
       eraseArguments(caller, request);
-    } else if (leading.getAsBoolean()) {
+    } else if (leading.isCurrent.getAsBoolean()) {
       byte[] last = step.mentions().get(step.mentions().size() - 1);
       proposals.propose(step, outcome -> eraseFrom(last, caller, request));
     }

@@ -1,12 +1,9 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.History;
-import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.server.store.HistoryLayout.Filed;
 import dev.leasehold.server.store.HistoryLayout.Place;
 import dev.leasehold.server.store.HistorySteps.Blank;
-import dev.leasehold.server.store.HistorySteps.Scrub;
-import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.HistorySetting;
@@ -15,15 +12,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Looks things up in a shard's history, off the role's thread. */
 final class HistorySearch {
   /** Each costs every replica a read of the database, on its role's thread. */
   private static final int MOST_MENTIONS = 128;
-
-  private static final int MOST_SCRUBBED = 2000;
-  private static final int MOST_MARKS = 16;
 
   private final Storage.Cursor cursor;
 
@@ -45,7 +38,7 @@ final class HistorySearch {
     for (long period : table.periods()) {
       byte[] prefix = HistoryLayout.filedOf(table.setting(), period, name);
       cursor.seek(HistoryLayout.filedKey(table.setting(), period, name, newest));
-      for (byte[] key = keyIn(prefix); key != null; key = nextIn(prefix)) {
+      for (byte[] key = cursor.keyIn(prefix); key != null; key = cursor.nextIn(prefix)) {
         long version = Place.of(key).version();
         if (version < erasedAt) {
           return new Found(page, false);
@@ -68,9 +61,9 @@ final class HistorySearch {
   }
 
   private long erasedAt(Key key) {
-    byte[] mark = HistoryLayout.erasureKey(key);
+    byte[] mark = ErasureMarks.of(key);
     cursor.seek(mark);
-    return keyIn(mark) == null ? 0 : HistoryLayout.numberIn(cursor.value());
+    return cursor.keyIn(mark) == null ? 0 : Records.numberIn(cursor.value());
   }
 
   /** Returns the next step in erasing a key's arguments. It has no mention if none is left. */
@@ -85,8 +78,8 @@ final class HistorySearch {
       for (long period : table.periods()) {
         byte[] prefix = HistoryLayout.mentionsOf(table.setting(), period, erased);
         cursor.seek(Arrays.mismatch(from, prefix) == prefix.length ? from : prefix);
-        for (byte[] key = keyIn(prefix); key != null; key = nextIn(prefix)) {
-          if (HistoryLayout.numberIn(cursor.value()) <= upToLife && own.test(Place.of(key).key())) {
+        for (byte[] key = cursor.keyIn(prefix); key != null; key = cursor.nextIn(prefix)) {
+          if (Records.numberIn(cursor.value()) <= upToLife && own.test(Place.of(key).key())) {
             step.mentions().add(key);
           }
           if (step.mentions().size() == MOST_MENTIONS) {
@@ -98,50 +91,18 @@ final class HistorySearch {
     return step;
   }
 
-  /** Returns the next step in deleting what erasures hide. It is empty if nothing is left. */
-  Scrub nextScrub(List<TableHistory.Extent> tables, RangeMap map, int shard) {
-    Scrub step = new Scrub(map.version(), new ArrayList<>(), new ArrayList<>());
-    for (Entry mark : marks(key -> map.groupOf(key) == shard)) {
-      Key key = Records.keyOf(mark.key());
-      long erasedAt = HistoryLayout.numberIn(mark.value());
-      for (TableHistory.Extent table : tables) {
-        if (table.setting().table().equals(key.table())) {
-          addOlder(table, key.name(), erasedAt, step.records());
-        } else if (table.mayHold(key.table())) {
-          addOlderEntries(table, key, erasedAt, step.records());
-        }
-      }
-      if (step.records().size() >= MOST_SCRUBBED) {
-        break;
-      }
-      step.marks().add(mark);
-    }
-    return step;
-  }
-
-  private List<Entry> marks(Predicate<Key> own) {
-    List<Entry> marks = new ArrayList<>();
-    byte[] prefix = HistoryLayout.ERASURES;
-    cursor.seek(prefix);
-    for (byte[] key = keyIn(prefix);
-        key != null && marks.size() < MOST_MARKS;
-        key = nextIn(prefix)) {
-      if (own.test(Records.keyOf(key))) {
-        marks.add(new Entry(key, cursor.value()));
-      }
-    }
-    return marks;
-  }
-
-  /** Adds the keys of a name's records from before a version, and those of their mentions. */
-  private void addOlder(TableHistory.Extent table, String name, long erasedAt, List<byte[]> keys) {
+  /**
+   * Adds the keys of a name's records from before a version, and those of their mentions. Returns
+   * whether all had room.
+   */
+  boolean addOlder(TableHistory.Extent table, String name, long erasedAt, List<byte[]> keys) {
     HistorySetting setting = table.setting();
     for (long period : table.periods()) {
       byte[] prefix = HistoryLayout.filedOf(setting, period, name);
       cursor.seek(HistoryLayout.filedKey(setting, period, name, erasedAt - 1));
-      for (byte[] key = keyIn(prefix); key != null; key = nextIn(prefix)) {
-        if (keys.size() >= MOST_SCRUBBED) {
-          return;
+      for (byte[] key = cursor.keyIn(prefix); key != null; key = cursor.nextIn(prefix)) {
+        if (keys.size() >= Erasures.MOST_DELETED) {
+          return false;
         }
         long version = Place.of(key).version();
         keys.add(key);
@@ -152,37 +113,6 @@ final class HistorySearch {
                         HistoryLayout.mentionKey(setting, period, partner.key(), name, version)));
       }
     }
-  }
-
-  /** Adds the keys of a key's entries in a feed from before a version, and of their locators. */
-  private void addOlderEntries(
-      TableHistory.Extent feed, Key key, long erasedAt, List<byte[]> keys) {
-    for (long period : feed.periods()) {
-      byte[] first = FeedLayout.locatorKey(feed.setting(), period, key, 0);
-      byte[] prefix = Arrays.copyOf(first, first.length - Long.BYTES);
-      cursor.seek(first);
-      for (byte[] locator = keyIn(prefix);
-          locator != null
-              && FeedLayout.versionOf(locator) < erasedAt
-              && keys.size() < MOST_SCRUBBED;
-          locator = nextIn(prefix)) {
-        long serial = HistoryLayout.numberIn(cursor.value());
-        keys.add(locator);
-        keys.add(
-            FeedLayout.entryKey(
-                feed.setting(), period, serial, key, FeedLayout.versionOf(locator)));
-      }
-    }
-  }
-
-  private byte @Nullable [] nextIn(byte[] prefix) {
-    cursor.next();
-    return keyIn(prefix);
-  }
-
-  /** Returns the cursor's key, if it has this prefix. */
-  private byte @Nullable [] keyIn(byte[] prefix) {
-    byte[] key = cursor.key();
-    return key != null && TableScan.startsWith(key, 0, prefix) ? key : null;
+    return true;
   }
 }

@@ -4,7 +4,6 @@ import dev.leasehold.internal.wire.Fixed;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
-import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Key;
 import java.util.List;
 
@@ -23,15 +22,6 @@ final class HistorySteps {
    */
   @Tag(199)
   record Age(long elapsedMillis, @Fixed long wallMillis, boolean mayDrop) implements Message {}
-
-  /**
-   * Deletes records that erasures hide, and then the marks that hide no more. It does nothing if
-   * keys have moved since they were looked up, or are about to.
-   *
-   * @param marks each is deleted only if it still has this value
-   */
-  @Tag(200)
-  record Scrub(long mapVersion, List<byte[]> records, List<Entry> marks) implements Message {}
 
   /** Takes an erased key's arguments out of the records that these mentions name. */
   @Tag(201)

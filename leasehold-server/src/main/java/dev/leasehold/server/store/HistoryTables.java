@@ -75,11 +75,6 @@ final class HistoryTables {
     return allKept().stream().anyMatch(table -> !Feeds.isFeed(table.setting().table()));
   }
 
-  /** Whether history or any feed may hold something of a table's keys. */
-  boolean mayHold(String table) {
-    return allKept().stream().anyMatch(kept -> kept.extent().mayHold(table));
-  }
-
   /** Returns the name of a table's feed of changes, if that is on. */
   @Nullable String changesOf(String table) {
     TableHistory feed = changes.isEmpty() ? null : changes.get(table);

@@ -1,17 +1,10 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Env;
-import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.server.store.HistorySteps.Age;
-import dev.leasehold.server.store.HistorySteps.Scrub;
-import java.util.List;
-import java.util.function.BooleanSupplier;
 
-/**
- * A leader's background work on history and feeds: it drops old periods, and deletes what erasures
- * hide.
- */
+/** A leader's steps that make the periods of history and feeds older, and so drop them. */
 final class HistoryUpkeep {
   private static final long LONGEST_AGE_GAP_MILLIS = 10_000;
   private static final int AGES_IN_PERIOD = 16;
@@ -19,24 +12,16 @@ final class HistoryUpkeep {
   private final ShardState state;
   private final Proposals proposals;
   private final Env env;
-  private final BooleanSupplier leading;
+
   private long agedNanos;
   private boolean aging;
-  private boolean scrubbing;
 
-  HistoryUpkeep(ShardState state, Proposals proposals, Env env, BooleanSupplier leading) {
+  HistoryUpkeep(ShardState state, Proposals proposals, Env env) {
     this.state = state;
     this.proposals = proposals;
     this.env = env;
-    this.leading = leading;
-    this.agedNanos = env.clock().nanos();
-    // This replica may have led before, and lost the step that was to delete what it had found.
-    state.history.mayHaveMarks = true;
-  }
 
-  /** Whether an erasure may still hide records that have not been deleted. */
-  boolean mayHaveMarks() {
-    return scrubbing || state.history.mayHaveMarks;
+    this.agedNanos = env.clock().nanos();
   }
 
   void run() {
@@ -45,9 +30,6 @@ final class HistoryUpkeep {
     }
     if (!aging && millisSinceAge() >= ageGapMillis()) {
       age();
-    }
-    if (!scrubbing && state.history.mayHaveMarks) {
-      scrub();
     }
   }
 
@@ -69,29 +51,7 @@ final class HistoryUpkeep {
     agedNanos = env.clock().nanos();
     aging = true;
     proposals.propose(
-        new Age(elapsedMillis, env.clock().wallMillis(), !state.history.isBeingCopied),
+        new Age(elapsedMillis, env.clock().wallMillis(), !state.cargo.isBeingCopied()),
         outcome -> aging = false);
-  }
-
-  private void scrub() {
-    scrubbing = !proposals.isFull() && !state.storage.congested() && !state.holdings.isSealed();
-    state.history.mayHaveMarks = !scrubbing;
-    if (scrubbing) {
-      List<TableHistory.Extent> tables = state.summary.history.extents();
-      RangeMap map = state.holdings.map();
-      int shard = state.holdings.group();
-      Tasks.then(
-          state.storage.read(cursor -> new HistorySearch(cursor).nextScrub(tables, map, shard)),
-          env,
-          this::found);
-    }
-  }
-
-  private void found(Scrub step) {
-    if (step.records().isEmpty() && step.marks().isEmpty()) {
-      scrubbing = false;
-    } else if (leading.getAsBoolean()) {
-      proposals.propose(step, outcome -> scrub());
-    }
   }
 }

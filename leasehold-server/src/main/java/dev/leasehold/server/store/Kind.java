@@ -1,11 +1,23 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Key;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One kind of record that commits attach to their keys, as far as that needs no shard: which record
- * keys are its own, and how a storage should keep them. {@link Kinds} lists them all.
+ * keys are its own, and how a storage should keep them. Its {@link Keeper} does all the rest.
+ * {@link Kinds} lists them all.
  */
 interface Kind {
+  /** Returns what one replica does with these records. Other kinds' keepers may not exist yet. */
+  Keeper keeperFor(ShardState state);
+
+  /** Returns the reader of the steps that only this kind's leader makes. */
+  default Message.Reader steps() {
+    return (tag, in) -> null;
+  }
+
   /** Returns the bytes with which its records' keys start. No other kind uses them. */
   byte[] firstBytes();
 
@@ -23,5 +35,17 @@ interface Kind {
   /** Whether its periods are often asked for a record that they lack, and so need filters. */
   default boolean isLookedUp() {
     return false;
+  }
+
+  /** Returns the index in which a record is often read in order, if any. */
+  default Storage.@Nullable Index indexOf(byte[] recordKey) {
+    return null;
+  }
+
+  /**
+   * Returns the prefix by which {@link Storage#fewKeys} is to find a record of an index, if any.
+   */
+  default byte @Nullable [] groupOf(byte[] recordKey) {
+    return null;
   }
 }

@@ -1,12 +1,23 @@
 package dev.leasehold.server.store;
 
-import java.util.Arrays;
 import dev.leasehold.internal.member.Invariant;
+import dev.leasehold.internal.wire.Message;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-/** All kinds of attached record. A new one is added here, and needs no other shared code changed. */
+
+/**
+ * All kinds of attached record. A new one is added here, and needs no other shared code changed.
+ */
 final class Kinds {
-  static final List<Kind> ALL = List.of(new HistoryLayout(), new FeedLayout(), new TimerLayout());
+  static final List<Kind> ALL =
+      List.of(
+          new ErasureMarks(),
+          new HistoryLayout(),
+          new FeedLayout(),
+          new TimerLayout(),
+          new ReceiptLayout());
 
   private static final @Nullable Kind[] BY_FIRST_BYTE = new Kind[1 << Byte.SIZE];
 
@@ -18,6 +29,16 @@ final class Kinds {
       }
     }
   }
+
+  /** The end of all their records. */
+  static final byte[] END = {
+    (byte)
+        (IntStream.range(0, BY_FIRST_BYTE.length)
+                .filter(first -> BY_FIRST_BYTE[first] != null)
+                .max()
+                .orElseThrow()
+            + 1)
+  };
 
   private Kinds() {}
 
@@ -36,5 +57,19 @@ final class Kinds {
   static boolean isLookedUp(byte[] period) {
     Kind kind = of(period);
     return kind != null && kind.isLookedUp();
+  }
+
+  static Storage.@Nullable Index indexOf(byte[] recordKey) {
+    Kind kind = of(recordKey);
+    return kind == null ? null : kind.indexOf(recordKey);
+  }
+
+  static byte @Nullable [] groupOf(byte[] recordKey) {
+    Kind kind = of(recordKey);
+    return kind == null ? null : kind.groupOf(recordKey);
+  }
+
+  static Message.Reader steps() {
+    return ALL.stream().map(Kind::steps).reduce(Message.Reader::or).orElseThrow();
   }
 }

@@ -4,22 +4,13 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Rpc;
-import dev.leasehold.internal.shard.FeedMessages.ReadFeed;
-import dev.leasehold.internal.shard.HistoryMessages.EraseArguments;
-import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
-import dev.leasehold.internal.shard.HistoryMessages.ListHistory;
-import dev.leasehold.internal.shard.HistoryMessages.ReadHistory;
 import dev.leasehold.internal.shard.ScanMessages.ScanKeys;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.Claimed;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
-import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
 import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
-import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
-import dev.leasehold.internal.shard.TimerMessages.ReadDueTimers;
-import dev.leasehold.internal.shard.TimerMessages.ReadKeyTimers;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.fence.FenceMessages.AskShard;
 import dev.leasehold.server.fence.FenceMessages.AskToCopy;
@@ -34,14 +25,12 @@ import dev.leasehold.server.reshape.MoveMessages;
 import dev.leasehold.server.reshape.PlanMessages.Survey;
 import dev.leasehold.server.reshape.Reshaping;
 import dev.leasehold.server.store.BackupMessages.Load;
-import dev.leasehold.server.store.BackupMessages.LoadHistory;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.SpanMessages.FirmVote;
 import dev.leasehold.server.store.SpanMessages.Poll;
 import dev.leasehold.server.store.SpanMessages.Prepare;
 import dev.leasehold.server.store.SpanMessages.Resolve;
 import dev.leasehold.store.Commit;
-import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.Key;
 import java.time.Duration;
 import java.util.HashSet;
@@ -79,11 +68,7 @@ final class Leader implements Leadership {
   private final Queries queries;
   private final RowReads rowReads;
   private final Scans scans;
-  private final HistoryRequests history;
-  private final HistoryUpkeep historyUpkeep;
-  private final FeedRequests feeds;
-  private final TimerRequests timers;
-
+  private final Leading kinds;
   private final Claims waitingClaims = new Claims();
 
   private long appliedIndex;
@@ -101,7 +86,7 @@ final class Leader implements Leadership {
       Duration retention,
       MapMemory maps,
       boolean hasCoordinator) {
-    
+
     this.hasCoordinator = hasCoordinator;
     this.env = env;
     this.state = state;
@@ -128,11 +113,19 @@ final class Leader implements Leadership {
     this.queries = new Queries(log, env);
     this.rowReads = new RowReads(state, env);
     this.scans = new Scans(state, lockWaits, env);
-    this.history = new HistoryRequests(state, proposals, lockWaits, env, () -> leading);
-    this.historyUpkeep = new HistoryUpkeep(state, proposals, env, () -> leading);
-    this.feeds = new FeedRequests(state, historyUpkeep, lockWaits, env);
-    this.timers = new TimerRequests(state, lockWaits, env);
     this.time = new ShardTime(state, log, proposals, env, retention, () -> leading);
+    this.kinds =
+        new Leading(
+            state,
+            env,
+            proposals,
+            lockWaits,
+            queries,
+            this::query,
+            time,
+            copiedSettings,
+            () -> leading);
+    state.keepers.forEach(keeper -> keeper.lead(kinds));
     this.comparison = new ReplicaComparison(state.summary, log, proposals);
     this.upkeep = new Upkeep(state, proposals, env, () -> leading);
     this.backups = new BackupSource(state, proposals, attempts, env);
@@ -149,8 +142,7 @@ final class Leader implements Leadership {
         new Figure(
             "store_busy_total",
             "Requests turned away because the log or the database was backed up",
-            turnedAway),
-        feeds.figure());
+            turnedAway));
   }
 
   void handle(Caller caller, Message request) {
@@ -178,36 +170,16 @@ final class Leader implements Leadership {
           () ->
               answerWithRow(
                   caller, key, () -> new KeyRead(state.rows.read(key, time.horizonMillis()))));
-    } else if (request instanceof FindReceipt find && mayMissNamesake(find)) {
-      caller.busy();
-    } else if (request instanceof FindReceipt find) {
-      time.asked(find.id());
-      query(caller, find.key(), () -> new ReceiptFound(time.findReceipt(find.key(), find.id())));
     } else if (request instanceof ScanKeys scan) {
       queries.add(caller, () -> scans.add(caller, scan));
-    } else if (request instanceof ReadHistory read) {
-      readHistory(caller, read.query());
-    } else if (request instanceof ReadFeed read) {
-      queries.add(caller, () -> feeds.read(caller, read.query()));
-    } else if (request instanceof ReadDueTimers read) {
-      queries.add(caller, () -> timers.readDue(caller, read));
-    } else if (request instanceof ReadKeyTimers read) {
-      queries.add(caller, () -> timers.readOfKey(caller, read.query()));
-
-    } else if (request instanceof ListHistory list) {
-      queries.add(caller, () -> history.list(caller, list));
+    } else if (kinds.isRead(request)) {
+      kinds.handle(caller, request);
     } else if (proposals.isFull() || state.storage.congested()) {
       turnAway(caller);
     } else if (request instanceof Load load) {
       load(caller, load);
-    } else if (request instanceof LoadHistory) {
-      proposals.propose(
-          request,
-          outcome ->
-              copiedSettings.await(
-                  caller,
-                  state.summary.history.settings(),
-                  () -> caller.verdict(outcome.accepted())));
+    } else if (kinds.isChange(request)) {
+      kinds.handle(caller, request);
     } else if (state.summary.loading) {
       caller.busy();
     } else if (request instanceof CommitWrites commit) {
@@ -231,10 +203,6 @@ final class Leader implements Leadership {
       }
     } else if (request instanceof Finish finish) {
       lockWaits.finish(finish, () -> caller.verdict(true));
-    } else if (request instanceof KeepHistory keep) {
-      history.keep(caller, keep, copiedSettings);
-    } else if (request instanceof EraseArguments erase) {
-      queries.add(caller, () -> history.eraseArguments(caller, erase));
     } else {
       backups.handle(caller, request);
     }
@@ -257,24 +225,6 @@ final class Leader implements Leadership {
     } else if (request instanceof AskShard) {
       queries.add(caller, () -> caller.reply(resumption.describe(0)));
     }
-  }
-
-  private void readHistory(Caller caller, HistoryQuery query) {
-    Key key = query.key();
-    if (query.limit() == 0) {
-      query(caller, key, () -> history.settingOf(key));
-    } else {
-      queries.add(
-          caller,
-          () -> history.read(caller, query, () -> state.rows.read(key, time.horizonMillis())));
-    }
-  }
-
-  /** Until the receipts are indexed, one is sure to be found only by its exact time. */
-  private boolean mayMissNamesake(FindReceipt find) {
-    return !state.summary.namesIndexed
-        && !find.id().generated()
-        && time.findReceipt(find.key(), find.id()).receipt() == null;
   }
 
   private boolean hasKnownHome(Attempt attempt) {
@@ -456,7 +406,7 @@ final class Leader implements Leadership {
       if (resumption.isAwaited()) {
         resumption.explain(now);
       } else {
-        historyUpkeep.run();
+        kinds.runChores();
       }
     }
     long movesNanos = handovers.run(now);
@@ -465,9 +415,7 @@ final class Leader implements Leadership {
     boolean moreQueries = queries.endTurn(now);
     rowReads.endTurn();
     scans.endTurn();
-    history.endTurn();
-    feeds.endTurn();
-    timers.endTurn();
+    kinds.endTurn();
     proposals.endTurn();
 
     return Math.min(moreQueries ? now : choresNanos, Math.min(movesNanos, rpc.endTurn()));

@@ -91,13 +91,13 @@ public final class MemoryStorage implements Storage {
             new Sorted() {
               @Override
               public byte @Nullable [] get(byte[] key) {
-                Invariant.check(Records.indexOf(key) == index, "a reader keeps to its index");
+                Invariant.check(Kinds.indexOf(key) == index, "a reader keeps to its index");
                 return records.get(key);
               }
 
               @Override
               public void forEach(byte[] from, byte[] to, Predicate<Entry> goOn) {
-                Invariant.check(Records.indexOf(from) == index, "a reader keeps to its index");
+                Invariant.check(Kinds.indexOf(from) == index, "a reader keeps to its index");
                 for (Map.Entry<byte[], byte[]> record : records.subMap(from, to).entrySet()) {
                   if (!goOn.test(new Entry(record.getKey(), record.getValue()))) {
                     return;
@@ -108,9 +108,11 @@ public final class MemoryStorage implements Storage {
   }
 
   @Override
-  public @Nullable List<byte[]> timerNames(byte[] names, int most) {
+  public @Nullable List<byte[]> fewKeys(byte[] group, int most) {
     List<byte[]> found =
-        records.subMap(names, TimerLayout.endOf(names)).keySet().stream().limit(most + 1L).toList();
+        records.subMap(group, Database.Range.startingWith(group).to()).keySet().stream()
+            .limit(most + 1L)
+            .toList();
     return found.size() > most ? null : found;
   }
 

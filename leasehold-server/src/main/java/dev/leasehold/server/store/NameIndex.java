@@ -45,14 +45,14 @@ final class NameIndex {
     long issuedMillis = id.issuedAtMillis();
     if (!id.generated() && issuedMillis > summary.horizonMillis) {
       storage.put(
-          Records.nameKey(periodOf(issuedMillis), key, id.name()),
+          ReceiptLayout.nameKey(periodOf(issuedMillis), key, id.name()),
           Wire.toBytes(out -> Wire.putNumber(out, issuedMillis)));
     }
   }
 
   /** Notes a record that came from elsewhere, if it is a receipt and the newest of its name. */
   void adopt(Entry record) {
-    if (Records.isReceipt(record.key())) {
+    if (ReceiptLayout.isReceipt(record.key())) {
       Key key = Records.keyOf(record.key());
       RequestId id = Encodings.getRequestId(new Buffer(record.value()));
       RequestId known = id.generated() ? null : newest(key, id.name());
@@ -66,7 +66,7 @@ final class NameIndex {
   @Nullable RequestId newest(Key key, String name) {
     long newestMillis = 0;
     for (long endMillis : summary.namePeriods) {
-      byte[] stored = storage.get(Records.nameKey(endMillis, key, name));
+      byte[] stored = storage.get(ReceiptLayout.nameKey(endMillis, key, name));
       if (stored != null) {
         newestMillis = Math.max(newestMillis, Wire.getNumber(new Buffer(stored)));
       }
@@ -79,7 +79,7 @@ final class NameIndex {
     NavigableSet<Long> past = summary.namePeriods.headSet(summary.horizonMillis, true);
     if (!past.isEmpty()) {
       past.clear();
-      storage.expire(Records.NAMES, Records.namesFrom(summary.horizonMillis + 1));
+      storage.expire(Records.NAMES, ReceiptLayout.namesFrom(summary.horizonMillis + 1));
     }
   }
 
@@ -100,7 +100,7 @@ final class NameIndex {
     if (!summary.namesIndexed) {
       LOG.info("Indexing the receipts by name");
       building = true;
-      buildFrom(Records.receiptsFrom(summary.horizonMillis + 1));
+      buildFrom(ReceiptLayout.receiptsFrom(summary.horizonMillis + 1));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
@@ -8,7 +7,6 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +20,7 @@ import org.jspecify.annotations.Nullable;
  * 1 key 1                       a {@link RowRecord}, from the last commit of the whole value
  * 1 key 2                       a {@link RowRecord} with margins, which counts if it is newer
  * 1 key 3                       the version that last erased the key; see {@link Archive}
- * 2 issue-time key request-id   an archived receipt; the expired ones form one range
- * 3 period key name             the issue time of a caller's id; see {@link NameIndex}
- * 4, 5                          history; see {@link HistoryLayout}
- * 6, 9                          feeds; see {@link FeedLayout}
- * 7, 8                          timers; see {@link TimerLayout}
+ * 2 and higher                  what commits attach, in the layout of its {@link Kind}
  * </pre>
  */
 final class Records {
@@ -41,15 +35,8 @@ final class Records {
    */
   static final byte[] END = NAMES;
 
-  static final byte[] HISTORY = {4};
-  static final byte[] HISTORY_END = {6};
-  static final byte[] FEED_ENTRIES = {6};
-  static final byte[] TIMER_NAMES = {7};
-  static final byte[] TIMER_QUEUES = {8};
-  static final byte[] FEED_LOCATORS = {9};
-
-  /** The end of what commits attach: history, feeds and timers. */
-  static final byte[] ATTACHED_END = {10};
+  /** The start of the other attached records. */
+  static final byte[] ATTACHED = {4};
 
   private static final byte CLAIM = 0;
   private static final byte ROW = 1;
@@ -95,31 +82,6 @@ final class Records {
     return key;
   }
 
-  static byte[] receiptKey(Key key, RequestId id) {
-    return Wire.toBytes(
-        out -> {
-          Encodings.putKey(out.writeBytes(receiptsFrom(id.issuedAtMillis())), key);
-          Encodings.putRequestId(out, id);
-        });
-  }
-
-  /** Returns the least key of any receipt that was issued at this time or later. */
-  static byte[] receiptsFrom(long millis) {
-    return ByteBuffer.allocate(1 + Long.BYTES).put(RECEIPTS).putLong(millis).array();
-  }
-
-  static byte[] nameKey(long periodEndMillis, Key key, String name) {
-    Buffer out = scratch().writeByte(NAMES[0]).writeLong(periodEndMillis);
-    Encodings.putKey(out, key);
-    Wire.putString(out, name);
-    return written(out);
-  }
-
-  /** Returns the least key of any name whose period ends at this time or later. */
-  static byte[] namesFrom(long millis) {
-    return ByteBuffer.allocate(1 + Long.BYTES).put(NAMES).putLong(millis).array();
-  }
-
   static boolean isClaim(byte[] recordKey) {
     return isOfKind(recordKey, CLAIM);
   }
@@ -136,32 +98,14 @@ final class Records {
     return isOfKind(recordKey, ERASURE);
   }
 
-  static boolean isReceipt(byte[] recordKey) {
-    return recordKey[0] == RECEIPTS[0];
-  }
-
-  /** Whether a record is in one of history's periods. */
-  static boolean isHistory(byte[] recordKey) {
-    return recordKey[0] == HISTORY[0];
-  }
-
-  /** Returns the index in which a record is, if any. A feed's reader needs the erasures too. */
-  static Storage.@Nullable Index indexOf(byte[] recordKey) {
-    byte kind = recordKey[0];
-    if (kind == FEED_ENTRIES[0] || kind == HistoryLayout.ERASURES[0]) {
-      return Storage.Index.FEEDS;
-    }
-    return kind == TIMER_NAMES[0] || kind == TIMER_QUEUES[0] ? Storage.Index.TIMERS : null;
-  }
-
   /** Whether a move or a backup that has come to this key is past the keys and receipts. */
-  static boolean hasReachedHistory(byte[] cursor) {
-    return Arrays.compareUnsigned(cursor, HISTORY) >= 0;
+  static boolean hasReachedAttached(byte[] cursor) {
+    return Arrays.compareUnsigned(cursor, ATTACHED) >= 0;
   }
 
   /** Returns where a move or a backup stops reading from this key. */
   static byte[] endFrom(byte[] cursor) {
-    return hasReachedHistory(cursor) ? ATTACHED_END : END;
+    return hasReachedAttached(cursor) ? Kinds.END : END;
   }
 
   private static boolean isOfKind(byte[] recordKey, byte kind) {
@@ -177,15 +121,21 @@ final class Records {
 
   /** Returns the key that a record moves with. */
   static Key keyOf(byte[] recordKey) {
-    if (isHistory(recordKey)) {
-      return HistoryLayout.Place.of(recordKey).key();
-    } else if (FeedLayout.holds(recordKey)) {
-      return FeedLayout.keyIn(recordKey);
-    } else if (TimerLayout.holds(recordKey)) {
-      return TimerLayout.keyIn(recordKey);
-    }
-    int prefix = recordKey[0] == RECEIPTS[0] ? 1 + Long.BYTES : 1;
-    return Encodings.getKey(new Buffer(recordKey).skipBytes(prefix));
+    Kind kind = Kinds.of(recordKey);
+    return kind == null
+        ? Encodings.getKey(new Buffer(recordKey).skipBytes(1))
+        : kind.keyOf(recordKey);
+  }
+
+  /** Returns the value of a record that holds only a number. */
+  static byte[] numberValue(long number) {
+    Buffer out = scratch();
+    Wire.putNumber(out, number);
+    return written(out);
+  }
+
+  static long numberIn(byte[] value) {
+    return Wire.getNumber(new Buffer(value));
   }
 
   /**

@@ -30,7 +30,7 @@ final class Resumption {
 
   Resumption(ShardState state, ReplicatedLog<?> log, Proposals proposals, long now) {
     this.state = state;
-    
+
     this.proposals = proposals;
     this.trustedHistory = log.trustedHistory();
     this.explainNanos = now + EXPLAIN_GAP_NANOS;

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -146,7 +147,7 @@ public final class RocksStorage implements Storage {
 
   @Override
   public void put(byte[] key, byte[] value) {
-    Index index = Records.indexOf(key);
+    Index index = Kinds.indexOf(key);
     if (index == null) {
       buffer.put(key, value);
     } else {
@@ -319,8 +320,9 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
-  public @Nullable List<byte[]> timerNames(byte[] names, int most) {
-    Set<byte[]> found = indexes.get(Index.TIMERS.ordinal()).timerNames(database, names, most);
+  public @Nullable List<byte[]> fewKeys(byte[] group, int most) {
+    Index index = Objects.requireNonNull(Kinds.indexOf(group));
+    Set<byte[]> found = indexes.get(index.ordinal()).fewKeys(database, group, most);
     return found == null ? null : found.stream().filter(key -> get(key) != null).toList();
   }
 
@@ -400,7 +402,13 @@ public final class RocksStorage implements Storage {
       database.close();
       Folders.delete(databaseFolder());
       Folders.share(snapshot, Files.createDirectory(databaseFolder()), Database::isImmutable);
-      database = new Database(databaseFolder(), false, bufferBytes, Database.CACHE_BYTES, failure::completeExceptionally);
+      database =
+          new Database(
+              databaseFolder(),
+              false,
+              bufferBytes,
+              Database.CACHE_BYTES,
+              failure::completeExceptionally);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

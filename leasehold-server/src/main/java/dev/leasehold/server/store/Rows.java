@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.protocol.RetentionClock;
@@ -15,11 +14,9 @@ import dev.leasehold.store.Store;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A shard's keys: their epochs, rows and archived receipts. It knows nothing of locks. */
+/** A shard's keys: their epochs and rows. It knows nothing of locks, or of what is attached. */
 final class Rows {
   private static final byte[] NO_LEDGER = {};
-
-  final Archive archive;
 
   /** It is no part of the replicated state. Only a leader goes by it. */
   final RetentionClock retentionClock;
@@ -27,27 +24,20 @@ final class Rows {
   private final Storage storage;
   private final Summary summary;
   private final Heads heads;
-  private final ShardHistory history;
+
   private final Clock clock;
   private final Audit audit;
 
   /** When keys last came from another shard. Their last commits had landed by then. */
   private long adoptedNanos;
 
-  Rows(
-      Storage storage,
-      Summary summary,
-      Heads heads,
-      NameIndex names,
-      ShardHistory history,
-      Clock clock,
-      Audit audit) {
-    this.archive = new Archive(storage, summary, names);
+  Rows(Storage storage, Summary summary, Heads heads, Clock clock, Audit audit) {
+
     this.retentionClock = new RetentionClock(clock.wallMillis(), clock.nanos());
     this.storage = storage;
     this.summary = summary;
     this.heads = heads;
-    this.history = history;
+
     this.clock = clock;
     this.audit = audit;
   }
@@ -183,8 +173,6 @@ final class Rows {
       }
       summary.watchedRequestMillis =
           Math.max(summary.watchedRequestMillis, row.newestRequestMillis());
-      archive.write(write);
-      history.write(commit.member(), write);
     }
     retentionClock.wrote(commit, now);
     audit.committed(index, commit);
@@ -224,11 +212,6 @@ final class Rows {
         : new Store.Reading(row, waitNanos, horizonMillis, head.owner(), head.epoch());
   }
 
-  Store.Lookup findReceipt(Key key, RequestId id, long horizonMillis) {
-    // Replicas drop expired receipts at different times, and all give the same answer.
-    return new Store.Lookup(archive.find(key, id, horizonMillis), horizonMillis);
-  }
-
   /** Removes a key that is at this version, has no value, and was last used before the horizon. */
   void purge(Key key, long version) {
     Head head = head(key);
@@ -245,7 +228,9 @@ final class Rows {
       heads.remove(head.claimKey());
       storage.delete(head.claimKey());
       storage.delete(Records.rowKey(head.claimKey()));
-      archive.purge(key);
+      if (storage.get(Records.erasureKey(head.claimKey())) != null) {
+        storage.delete(Records.erasureKey(head.claimKey()));
+      }
     }
   }
 

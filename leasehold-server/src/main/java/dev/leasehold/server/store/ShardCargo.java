@@ -14,8 +14,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What moves with a shard's keys: all of their {@link Records} as they are, so rows, epochs,
- * receipts, erasures, history, feeds and timers alike.
+ * What moves with a shard's keys: all of their {@link Records} as they are, so rows, epochs and all
+ * that is attached to them.
  */
 final class ShardCargo implements Cargo {
   private final ShardState state;
@@ -38,13 +38,10 @@ final class ShardCargo implements Cargo {
     if (item.isGone()) {
       storage.delete(item.key());
     } else {
-      state.timers.expect(item.key());
-      storage.put(item.key(), item.value());
-      state.names.adopt(new Entry(item.key(), item.value()));
+      state.keepers.take(new Entry(item.key(), item.value()));
     }
     state.summary.watchedRequestMillis = Long.MAX_VALUE;
     state.rows.replaced(item.key());
-    state.timers.replaced(item.key());
   }
 
   @Override
@@ -80,7 +77,7 @@ final class ShardCargo implements Cargo {
     state.summary.watchedRequestMillis = Long.MAX_VALUE;
     state.advance(source.timeMillis, source.horizonMillis);
     state.rows.adopted();
-    state.history.adopted();
+    state.keepers.forEach(Keeper::adopted);
   }
 
   private static void raise(Summary summary, Summary other) {
@@ -105,7 +102,11 @@ final class ShardCargo implements Cargo {
   @Override
   public void watch(@Nullable Consumer<Item> watcher) {
     storage.watcher = watcher;
-    state.history.isBeingCopied = watcher != null;
+  }
+
+  /** Whether this replica is sending keys to another shard. It is not replicated. */
+  boolean isBeingCopied() {
+    return storage.watcher != null;
   }
 
   @Override
@@ -115,7 +116,7 @@ final class ShardCargo implements Cargo {
 
   @Override
   public boolean isTidying(Predicate<Key> keys) {
-    return state.summary.erasedTimers.keys().stream().anyMatch(keys);
+    return state.keepers.stream().anyMatch(keeper -> keeper.isTidying(keys));
   }
 
   @Override
@@ -143,7 +144,7 @@ final class ShardCargo implements Cargo {
             if (!entries.isEmpty()) {
               cursor = entries.get(entries.size() - 1).nextKey();
             } else {
-              cursor = Records.hasReachedHistory(from) ? null : Records.HISTORY;
+              cursor = Records.hasReachedAttached(from) ? null : Records.ATTACHED;
             }
             page.accept(
                 entries.stream()

@@ -1,51 +1,46 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.reshape.Holdings;
+import dev.leasehold.server.store.BackupMessages.LoadHistory;
 import dev.leasehold.server.store.HistoryLayout.Filed;
 import dev.leasehold.server.store.HistoryLayout.Place;
 import dev.leasehold.server.store.HistorySteps.Age;
 import dev.leasehold.server.store.HistorySteps.Blank;
-import dev.leasehold.server.store.HistorySteps.Scrub;
-import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.HistorySetting;
-import dev.leasehold.store.Key;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** How the steps of a shard's log change its history and its feeds. */
-final class ShardHistory {
+/**
+ * Keeps a shard's history. It also keeps the settings and ages the periods, for {@link ShardFeeds}
+ * as well.
+ */
+final class ShardHistory implements Keeper {
+  private final ShardState state;
   private final Storage storage;
   private final Summary summary;
   private final HistoryTables tables;
   private final Holdings holdings;
 
-  /**
-   * Whether an erasure's mark may have come since a leader here last looked. It is not replicated.
-   */
-  boolean mayHaveMarks = true;
-
-  /** Whether this replica is sending keys to another shard. It is not replicated. */
-  boolean isBeingCopied;
-
   private long filedRecords;
   private long filedBytes;
-  private long filedEntries;
 
-  ShardHistory(Storage storage, Summary summary, Holdings holdings) {
-    this.storage = storage;
-    this.summary = summary;
+  ShardHistory(ShardState state) {
+    this.state = state;
+    this.storage = state.storage;
+    this.summary = state.summary;
     this.tables = summary.history;
-    this.holdings = holdings;
+    this.holdings = state.holdings;
   }
 
-  List<Figure> figures() {
+  @Override
+  public List<Figure> figures() {
     return List.of(
         new Figure(
             "store_history_records_total", "Writes filed in tables' histories", filedRecords),
@@ -53,61 +48,80 @@ final class ShardHistory {
         new Figure(
             "store_history_disk_bytes",
             "About how much of the database's files is history",
-            storage.bytesIn(Records.HISTORY, Records.HISTORY_END)),
-        new Figure("store_feed_entries_total", "Entries filed in feeds", filedEntries),
-        new Figure(
-            "store_feed_disk_bytes",
-            "About how much of the database's files is feeds",
-            storage.bytesIn(Records.FEED_ENTRIES, Records.TIMER_NAMES)
-                + storage.bytesIn(Records.FEED_LOCATORS, Records.ATTACHED_END)));
+            storage.bytesIn(HistoryLayout.START, ErasureMarks.START)));
   }
 
-  /**
-   * Whether a write would go around its table's history or changes, or erase a key and not its
-   * arguments.
-   */
-  boolean bars(Commit.Write write) {
-    String table = write.key().table();
-    String changes = tables.changesOf(table);
-    boolean needsRecords = write.erases() ? tables.keepsAny() : tables.kept(table) != null;
-    return (needsRecords && write.records() == null)
-        || (changes != null && write.publishedIn(changes) == null);
+  /** A write must not go around its table's history, or erase a key and not its arguments. */
+  @Override
+  public boolean refuses(Commit.Write write) {
+    return (write.erases() ? tables.keepsAny() : tables.kept(write.key().table()) != null)
+        && write.records() == null;
   }
 
-  /** Files what a write brings. One that was prepared before a setting may bring nothing. */
-  void write(long member, Commit.Write write) {
-    Key key = write.key();
-    long version = write.row().version();
-    if (write.erases() && tables.mayHold(key.table())) {
-      storage.put(HistoryLayout.erasureKey(key), HistoryLayout.numberValue(version));
-      mayHaveMarks = true;
-    }
-    for (int i = 0; i < write.attachments().size(); i++) {
-      Attachment attachment = write.attachments().get(i);
-      if (attachment instanceof Attachment.Published published) {
-        publish(member, key, version, published);
-      } else if (attachment instanceof Attachment.Records attached) {
-        TableHistory table = tables.kept(key.table());
-        if (table != null && !attached.records().isEmpty()) {
-          file(table, key.name(), version, attached.records());
-        }
+  /** A write that was prepared before a setting may bring nothing. */
+  @Override
+  public void write(Commit commit) {
+    for (int i = 0; i < commit.writes().size(); i++) {
+      Commit.Write write = commit.writes().get(i);
+      Attachment.Records attached = write.records();
+      TableHistory table = attached == null ? null : tables.kept(write.key().table());
+      if (attached != null && table != null && !attached.records().isEmpty()) {
+        file(table, write.key().name(), write.row().version(), attached.records());
       }
     }
   }
 
-  private void publish(long member, Key key, long version, Attachment.Published published) {
-    if (published.body().length == 0 || !tables.of(published.feed()).setting().isOn()) {
-      return;
+  @Override
+  public @Nullable Outcome apply(Message step) {
+    if (step instanceof KeepHistory keep) {
+      keep(keep.setting());
+    } else if (step instanceof Age age) {
+      age(age);
+    } else if (step instanceof Blank blank) {
+      blank(blank);
+    } else if (step instanceof LoadHistory load) {
+      return load(load);
+    } else {
+      return null;
     }
-    TableHistory feed = tables.open(published.feed());
-    long serial = tables.nextSerial(key.position(), member, published.timeMillis());
-    long period = feed.file(published.timeMillis(), Feeds.partOf(key.position()), serial);
-    storage.put(
-        FeedLayout.entryKey(feed.setting(), period, serial, key, version), published.body());
-    storage.put(
-        FeedLayout.locatorKey(feed.setting(), period, key, version),
-        HistoryLayout.numberValue(serial));
-    filedEntries++;
+    return Outcome.ACCEPTED;
+  }
+
+  private Outcome load(LoadHistory load) {
+    if (summary.backup != load.backup()) {
+      return Outcome.REFUSED;
+    }
+    if (summary.loading) {
+      tables.merge(load.tables());
+      tables.setArrivals(Arrivals.beginnings(holdings.map(), shard -> load.tables().arrivals()));
+    }
+    return Outcome.ACCEPTED;
+  }
+
+  @Override
+  public boolean mayHold(String table) {
+    return tables.kept(table) != null;
+  }
+
+  @Override
+  public ErasedSearch searchErased() {
+    List<TableHistory.Extent> all = tables.extents();
+    return (cursor, key, version, after, found) ->
+        all.stream()
+            .filter(table -> table.setting().table().equals(key.table()))
+            .allMatch(
+                table -> new HistorySearch(cursor).addOlder(table, key.name(), version, found));
+  }
+
+  @Override
+  public Screen screen() {
+    return ErasureMarks.screen(recordKey -> Place.of(recordKey).version());
+  }
+
+  @Override
+  public void lead(Leading leading) {
+    new HistoryRequests(state, leading).takeOn();
+    leading.onChores(new HistoryUpkeep(state, leading.proposals, leading.env)::run);
   }
 
   private void file(TableHistory table, String name, long version, List<HistoryRecord> records) {
@@ -123,7 +137,7 @@ final class ShardHistory {
         partner ->
             add(
                 HistoryLayout.mentionKey(setting, period, partner.key(), name, version),
-                HistoryLayout.numberValue(partner.life())));
+                Records.numberValue(partner.life())));
     filedRecords += records.size();
   }
 
@@ -139,8 +153,8 @@ final class ShardHistory {
     }
   }
 
-  /** Takes up the cluster's settings after a loss of disks, which was over by this time. */
-  void regain(List<HistorySetting> settings, long timeMillis) {
+  @Override
+  public void resumed(List<HistorySetting> settings, long timeMillis) {
     RangeFloors until = RangeFloors.of(holdings, timeMillis);
     for (HistorySetting setting : settings) {
       TableHistory table = tables.open(setting.table());
@@ -150,7 +164,7 @@ final class ShardHistory {
     }
   }
 
-  void age(Age step) {
+  private void age(Age step) {
     tables.age(step, summary.timeMillis);
     // A period that is due here may hold young records of keys that are on their way in.
     if (step.mayDrop() && !holdings.holdsOthers()) {
@@ -165,18 +179,18 @@ final class ShardHistory {
     }
   }
 
-  /** Hears that records have come from another shard or a backup. Some may be dropped already. */
-  void adopted() {
+  /** Some of the records that have come may be dropped already. */
+  @Override
+  public void adopted() {
     tables.all().forEach(this::expire);
-    mayHaveMarks = true;
   }
 
   private void expire(TableHistory table) {
     HistorySetting setting = table.setting();
     List<byte[]> kinds =
         Feeds.isFeed(setting.table())
-            ? List.of(Records.FEED_ENTRIES, Records.FEED_LOCATORS)
-            : List.of(Records.HISTORY);
+            ? List.of(FeedLayout.ENTRIES, FeedLayout.LOCATORS)
+            : List.of(HistoryLayout.START);
     for (byte[] kind : kinds) {
       storage.deleteRange(
           HistoryLayout.startOf(kind, setting.table()),
@@ -184,18 +198,7 @@ final class ShardHistory {
     }
   }
 
-  void scrub(Scrub step) {
-    if (step.mapVersion() == holdings.map().version() && !holdings.isSealed()) {
-      step.records().forEach(storage::delete);
-      for (Entry mark : step.marks()) {
-        if (Arrays.equals(storage.get(mark.key()), mark.value())) {
-          storage.delete(mark.key());
-        }
-      }
-    }
-  }
-
-  void blank(Blank step) {
+  private void blank(Blank step) {
     for (byte[] mention : step.mentions()) {
       Place place = Place.of(mention);
       TableHistory table = tables.of(place.key().table());
@@ -223,36 +226,5 @@ final class ShardHistory {
               .toList();
       storage.put(key, new Filed(left).toBytes());
     }
-  }
-
-  /** Returns the keys of the marks that could hide a page's records. */
-  static List<byte[]> marksFor(List<Entry> page) {
-    return page.stream()
-        .map(entry -> Records.keyOf(entry.key()))
-        .distinct()
-        .map(HistoryLayout::erasureKey)
-        .toList();
-  }
-
-  /** Returns a page with an empty value for each record that one of these marks hides. */
-  static List<Entry> withoutErased(List<Entry> page, List<Entry> marks) {
-    Map<Key, Long> erasedAt = new HashMap<>();
-    marks.forEach(
-        mark -> erasedAt.put(Records.keyOf(mark.key()), HistoryLayout.numberIn(mark.value())));
-    return page.stream()
-        .map(
-            entry ->
-                versionOf(entry.key()) < erasedAt.getOrDefault(Records.keyOf(entry.key()), 0L)
-                    ? new Entry(entry.key(), new byte[0])
-                    : entry)
-        .toList();
-  }
-
-  /** Returns the version of which a record tells, or the highest if no mark can hide it. */
-  private static long versionOf(byte[] recordKey) {
-    if (Records.isHistory(recordKey)) {
-      return Place.of(recordKey).version();
-    }
-    return FeedLayout.holds(recordKey) ? FeedLayout.versionOf(recordKey) : Long.MAX_VALUE;
   }
 }

@@ -15,7 +15,6 @@ import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.server.fence.FenceMessages;
@@ -113,7 +112,6 @@ public final class ShardRole implements Role<ShardRole.Batch> {
 
   private ShardState takeUpStorage() {
     ShardState stored = new ShardState(storage, founding, env, audit, TABLE_BYTES);
-    stored.timers.mayHide = () -> log.level().has(Level.V0_10);
     stored.digest.onFound = this::report;
     return stored;
   }
@@ -129,9 +127,9 @@ public final class ShardRole implements Role<ShardRole.Batch> {
 
   private void leaveStorage() {
     state.heads.stopWarming();
-    state.names.stopBuilding();
+
     state.digest.stop();
-    state.timers.sweep.stop();
+    state.keepers.forEach(Keeper::stop);
   }
 
   /** Has the shard check its map against what its server remembers. */
@@ -192,8 +190,8 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   @Override
   public long endTurn() {
     audit.flush();
-    long sweepNanos = state.timers.sweep.endTurn(env);
-    return leader == null ? sweepNanos : Math.min(sweepNanos, leader.endTurn());
+    long ownNanos = state.keepers.endTurn();
+    return leader == null ? ownNanos : Math.min(ownNanos, leader.endTurn());
   }
 
   @Override
@@ -225,7 +223,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   public List<Figure> figures() {
     return leader == null
         ? List.of()
-        : Stream.of(leader.figures(), state.history.figures(), state.timers.figures())
+        : Stream.concat(Stream.of(leader.figures()), state.keepers.stream().map(Keeper::figures))
             .flatMap(List::stream)
             .toList();
   }
@@ -274,7 +272,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
 
   @Override
   public boolean isPreparing() {
-    return !state.summary.namesIndexed;
+    return state.keepers.stream().anyMatch(Keeper::isPreparing);
   }
 
   @Override
@@ -290,7 +288,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
       throw new IOException(directory + " is not a whole snapshot of a store shard");
     }
     state = takeUpStorage();
-    state.names.build();
+    state.keepers.forEach(Keeper::restored);
     // An unused store may yet load a backup, whose records do not pass through the heads.
     if (state.summary.used()) {
       state.heads.startWarming();

@@ -4,11 +4,9 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.shard.Deliveries;
-import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
-import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.server.fence.FenceMessages.FenceIs;
@@ -16,11 +14,7 @@ import dev.leasehold.server.fence.FenceMessages.Resume;
 import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.reshape.MoveMessages;
 import dev.leasehold.server.store.BackupMessages.Load;
-import dev.leasehold.server.store.BackupMessages.LoadHistory;
 import dev.leasehold.server.store.BackupMessages.Loaded;
-import dev.leasehold.server.store.HistorySteps.Age;
-import dev.leasehold.server.store.HistorySteps.Blank;
-import dev.leasehold.server.store.HistorySteps.Scrub;
 import dev.leasehold.server.store.ReplicaComparison.Compare;
 import dev.leasehold.server.store.ReplicaComparison.Compared;
 import dev.leasehold.server.store.ReplicaComparison.DigestIs;
@@ -50,11 +44,15 @@ final class ShardState {
   final Summary summary;
   final Rows rows;
   final Storage storage;
+
+  /** The same records, for those that each replica derives itself, and that no move carries. */
+  final Storage ownStorage;
+
+  final Env env;
   final Heads heads;
-  final NameIndex names;
+
   final Holdings holdings;
-  final ShardHistory history;
-  final ShardTimers timers;
+  final Keepers keepers;
   final Audit audit;
   final ShardCargo cargo;
   final OwnDigest digest;
@@ -76,14 +74,15 @@ final class ShardState {
     WatchedStorage storage = new WatchedStorage(unwatched);
     byte[] stored = storage.get(Records.SUMMARY);
     this.storage = storage;
+    this.ownStorage = unwatched;
+    this.env = env;
     this.audit = audit;
     this.summary = stored == null ? new Summary() : Summary.of(stored);
     this.heads = new Heads(storage, env, headBytes);
-    this.names = new NameIndex(unwatched, summary, env);
+
     this.holdings = founding.restored(summary.holdings);
-    this.history = new ShardHistory(storage, summary, holdings);
-    this.timers = new ShardTimers(storage, summary);
-    this.rows = new Rows(storage, summary, heads, names, history, env.clock(), audit);
+    this.keepers = new Keepers(this);
+    this.rows = new Rows(storage, summary, heads, env.clock(), audit);
     this.cargo = new ShardCargo(this, storage, env);
     this.digest = new OwnDigest(this, env);
     summary.prepared.forEach(this::lock);
@@ -176,18 +175,8 @@ final class ShardState {
       resume(order);
     } else if (step instanceof MoveMessages.Step move) {
       holdings.apply(move, cargo);
-    } else if (step instanceof KeepHistory keep) {
-      history.keep(keep.setting());
-    } else if (step instanceof Age age) {
-      history.age(age);
-    } else if (step instanceof Scrub scrub) {
-      history.scrub(scrub);
-    } else if (step instanceof Blank blank) {
-      history.blank(blank);
-    } else if (step instanceof LoadHistory load) {
-      return loadHistory(load);
     } else {
-      throw new MalformedException("a log entry holds a step with tag " + step.tag());
+      return keepers.apply(step);
     }
     return Outcome.ACCEPTED;
   }
@@ -198,7 +187,8 @@ final class ShardState {
       summary.versionFloor = Math.max(summary.versionFloor, order.versionFloor());
       summary.leastVersions =
           summary.leastVersions.with(RangeFloors.of(holdings, order.versionFloor()));
-      history.regain(order.settings(), Math.max(order.timeMillis(), summary.timeMillis));
+      long lostMillis = Math.max(order.timeMillis(), summary.timeMillis);
+      keepers.forEach(keeper -> keeper.resumed(order.settings(), lostMillis));
     }
   }
 
@@ -246,14 +236,14 @@ final class ShardState {
 
   private void write(long index, Commit commit, Head[] fitting) {
     rows.write(index, Deliveries.removeFrom(commit), fitting);
-    timers.write(commit);
+    keepers.write(commit);
   }
 
   private Outcome decide(long index, Decide decide) {
     return ifFits(
         decide.part(),
         fitting -> {
-          rows.write(index, decide.part(), fitting);
+          write(index, decide.part(), fitting);
           summary.decided.put(decide.attempt(), decide.others());
         });
   }
@@ -300,7 +290,7 @@ final class ShardState {
     if (fitting == null) {
       return Outcome.REFUSED;
     }
-    Key lacking = timers.lacking(commit);
+    Key lacking = keepers.lacking(commit);
     if (lacking != null) {
       return new Outcome(false, deliveryTo(lacking));
     }
@@ -309,8 +299,8 @@ final class ShardState {
   }
 
   private boolean bars(Commit.Write write) {
-    return (summary.fence.bars(write.epoch()) || history.bars(write))
-        && !Deliveries.isDelivery(write);
+    return !Deliveries.isDelivery(write)
+        && (summary.fence.bars(write.epoch()) || keepers.refuse(write));
   }
 
   /**
@@ -369,19 +359,20 @@ final class ShardState {
   void advance(long timeMillis, long horizonMillis) {
     summary.timeMillis = Math.max(summary.timeMillis, timeMillis);
     if (horizonMillis > summary.horizonMillis) {
-      summary.horizonMillis = horizonMillis;
-      storage.expire(Records.RECEIPTS, Records.receiptsFrom(horizonMillis + 1));
-      names.expire();
+      moveHorizon(horizonMillis);
     }
+  }
+
+  private void moveHorizon(long horizonMillis) {
+    long beforeMillis = summary.horizonMillis;
+    summary.horizonMillis = horizonMillis;
+    keepers.forEach(keeper -> keeper.horizonMoved(beforeMillis));
   }
 
   private void lowerHorizon(long horizonMillis) {
     summary.watchedRequestMillis = Long.MAX_VALUE;
     if (horizonMillis < summary.horizonMillis) {
-      // The ranges that have expired would otherwise take new records with them.
-      storage.deleteRange(Records.RECEIPTS, Records.receiptsFrom(summary.horizonMillis + 1));
-      storage.deleteRange(Records.NAMES, Records.namesFrom(summary.horizonMillis + 1));
-      summary.horizonMillis = horizonMillis;
+      moveHorizon(horizonMillis);
       // The leader's bound was no later, and may have been closer than this replica's.
       summary.purgedRequestMillis = Math.min(summary.purgedRequestMillis, horizonMillis);
     }
@@ -420,23 +411,9 @@ final class ShardState {
     advance(0, load.horizonMillis());
     summary.purgedRequestMillis = Math.max(summary.purgedRequestMillis, load.horizonMillis());
     summary.watchedRequestMillis = Long.MAX_VALUE;
-    load.entries().forEach(entry -> storage.put(entry.key(), entry.value()));
-    load.entries().forEach(names::adopt);
-    load.entries().forEach(entry -> timers.replaced(entry.key()));
+    load.entries().forEach(keepers::take);
     if (last) {
-      history.adopted();
-    }
-    return Outcome.ACCEPTED;
-  }
-
-  private Outcome loadHistory(LoadHistory load) {
-    if (summary.backup != load.backup()) {
-      return Outcome.REFUSED;
-    }
-    if (summary.loading) {
-      summary.history.merge(load.tables());
-      summary.history.setArrivals(
-          Arrivals.beginnings(holdings.map(), shard -> load.tables().arrivals()));
+      keepers.forEach(Keeper::adopted);
     }
     return Outcome.ACCEPTED;
   }

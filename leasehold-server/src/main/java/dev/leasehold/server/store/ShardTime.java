@@ -11,8 +11,6 @@ import dev.leasehold.server.replication.GroupClock.Reading;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.store.Steps.SetBack;
 import dev.leasehold.server.store.Steps.Tick;
-import dev.leasehold.store.Key;
-import dev.leasehold.store.Store;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -146,15 +144,16 @@ final class ShardTime {
     return Math.max(summary.horizonMillis, Math.min(mostMillis, nowMillis - retentionMillis));
   }
 
-  /** Looks up a receipt. The horizon of a young shard must not hide one whose name still binds. */
-  Store.Lookup findReceipt(Key key, RequestId id) {
-    long toldMillis = horizonMillis();
-    long hiddenMillis = toldMillis;
-    if (id.issuedAtMillis() > toldMillis) {
-      long freeMillis = Math.min(toldMillis, id.issuedAtMillis() - retentionMillis);
-      hiddenMillis = Math.max(state.summary.horizonMillis, freeMillis);
+  /**
+   * Returns the time up to which receipts are hidden from a look-up that is told this horizon. That
+   * of a young shard must not hide one whose name still binds.
+   */
+  long hiddenMillis(RequestId id, long toldMillis) {
+    if (id.issuedAtMillis() <= toldMillis) {
+      return toldMillis;
     }
-    return new Store.Lookup(state.rows.findReceipt(key, id, hiddenMillis).receipt(), toldMillis);
+    long freeMillis = Math.min(toldMillis, id.issuedAtMillis() - retentionMillis);
+    return Math.max(state.summary.horizonMillis, freeMillis);
   }
 
   private void setBack(SetBack step) {

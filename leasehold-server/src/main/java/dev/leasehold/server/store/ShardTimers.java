@@ -1,6 +1,9 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.shard.TimerMessages.ReadDueTimers;
+import dev.leasehold.internal.shard.TimerMessages.ReadKeyTimers;
 import dev.leasehold.server.replication.Figure;
+import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
@@ -8,19 +11,17 @@ import dev.leasehold.store.Timer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** How the steps of a shard's log change its timers. */
-final class ShardTimers {
+/** Keeps a shard's timers. */
+final class ShardTimers implements Keeper {
   /** An erasure's own step deletes no more timers than this. */
   private static final int FEW_TIMERS = 64;
 
   final TimerGaps gaps = new TimerGaps();
-  final TimerSweep sweep;
-
-  /** Whether every replica that may get this one's snapshot knows {@link ErasedTimers}. */
-  BooleanSupplier mayHide = () -> false;
+  private final TimerSweep sweep;
+  private final ShardState state;
 
   private final Storage storage;
   private final Summary summary;
@@ -33,13 +34,15 @@ final class ShardTimers {
 
   private record Name(Key key, String name) {}
 
-  ShardTimers(Storage storage, Summary summary) {
-    this.storage = storage;
-    this.summary = summary;
+  ShardTimers(ShardState state) {
+    this.state = state;
+    this.storage = state.storage;
+    this.summary = state.summary;
     this.sweep = new TimerSweep(storage, summary.erasedTimers, this::remove);
   }
 
-  List<Figure> figures() {
+  @Override
+  public List<Figure> figures() {
     return List.of(
         new Figure("store_timers_put_total", "Timers set, sent or put off", puts),
         new Figure(
@@ -47,11 +50,11 @@ final class ShardTimers {
         new Figure(
             "store_timers_disk_bytes",
             "About how much of the database's files is timers",
-            storage.bytesIn(Records.TIMER_NAMES, Records.FEED_LOCATORS)));
+            storage.bytesIn(TimerLayout.NAMES, TimerLayout.END)));
   }
 
-  /** Returns the key of a write that requires a timer which is not here, or null if none does. */
-  @Nullable Key lacking(Commit commit) {
+  @Override
+  public @Nullable Key lacking(Commit commit) {
     if (!checked.isEmpty()) {
       checked.clear();
     }
@@ -79,8 +82,8 @@ final class ShardTimers {
     return bytes == null ? null : TimerLayout.Named.of(bytes);
   }
 
-  /** Does the timers' part of a commit, with its deliveries. */
-  void write(Commit commit) {
+  @Override
+  public void write(Commit commit) {
     for (int i = 0; i < commit.writes().size(); i++) {
       Commit.Write write = commit.writes().get(i);
       Attachment.Timers changes = write.timers();
@@ -98,15 +101,12 @@ final class ShardTimers {
 
   private void erase(Key key, long version) {
     byte[] names = TimerLayout.namesOf(key);
-    List<byte[]> few = storage.timerNames(names, FEW_TIMERS);
+    List<byte[]> few = storage.fewKeys(names, FEW_TIMERS);
     if (few != null) {
       few.forEach(nameKey -> remove(key, TimerLayout.nameIn(nameKey, names)));
       return;
     }
     summary.erasedTimers.add(key, version);
-    if (!mayHide.getAsBoolean()) {
-      sweep.finish(key);
-    }
   }
 
   private void remove(Key key, String name) {
@@ -140,24 +140,43 @@ final class ShardTimers {
     return old != null;
   }
 
-  /**
-   * Hears that a move brings a record. Its key may have left and come back while this replica's
-   * sweep lagged behind its leader's.
-   */
-  void expect(byte[] recordKey) {
-    if (TimerLayout.holds(recordKey)) {
-      sweep.finish(TimerLayout.keyIn(recordKey));
+  @Override
+  public void take(Entry record, Storage into) {
+    // Its key may have left and come back while this replica's sweep lagged behind its leader's.
+    sweep.finish(TimerLayout.keyIn(record.key()));
+    into.put(record.key(), record.value());
+    summary.hasTimers = true;
+    if (TimerLayout.isQueued(record.key())) {
+      gaps.put(record.key());
     }
   }
 
-  /** Hears that a move or a restore has written or deleted a record. */
-  void replaced(byte[] recordKey) {
-    if (TimerLayout.holds(recordKey)) {
-      summary.hasTimers = true;
-      checked.clear();
-      if (TimerLayout.isQueued(recordKey)) {
-        gaps.put(recordKey);
-      }
-    }
+  @Override
+  public boolean isTidying(Predicate<Key> keys) {
+    return summary.erasedTimers.keys().stream().anyMatch(keys);
+  }
+
+  @Override
+  public Screen screen() {
+    return summary.erasedTimers.copy();
+  }
+
+  @Override
+  public void lead(Leading leading) {
+    TimerRequests requests =
+        new TimerRequests(state, gaps, leading.sortedReads(Storage.Index.TIMERS));
+    leading.onQuery(ReadDueTimers.class, requests::readDue);
+    leading.onQuery(
+        ReadKeyTimers.class, (caller, read) -> requests.readOfKey(caller, read.query()));
+  }
+
+  @Override
+  public long endTurn() {
+    return sweep.endTurn(state.env);
+  }
+
+  @Override
+  public void stop() {
+    sweep.stop();
   }
 }

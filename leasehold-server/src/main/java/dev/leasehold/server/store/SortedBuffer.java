@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SortedBuffer {
   /** Only the role's thread uses it. */
-  final BufferedTimerNames timerNames;
+  final BufferedGroups groups;
 
   private final RecordTable table;
 
@@ -26,7 +26,7 @@ final class SortedBuffer {
 
   SortedBuffer(RecordTable table) {
     this.table = table;
-    this.timerNames = new BufferedTimerNames(table);
+    this.groups = new BufferedGroups(table);
   }
 
   /** Writes a record to the buffer, on the role's thread. */
@@ -34,8 +34,9 @@ final class SortedBuffer {
     int before = table.size();
     int place = table.putAnew(key, value);
     noted.add(place);
-    if (table.size() > before && TimerLayout.isName(key)) {
-      timerNames.add(key, place);
+    byte[] group = table.size() > before ? Kinds.groupOf(key) : null;
+    if (group != null) {
+      groups.add(group, place);
     }
   }
 

@@ -77,8 +77,8 @@ final class SortedReads {
     return result;
   }
 
-  /** Does as {@link Storage#timerNames}, but also returns some that have been deleted. */
-  @Nullable Set<byte[]> timerNames(Database database, byte[] names, int most) {
+  /** Does as {@link Storage#fewKeys}, but also returns some that have been deleted. */
+  @Nullable Set<byte[]> fewKeys(Database database, byte[] group, int most) {
     Set<byte[]> found = new TreeSet<>(Arrays::compareUnsigned);
     Predicate<byte[]> take =
         key -> {
@@ -87,8 +87,8 @@ final class SortedReads {
         };
     // The buffers come first, as in a read.
     boolean whole =
-        buffers.stream().allMatch(buffer -> buffer.timerNames.forEach(names, take))
-            && database.forFewKeys(new Database.Range(names, TimerLayout.endOf(names)), take);
+        buffers.stream().allMatch(buffer -> buffer.groups.forEach(group, take))
+            && database.forFewKeys(Database.Range.startingWith(group), take);
     return whole ? found : null;
   }
 

@@ -27,7 +27,7 @@ final class Steps {
   private static final int STAGE = 204;
 
   static final Message.Reader READER =
-      ShardRole.READER.or(HistorySteps.READER).or(Messages.declaredIn(Steps.class)).or(Steps::read);
+      ShardRole.READER.or(Kinds.steps()).or(Messages.declaredIn(Steps.class)).or(Steps::read);
 
   private Steps() {}
 

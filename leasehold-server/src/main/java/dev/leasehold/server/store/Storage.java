@@ -83,11 +83,11 @@ public interface Storage extends AutoCloseable {
   <T> CompletableFuture<T> readSorted(Index index, Function<Sorted, T> reader);
 
   /**
-   * Returns the keys of the records that start with a {@link TimerLayout#namesOf}, in order. Like
-   * {@link #get}, it waits for no other thread. It returns null if there are over {@code most}, and
-   * may do so if it would have to pass over many that have been deleted.
+   * Returns the keys of the records that have one {@link Kind#groupOf}, in order. Like {@link
+   * #get}, it waits for no other thread. It returns null if there are over {@code most}, and may do
+   * so if it would have to pass over many that have been deleted.
    */
-  @Nullable List<byte[]> timerNames(byte[] names, int most);
+  @Nullable List<byte[]> fewKeys(byte[] group, int most);
 
   /** Returns about how much room a range takes, without reading it. It may miss recent changes. */
   long bytesIn(byte[] from, byte[] to);
@@ -122,7 +122,7 @@ public interface Storage extends AutoCloseable {
   @Override
   void close();
 
-  /** Records that are often read in the order of their keys; see {@code Records.indexOf}. */
+  /** Records that are often read in the order of their keys; see {@code Kind.indexOf}. */
   enum Index {
     FEEDS,
     TIMERS
@@ -178,6 +178,18 @@ public interface Storage extends AutoCloseable {
     byte[] value();
 
     void next();
+
+    /** Returns the record's key, if it has this prefix. */
+    default byte @Nullable [] keyIn(byte[] prefix) {
+      byte[] key = key();
+      return key != null && TableScan.startsWith(key, 0, prefix) ? key : null;
+    }
+
+    /** Goes on to the next record, and returns its key if that has this prefix. */
+    default byte @Nullable [] nextIn(byte[] prefix) {
+      next();
+      return keyIn(prefix);
+    }
   }
 
   /** One record. */

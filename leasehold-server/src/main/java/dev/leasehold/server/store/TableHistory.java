@@ -212,14 +212,7 @@ final class TableHistory {
   }
 
   /** A setting, and the ids of its periods with the newest first. */
-  record Extent(HistorySetting setting, List<Long> periods) {
-    /** Whether keys of this table may be in it. Any key may emit events. */
-    boolean mayHold(String table) {
-      String name = setting.table();
-      String source = Feeds.isFeed(name) ? Feeds.tableOf(name) : name;
-      return source == null || source.equals(table);
-    }
-  }
+  record Extent(HistorySetting setting, List<Long> periods) {}
 
   static void put(Buffer out, TableHistory table) {
     HistoryForm.putSetting(out, table.setting);

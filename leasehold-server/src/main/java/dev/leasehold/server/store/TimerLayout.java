@@ -7,6 +7,7 @@ import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Timer;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The timers' part of a shard's {@link Records}. Each has two, which move with its key.
@@ -17,6 +18,10 @@ import java.nio.ByteBuffer;
  * </pre>
  */
 final class TimerLayout implements Kind {
+  static final byte[] NAMES = {7};
+  static final byte[] QUEUES = {8};
+  static final byte[] END = {9};
+
   /** The length of what all keys of a queue start with. */
   private static final int QUEUE_BYTES = 2;
 
@@ -24,8 +29,26 @@ final class TimerLayout implements Kind {
   private static final byte[] AFTER_ALL_NAMES = {-1, -1, -1, -1, -1};
 
   @Override
+  public Keeper keeperFor(ShardState state) {
+    return new ShardTimers(state);
+  }
+
+  @Override
+  public Storage.Index indexOf(byte[] recordKey) {
+    return Storage.Index.TIMERS;
+  }
+
+  /** An erasure finds a key's timers by their names. */
+  @Override
+  public byte @Nullable [] groupOf(byte[] recordKey) {
+    return recordKey.length > NAMES.length && !isQueued(recordKey)
+        ? namesOf(keyIn(recordKey))
+        : null;
+  }
+
+  @Override
   public byte[] firstBytes() {
-    return new byte[] {Records.TIMER_NAMES[0], Records.TIMER_QUEUES[0]};
+    return new byte[] {NAMES[0], QUEUES[0]};
   }
 
   @Override
@@ -72,26 +95,13 @@ final class TimerLayout implements Kind {
     }
   }
 
-  static boolean holds(byte[] recordKey) {
-    return Records.indexOf(recordKey) == Storage.Index.TIMERS;
-  }
-
-  static boolean isName(byte[] recordKey) {
-    return recordKey.length > Records.TIMER_NAMES.length && recordKey[0] == Records.TIMER_NAMES[0];
-  }
-
   static boolean isQueued(byte[] recordKey) {
-    return recordKey[0] == Records.TIMER_QUEUES[0];
+    return recordKey[0] == QUEUES[0];
   }
 
   /** Returns what the keys of a key's names start with. */
   static byte[] namesOf(Key key) {
     return Records.written(names(key));
-  }
-
-  /** Returns the {@link #namesOf} that a name's key starts with. */
-  static byte[] namesIn(byte[] nameKey) {
-    return namesOf(keyIn(nameKey));
   }
 
   /** Returns the end of the range that starts at a {@link #namesOf}. */
@@ -152,12 +162,12 @@ final class TimerLayout implements Kind {
   }
 
   private static Buffer names(Key key) {
-    Buffer out = Records.scratch().writeBytes(Records.TIMER_NAMES);
+    Buffer out = Records.scratch().writeBytes(NAMES);
     Encodings.putKey(out, key);
     return out;
   }
 
   private static Buffer queue(boolean failing) {
-    return Records.scratch().writeBytes(Records.TIMER_QUEUES).writeBoolean(failing);
+    return Records.scratch().writeBytes(QUEUES).writeBoolean(failing);
   }
 }

@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
@@ -13,15 +12,13 @@ import java.util.NavigableMap;
 /** How a leader answers members about timers. Each came before it last made sure that it leads. */
 final class TimerRequests {
   private final ShardState state;
+  private final TimerGaps known;
   private final RangeReads<RangeReads.SortedWork> reads;
 
-  TimerRequests(ShardState state, LockWaits lockWaits, Env env) {
+  TimerRequests(ShardState state, TimerGaps known, RangeReads<RangeReads.SortedWork> reads) {
     this.state = state;
-    this.reads = RangeReads.in(Storage.Index.TIMERS, state, lockWaits, env);
-  }
-
-  void endTurn() {
-    reads.endTurn();
+    this.known = known;
+    this.reads = reads;
   }
 
   void readDue(Caller caller, ReadDueTimers request) {
@@ -35,14 +32,14 @@ final class TimerRequests {
           if (caller.correctMap(map, state.holdings) || answerIfUnused(caller)) {
             return null;
           }
-          NavigableMap<byte[], byte[]> gaps = state.timers.gaps.beginSearch();
+          NavigableMap<byte[], byte[]> gaps = known.beginSearch();
           ErasedTimers erased = state.summary.erasedTimers.copy();
           return records -> {
             TimerSearch search = new TimerSearch(records, erased, query.limit());
             TimerQuery.Page page =
                 search.due(query, position -> map.groupAt(position) == shard, gaps);
             return () -> {
-              state.timers.gaps.endSearch(search.gaps);
+              known.endSearch(search.gaps);
               caller.reply(new TimersRead(page));
             };
           };

@@ -99,8 +99,8 @@ final class WatchedStorage implements Storage {
   }
 
   @Override
-  public @Nullable List<byte[]> timerNames(byte[] names, int most) {
-    return storage.timerNames(names, most);
+  public @Nullable List<byte[]> fewKeys(byte[] group, int most) {
+    return storage.fewKeys(group, most);
   }
 
   @Override

@@ -13,8 +13,9 @@
  * moves the horizon and purges idle keys. {@code Backups}, {@code BackupCut} and {@code Restore}
  * are the command's side of a backup, and {@code BackupSource} the shard's.
  *
- * <p>{@code ShardHistory} files the history and the feeds' entries that commits bring, and {@code
- * ShardTimers} their timers. Each of the three has a {@code Layout} of its records, {@code
- * Requests} at the leader, and a {@code Search} that runs off the role's thread.
+ * <p>Commits attach records to their keys: receipts, history, entries of feeds and timers. Each
+ * {@code Kind} of them has a layout, which says what its records' keys mean, and a {@code Keeper},
+ * which does all that a replica does with them. {@code Kinds} lists the kinds. {@code Families}
+ * keeps the records that expire together in files of their own.
  */
 package dev.leasehold.server.store;

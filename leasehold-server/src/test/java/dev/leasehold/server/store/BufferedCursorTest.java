@@ -74,7 +74,7 @@ class BufferedCursorTest {
   }
 
   private byte[] key() {
-    return new byte[] {Records.HISTORY[0], (byte) random.nextInt(40)};
+    return new byte[] {HistoryLayout.START[0], (byte) random.nextInt(40)};
   }
 
   private static List<String> oddFrom(byte[] from, Storage.Cursor cursor) {

@@ -6,7 +6,6 @@ import static dev.leasehold.server.store.ShardTimersTest.running;
 import static dev.leasehold.server.store.ShardTimersTest.timer;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Timer;
 import dev.leasehold.store.TimerQuery;
@@ -44,7 +43,7 @@ class ErasedTimersTest extends ThreeShards {
   }
 
   private static int stored(TestShards.Shard shard) {
-    return shard.count(Records.TIMER_QUEUES, Records.FEED_LOCATORS);
+    return shard.count(TimerLayout.QUEUES, FeedLayout.LOCATORS);
   }
 
   private List<Timer> listed() {
@@ -65,7 +64,7 @@ class ErasedTimersTest extends ThreeShards {
     assertThat(stored(home)).isGreaterThan(LOTS / 2);
 
     cluster.pass(1000);
-    assertThat(home.count(Records.TIMER_NAMES, Records.FEED_LOCATORS)).isEqualTo(2);
+    assertThat(home.count(TimerLayout.NAMES, FeedLayout.LOCATORS)).isEqualTo(2);
     assertThat(home.summary().erasedTimers.keys()).isEmpty();
   }
 
@@ -97,8 +96,7 @@ class ErasedTimersTest extends ThreeShards {
     try (TestShards restored = new TestShards(1)) {
       restored.backups("new").restore(folder.resolve("backup"));
       assertThat(due(restored, Long.MAX_VALUE)).containsExactly(LAST, "other");
-      assertThat(restored.shards.get(0).count(Records.TIMER_NAMES, Records.FEED_LOCATORS))
-          .isEqualTo(4);
+      assertThat(restored.shards.get(0).count(TimerLayout.NAMES, FeedLayout.LOCATORS)).isEqualTo(4);
     }
   }
 
@@ -114,14 +112,5 @@ class ErasedTimersTest extends ThreeShards {
 
     assertThat(shapes.hasMoved(0)).isTrue();
     assertThat(due(cluster, Long.MAX_VALUE)).containsExactly(LAST, "other");
-  }
-
-  @Test
-  void noSnapshotHidesTimersFromAReplicaThatWouldRunThem() {
-    home.level = Level.V0_9;
-
-    erase(3);
-
-    assertThat(stored(home)).isOne();
   }
 }

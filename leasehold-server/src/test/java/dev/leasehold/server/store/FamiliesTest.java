@@ -1,33 +1,32 @@
 package dev.leasehold.server.store;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.nio.file.Files;
-import dev.leasehold.server.disk.Folders;
-import dev.leasehold.store.HistorySetting;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import dev.leasehold.store.Key;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.Random;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.store.Database.Range;
 import dev.leasehold.server.store.Storage.Entry;
-import java.nio.file.attribute.FileTime;
+import dev.leasehold.store.HistorySetting;
+import dev.leasehold.store.Key;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A database that keeps its busy periods in files of their own. */
 class FamiliesTest {
@@ -65,7 +64,8 @@ class FamiliesTest {
   }
 
   private static Range upTo(long period) {
-    return new Range(Records.HISTORY, HistoryLayout.startOf(Records.HISTORY, TABLE, period));
+    return new Range(
+        HistoryLayout.START, HistoryLayout.startOf(HistoryLayout.START, TABLE, period));
   }
 
   private byte[] noise(int bytes) {
@@ -136,7 +136,7 @@ class FamiliesTest {
     List<Storage> both = model == null ? List.of(rocks) : List.of(rocks, model);
     for (int step = 0; step < steps; step++) {
       // Periods 255 and 256 differ in two bytes. Some that have expired are written again.
-      long period = 245 + round + (int) (random.nextGaussian() * 2);
+      long period = 245L + round + (int) (random.nextGaussian() * 2);
       byte[] key =
           switch (random.nextInt(8)) {
             case 0 -> Records.claimKey(new Key("t", "k" + random.nextInt(200)));
@@ -252,14 +252,16 @@ class FamiliesTest {
     try (Database database = open(BUFFER_BYTES, CACHE_BYTES)) {
       fill(database, 1, 100);
       fill(database, 2, 10_000);
-      database.write(List.of(new Entry(row, secret), new Entry(key(1, 0), secret)).iterator(), List.of());
+      database.write(
+          List.of(new Entry(row, secret), new Entry(key(1, 0), secret)).iterator(), List.of());
       database.flush();
       age();
       database.merges.run(true);
       Path untouched = largest(files());
       Families.Pin backup = database.pin();
       database.write(
-          List.of(new Entry(row, new byte[0]), new Entry(key(1, 0), new byte[0])).iterator(), List.of());
+          List.of(new Entry(row, new byte[0]), new Entry(key(1, 0), new byte[0])).iterator(),
+          List.of());
       database.flush();
       database.merges.run(true);
       assertThat(filesWith(secret)).as("no family is merged again so soon").hasSize(2);

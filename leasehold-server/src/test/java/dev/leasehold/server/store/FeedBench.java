@@ -37,7 +37,8 @@ final class FeedBench {
       shard.flush();
       shard
           .state
-          .history
+          .keepers
+          .get(ShardFeeds.class)
           .figures()
           .forEach(f -> System.out.println("  " + f.name() + " " + f.value()));
       BenchShard.measure("read from the oldest", new FeedBench(shard)::readAll);

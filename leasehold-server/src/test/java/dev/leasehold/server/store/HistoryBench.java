@@ -2,11 +2,8 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.History;
 import dev.leasehold.RequestId;
-import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.Figure;
-import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.store.HistorySteps.Age;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
@@ -36,7 +33,7 @@ final class HistoryBench {
       new HistorySetting("inventory", 1, 1, Duration.ofDays(30).toMillis(), 0);
 
   private final RandomGenerator random = new SplittableRandom(1);
-  private final Summary summary = new Summary();
+  private final Summary summary;
   private final Storage storage;
   private final ShardHistory history;
   private final int[] versions;
@@ -44,11 +41,9 @@ final class HistoryBench {
 
   private HistoryBench(Storage storage, int keys) {
     this.storage = storage;
-    this.history =
-        new ShardHistory(
-            storage,
-            summary,
-            new Holdings(0, RangeMap.founding(List.of(List.of(new Address("shard", 1))))));
+    ShardState state = new ShardState(storage, new TestShards(1).env(), Audit.NONE, 4096);
+    this.summary = state.summary;
+    this.history = state.keepers.get(ShardHistory.class);
     this.versions = new int[keys];
   }
 
@@ -69,7 +64,7 @@ final class HistoryBench {
     history.keep(SETTING);
     for (int round = 0; round < WRITES; round++) {
       summary.timeMillis = TestShards.START_MILLIS + round * SETTING.keepMillis() / WRITES;
-      history.age(new Age(0, summary.timeMillis, false));
+      history.apply(new Age(0, summary.timeMillis, false));
       for (long i = 0; i < versions.length; i++) {
         write((int) (i * 7919 % versions.length));
       }
@@ -107,10 +102,10 @@ final class HistoryBench {
             List.of(),
             Arrays.copyOf(changed, 23));
     Row row = new Row(version, now, new byte[0], null);
-    history.write(
-        1,
+    Commit.Write write =
         new Commit.Write(key(number), 1, row, List.of())
-            .with(new Attachment.Records(List.of(record))));
+            .with(new Attachment.Records(List.of(record)));
+    history.write(new Commit(1, 1, 0, List.of(write)));
   }
 
   /** Before each read it files what a busy shard does in so many seconds. */

@@ -102,7 +102,7 @@ record HistoryCluster(TestShards shards) {
 
   /** Returns how many of history's records a shard's follower holds, up to a page. */
   int stored(int shard) {
-    return shards.shards.get(shard).count(Records.HISTORY, Records.HISTORY_END);
+    return shards.shards.get(shard).count(HistoryLayout.START, FeedLayout.ENTRIES);
   }
 
   /** Orders one shard to give all of its keys to another. */

@@ -182,9 +182,9 @@ class HorizonRepairTest {
       state.advance(0, trueMillis() + YEAR_MILLIS);
       state.apply(1, new Steps.WatchDates());
       state.apply(2, new Steps.LowerHorizon(trueMillis()));
-      state.rows.archive.write(commitOf(NEW, id, new byte[1], Margins.NONE).writes().get(0));
+      state.keepers.write(commitOf(NEW, id, new byte[1], Margins.NONE));
 
-      byte[] stored = Records.receiptKey(NEW, id);
+      byte[] stored = ReceiptLayout.receiptKey(NEW, id);
       try (Storage.View view = storage.view()) {
         assertThat(view.get(List.of(stored)).join()).hasSize(1);
       }

@@ -56,7 +56,7 @@ class NameIndexTest {
     ShardRole role = shard.roles.get(1);
     Field state = ShardRole.class.getDeclaredField("state");
     state.setAccessible(true);
-    NameIndex names = ((ShardState) state.get(role)).names;
+    NameIndex names = ((ShardState) state.get(role)).keepers.get(Archive.class).names;
     names.stopBuilding();
     shard.changeLeader(false);
 
@@ -93,7 +93,7 @@ class NameIndexTest {
     ShardState state = new ShardState(storage, cluster.env(), Audit.NONE, 4096);
     state.summary.namesIndexed = false;
 
-    assertThat(state.rows.findReceipt(key, id(1, NOW), 0).receipt()).isNotNull();
+    assertThat(state.keepers.get(Archive.class).find(key, id(1, NOW), 0)).isNotNull();
   }
 
   @Test

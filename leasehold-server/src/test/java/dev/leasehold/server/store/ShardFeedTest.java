@@ -71,7 +71,7 @@ class ShardFeedTest extends ThreeShards {
   }
 
   private static int stored(TestShards.Shard shard) {
-    return shard.count(Records.HISTORY, Records.ATTACHED_END);
+    return shard.count(HistoryLayout.START, Kinds.END);
   }
 
   @ParameterizedTest

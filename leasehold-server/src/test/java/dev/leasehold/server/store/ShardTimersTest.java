@@ -137,7 +137,7 @@ class ShardTimersTest extends ThreeShards {
     cluster.pass(3000);
     assertThat(shapes.hasMoved(0)).isTrue();
     assertThat(all()).containsExactly("kept", "sent", "resident");
-    assertThat(home.count(Records.HISTORY, Records.ATTACHED_END)).isZero();
+    assertThat(home.count(HistoryLayout.START, Kinds.END)).isZero();
     assertThat(cluster.commit(running(3, ran)).join()).isFalse();
     land(running(3, kept));
   }

@@ -63,8 +63,7 @@ class SortedReadsTest {
           boolean deletes = random.nextInt(3) == 0;
           Stream.of(rocks, model).forEach(each -> change(each, name, new byte[1], deletes));
           byte[] names = TimerLayout.namesOf(key);
-          assertThat(rocks.timerNames(names, 3))
-              .containsExactlyElementsOf(model.timerNames(names, 3));
+          assertThat(rocks.fewKeys(names, 3)).containsExactlyElementsOf(model.fewKeys(names, 3));
         }
       } finally {
         endOfRead.complete(true);
@@ -82,9 +81,9 @@ class SortedReadsTest {
         for (int lot = 0; lot < 2000; lot++) {
           change(rocks, TimerLayout.nameKey(key, "lot" + lot), new byte[1], deletes);
         }
-        assertThat(rocks.timerNames(names, 64)).as("in a buffer").isNull();
+        assertThat(rocks.fewKeys(names, 64)).as("in a buffer").isNull();
         rocks.read(cursor -> true).join();
-        assertThat(rocks.timerNames(names, 64)).as("in the database").isNull();
+        assertThat(rocks.fewKeys(names, 64)).as("in the database").isNull();
       }
     }
   }

@@ -73,19 +73,24 @@ class StoredFormatTest {
     backups().restore(backup);
   }
 
+  private static Receipt receiptOf(ShardState state, Key key) {
+    return state.keepers.get(Archive.class).find(key, ORDER, 0);
+  }
+
   private Backups backups() {
     return cluster.backups("new");
   }
 
   @Test
   void aSnapshotAndTheLogEntryAfterIt(@TempDir Path folder) throws IOException {
-    open(
+    openState(
         SAMPLES,
         folder,
-        rows -> {
+        state -> {
+          Rows rows = state.rows;
           assertThat(rows.read(ADA).row().value()).asString(UTF_8).isEqualTo("axe");
           assertThat(rows.read(BO).row().value()).asString(UTF_8).isEqualTo("helmet");
-          assertThat(rows.findReceipt(ADA, ORDER, 0).receipt().fingerprint()).isEqualTo(9);
+          assertThat(receiptOf(state, ADA).fingerprint()).isEqualTo(9);
           assertThat(rows.head(CY)).extracting(Head::epoch, Head::version).containsExactly(4L, 1L);
           assertThat(rows.fences(null, new ClaimKey(new Key("any", "key"), 3))).isTrue();
         });
@@ -106,12 +111,12 @@ class StoredFormatTest {
 
   @Test
   void erasuresThatAreWrittenPreparedOrInTheLog(@TempDir Path folder) throws IOException {
-    open(
+    openState(
         Path.of("src/test/resources/store-v3"),
         folder,
-        rows ->
+        state ->
             assertThat(List.of(ADA, BO, CY, new Key("inventory", "kept")))
-                .map(key -> rows.findReceipt(key, ORDER, 0).receipt().fingerprint())
+                .map(key -> receiptOf(state, key).fingerprint())
                 .containsExactly(Receipt.ERASED, Receipt.ERASED, Receipt.ERASED, 9L));
   }
 

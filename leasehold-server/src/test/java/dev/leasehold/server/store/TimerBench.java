@@ -40,7 +40,8 @@ final class TimerBench {
       shard.flush();
       shard
           .state
-          .timers
+          .keepers
+          .get(ShardTimers.class)
           .figures()
           .forEach(f -> System.out.println("  " + f.name() + " " + f.value()));
       BenchShard.measure("due together", () -> bench.runDue(0, LongStream.builder(), 0));
@@ -111,7 +112,8 @@ final class TimerBench {
 
   private TimerQuery.Page read(TimerQuery.Due query) {
     long startNanos = System.nanoTime();
-    NavigableMap<byte[], byte[]> known = shard.state.timers.gaps.beginSearch();
+    NavigableMap<byte[], byte[]> known =
+        shard.state.keepers.get(ShardTimers.class).gaps.beginSearch();
     var found =
         shard
             .state
@@ -123,7 +125,7 @@ final class TimerBench {
                   return Map.entry(search.due(query, position -> true, known), search.gaps);
                 })
             .join();
-    shard.state.timers.gaps.endSearch(found.getValue());
+    shard.state.keepers.get(ShardTimers.class).gaps.endSearch(found.getValue());
     readNanos.add(System.nanoTime() - startNanos);
     return found.getKey();
   }

@@ -1,0 +1,135 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.shard.FeedMessages.ReadFeed;
+import dev.leasehold.server.replication.Figure;
+import dev.leasehold.store.Attachment;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Feeds;
+import dev.leasehold.store.Key;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Keeps the entries of a shard's feeds. Their settings and periods are {@link ShardHistory}'s. */
+final class ShardFeeds implements Keeper {
+  private final ShardState state;
+  private final Storage storage;
+  private final HistoryTables tables;
+  private final LongAdder readEntries = new LongAdder();
+  private long filedEntries;
+
+  ShardFeeds(ShardState state) {
+    this.state = state;
+    this.storage = state.storage;
+    this.tables = state.summary.history;
+  }
+
+  @Override
+  public List<Figure> figures() {
+    return List.of(
+        new Figure("store_feed_entries_total", "Entries filed in feeds", filedEntries),
+        new Figure(
+            "store_feed_entries_read_total", "Entries of feeds sent to readers", readEntries.sum()),
+        new Figure(
+            "store_feed_disk_bytes",
+            "About how much of the database's files is feeds",
+            bytesOf(FeedLayout.ENTRIES) + bytesOf(FeedLayout.LOCATORS)));
+  }
+
+  private long bytesOf(byte[] start) {
+    return storage.bytesIn(start, Database.Range.startingWith(start).to());
+  }
+
+  /** A write must not go around its table's feed of changes. */
+  @Override
+  public boolean refuses(Commit.Write write) {
+    String changes = tables.changesOf(write.key().table());
+    return changes != null && write.publishedIn(changes) == null;
+  }
+
+  @Override
+  public void write(Commit commit) {
+    for (int i = 0; i < commit.writes().size(); i++) {
+      Commit.Write write = commit.writes().get(i);
+      for (int j = 0; j < write.attachments().size(); j++) {
+        if (write.attachments().get(j) instanceof Attachment.Published published) {
+          publish(commit.member(), write.key(), write.row().version(), published);
+        }
+      }
+    }
+  }
+
+  private void publish(long member, Key key, long version, Attachment.Published published) {
+    if (published.body().length == 0 || !tables.of(published.feed()).setting().isOn()) {
+      return;
+    }
+    TableHistory feed = tables.open(published.feed());
+    long serial = tables.nextSerial(key.position(), member, published.timeMillis());
+    long period = feed.file(published.timeMillis(), Feeds.partOf(key.position()), serial);
+    storage.put(
+        FeedLayout.entryKey(feed.setting(), period, serial, key, version), published.body());
+    storage.put(
+        FeedLayout.locatorKey(feed.setting(), period, key, version), Records.numberValue(serial));
+    filedEntries++;
+  }
+
+  @Override
+  public boolean mayHold(String table) {
+    return tables.extents().stream().anyMatch(feed -> mayHold(feed, table));
+  }
+
+  /** Any key may emit events. */
+  private static boolean mayHold(TableHistory.Extent feed, String table) {
+    String name = feed.setting().table();
+    return Feeds.isFeed(name)
+        && Objects.requireNonNullElse(Feeds.tableOf(name), table).equals(table);
+  }
+
+  @Override
+  public ErasedSearch searchErased() {
+    List<TableHistory.Extent> all = tables.extents();
+    return (cursor, key, version, after, found) ->
+        all.stream()
+            .filter(feed -> mayHold(feed, key.table()))
+            .allMatch(feed -> addOlder(cursor, feed, key, version, found));
+  }
+
+  /**
+   * Adds the keys of a key's entries from before a version, and of their locators. Returns whether
+   * all had room.
+   */
+  private static boolean addOlder(
+      Storage.Cursor cursor, TableHistory.Extent feed, Key key, long erasedAt, List<byte[]> keys) {
+    for (long period : feed.periods()) {
+      byte[] first = FeedLayout.locatorKey(feed.setting(), period, key, 0);
+      byte[] prefix = Arrays.copyOf(first, first.length - Long.BYTES);
+      cursor.seek(first);
+      for (byte[] locator = cursor.keyIn(prefix);
+          locator != null && FeedLayout.versionOf(locator) < erasedAt;
+          locator = cursor.nextIn(prefix)) {
+        if (keys.size() >= Erasures.MOST_DELETED) {
+          return false;
+        }
+        long serial = Records.numberIn(cursor.value());
+        keys.add(locator);
+        keys.add(
+            FeedLayout.entryKey(
+                feed.setting(), period, serial, key, FeedLayout.versionOf(locator)));
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public Screen screen() {
+    return ErasureMarks.screen(FeedLayout::versionOf);
+  }
+
+  @Override
+  public void lead(Leading leading) {
+    FeedRequests requests =
+        new FeedRequests(state, leading.sortedReads(Storage.Index.FEEDS), readEntries);
+    leading.onQuery(ReadFeed.class, (caller, read) -> requests.read(caller, read.query()));
+  }
+}
