@@ -54,11 +54,4 @@ record PlayerFaults(Run run, Players players, int count, boolean dropsPackets) i
     Player.kill(players.all());
     then.run();
   }
-
-  @Override
-  public void upgrade(int member) {
-    Player old = players.upgrade(member);
-    old.close();
-    old.awaitEnd();
-  }
 }

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -44,7 +43,6 @@ final class Players implements AutoCloseable {
   private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(3);
   private final Processes launcher;
   private final Build build;
-  private final Set<Integer> upgraded = ConcurrentHashMap.newKeySet();
   private int processes;
 
   private record Seated(Player player, int process) {}
@@ -83,12 +81,6 @@ final class Players implements AutoCloseable {
 
   List<Player> all() {
     return seats.values().stream().map(Seated::player).toList();
-  }
-
-  /** Returns the process in a seat, whose successors will be of the lab's own build. */
-  Player upgrade(int seat) {
-    upgraded.add(seat);
-    return Objects.requireNonNull(seats.get(seat)).player();
   }
 
   /** Fills every seat, and waits until all are ready. */
@@ -142,18 +134,13 @@ final class Players implements AutoCloseable {
             "-XX:+UseSerialGC",
             "-Xms32m",
             "-Xmx512m",
-            "-D"
-                + Member.SESSIONS
-                + "="
-                + (build.equals(Build.OWN)
-                    || (upgraded.contains(seat) && upgraded.containsAll(seats.keySet()))),
+            "-D" + Member.SESSIONS + "=" + build.isOwn(),
             "-Dorg.slf4j.simpleLogger.showDateTime=true",
             "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
     List<String> arguments = new ArrayList<>(cluster);
     arguments.addAll(List.of("" + seat, "" + process, "" + random.nextLong(), "" + rate));
     arguments.addAll(tlsFiles);
-    List<String> command =
-        (upgraded.contains(seat) ? Build.OWN : build).java(options, Member.class, arguments);
+    List<String> command = build.java(options, Member.class, arguments);
     Child child =
         launcher.start(MemberProcess.KIND, "member-" + process, new ProcessBuilder(command));
     return new Seated(new Player(child, run, this::hear), process);

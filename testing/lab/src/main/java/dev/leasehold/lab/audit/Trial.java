@@ -63,7 +63,8 @@ final class Trial {
   @Option(
       names = "--upgrade-from",
       paramLabel = "FOLDER",
-      description = "Starts on the jars of another checkout, and upgrades one process at a time.")
+      description =
+          "Starts on the jars of another checkout, stops everything, and starts it on this build.")
   @Nullable Path upgradeFrom;
 
   private long lastNumber;

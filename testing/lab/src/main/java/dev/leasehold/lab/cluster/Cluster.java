@@ -60,6 +60,7 @@ public final class Cluster implements AutoCloseable {
 
   private final Path path;
   private final Processes processes;
+  private final Build build;
   private final IntSupplier ports;
   private final @Nullable Path audits;
   private final List<String> jvm;
@@ -90,6 +91,7 @@ public final class Cluster implements AutoCloseable {
       @Nullable Path audits)
       throws IOException, InterruptedException {
     this.processes = processes;
+    this.build = build;
     this.ports = ports;
     this.audits = audits;
     Path data = processes.data();
@@ -140,12 +142,39 @@ public final class Cluster implements AutoCloseable {
     start(named, build);
     access = Access.of(file, LOOPBACK, 0, file.gateways().isEmpty() ? database : null);
     replicas = file.client();
+    groups = file.groups();
+    if (build.isEarlierRelease()) {
+      awaitStatus();
+      Files.deleteIfExists(data.resolve(NEVER_UP));
+    } else {
+      findGroups();
+    }
+  }
+
+  /** Waits until every group that the cluster has is whole. */
+  public void findGroups() throws IOException, InterruptedException {
     groups = file.groups().subList(0, 1);
     leader(groups.get(0));
-    Files.deleteIfExists(data.resolve(NEVER_UP));
+    Files.deleteIfExists(processes.data().resolve(NEVER_UP));
     awaitHealth();
     groups = LiveGroups.ask(file).all();
     awaitHealth();
+  }
+
+  /** Only an earlier release's own command can ask its servers. */
+  private void awaitStatus() throws IOException, InterruptedException {
+    for (long start = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {
+      checkRunning();
+      try {
+        operate(build, List.of("status", "--config=" + path));
+        awaitGateways();
+        return;
+      } catch (RuntimeException notYet) {
+        if (System.nanoTime() - start > PATIENCE_NANOS) {
+          throw notYet;
+        }
+      }
+    }
   }
 
   private void start(Map<String, Address> named, Build build) throws IOException {
@@ -241,8 +270,9 @@ public final class Cluster implements AutoCloseable {
     groups = groups.stream().filter(group -> !leaving.contains(group)).toList();
   }
 
-  public boolean runsOwnBuild() {
-    return servers().stream().allMatch(Server::runsOwnBuild);
+  /** Returns what its servers and members start on. */
+  public Build build() {
+    return build;
   }
 
   /** Writes the cluster file with the build's own command, so that this build can read it. */
@@ -370,6 +400,10 @@ public final class Cluster implements AutoCloseable {
 
   /** The same, except that so many of the replicas may be missing. */
   public Server leader(Group group, int missing) throws IOException, InterruptedException {
+    if (build.isEarlierRelease()) {
+      throw new IOException(
+          "The servers of an earlier release do not answer this lab; use that release's own");
+    }
     long start = System.nanoTime();
     while (true) {
       checkRunning();
@@ -393,6 +427,10 @@ public final class Cluster implements AutoCloseable {
     for (Group group : groups()) {
       leader(group);
     }
+    awaitGateways();
+  }
+
+  private void awaitGateways() throws IOException, InterruptedException {
     long start = System.nanoTime();
     while (!gateways().stream().allMatch(Server::isReady)) {
       checkRunning();

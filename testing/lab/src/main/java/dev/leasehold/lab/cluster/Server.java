@@ -26,7 +26,7 @@ public final class Server {
   private final List<String> jvmOptions;
   private final List<String> arguments;
   private final Map<String, String> environment = new HashMap<>();
-  private volatile Build build;
+  private final Build build;
   private volatile @Nullable Child child;
 
   Server(
@@ -49,10 +49,6 @@ public final class Server {
 
   Address address() {
     return address;
-  }
-
-  boolean runsOwnBuild() {
-    return build.equals(Build.OWN);
   }
 
   public Path data() {
@@ -87,18 +83,20 @@ public final class Server {
 
   /** Stops it as an operator would, and fails unless it ends cleanly. */
   public void stop() throws IOException {
-    Child old = Objects.requireNonNull(child);
-    child = null;
-    old.sampleCpu();
-    old.process().toHandle().destroy();
-    old.awaitCleanEnd();
+    stop(List.of(this));
   }
 
-  /** Stops it, and starts it on the lab's own build. */
-  public void upgrade() throws IOException {
-    stop();
-    build = Build.OWN;
-    start();
+  /** Does that to several at once. */
+  public static void stop(List<Server> servers) throws IOException {
+    List<Child> children = children(servers);
+    servers.forEach(server -> server.child = null);
+    for (Child old : children) {
+      old.sampleCpu();
+      old.process().toHandle().destroy();
+    }
+    for (Child old : children) {
+      old.awaitCleanEnd();
+    }
   }
 
   public long pid() {

@@ -76,9 +76,7 @@ public final class Faults {
       members.hitAtOnce(options.victims(i));
       episode = fault.toString();
       began = fleet.second() - fromSecond;
-      if (fault == Fault.RESHARD || fault == Fault.UPGRADE || fault.target == Fault.Target.ZONE) {
-        injector.awaitUpgrade();
-      }
+      injector.awaitUpgrade();
       if (fault == Fault.MIXED) {
         injector.mix(Fault.mixed(), () -> fleet.second() < untilSecond, random);
       } else if (fault.target == Fault.Target.ZONE) {
@@ -92,9 +90,7 @@ public final class Faults {
       } else if (fault != Fault.UPGRADE) {
         injector.inflict(fault, false, random);
       }
-      if (i == options.faults.size() - 1) {
-        injector.awaitUpgrade();
-      }
+
       Thread.sleep(Injector.CALM_MILLIS);
       agenda.next(HOMECOMING_SECONDS);
       endEpisode(fromSecond);

@@ -5,7 +5,6 @@ import dev.leasehold.lab.cluster.Server;
 import dev.leasehold.server.config.Group;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -22,7 +21,6 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,9 +55,9 @@ public final class Injector {
     chosenGroup = cluster == null || group == null ? null : cluster.group(group);
   }
 
-  /** Starts to upgrade every process, beside whatever is inflicted. */
+  /** Starts to stop every process, and to start it on this build. Other faults wait for that. */
   public void startUpgrade(long seed) {
-    FutureTask<Boolean> task = new FutureTask<>(upgrade(seed));
+    FutureTask<Boolean> task = new FutureTask<>(() -> upgrade(new Random(seed)));
     upgrade = task;
     Thread thread = new Thread(task, "upgrade");
     thread.setDaemon(true);
@@ -70,64 +68,39 @@ public final class Injector {
     upgrade.get();
   }
 
-  /**
-   * Returns the servers and members in a seeded order, mostly one in each step. On PostgreSQL those
-   * that connect to it are one step, which follows the coordinators, as its upgrade requires.
-   */
-  private List<List<?>> upgradeSteps(long seed) {
-    List<Integer> everyMember = IntStream.range(0, members.count()).boxed().toList();
-    List<?> connected = cluster().access().postgres() != null ? everyMember : cluster().gateways();
-    List<List<?>> steps = new ArrayList<>();
-    Stream.concat(cluster().servers().stream(), everyMember.stream())
-        .filter(process -> !connected.contains(process))
-        .forEach(process -> steps.add(List.of(process)));
-    Collections.shuffle(steps, new Random(seed));
-    if (!connected.isEmpty()) {
-      int last =
-          cluster().coordinators().stream()
-              .mapToInt(each -> steps.indexOf(List.of(each)))
-              .max()
-              .orElseThrow();
-      steps.add(last + 1, connected);
-    }
-    return steps;
-  }
-
-  /** Replaces the processes step by step, and takes turns with the other faults. */
-  private Callable<Boolean> upgrade(long seed) {
-    List<List<?>> steps = upgradeSteps(seed);
-    return () -> {
-      for (List<?> step : steps) {
-        boolean ofServers = step.get(0) instanceof Server;
-        Lock turn = ofServers ? harmingServers : harmingMembers;
-        turn.lockInterruptibly();
-        try {
-          for (Object process : step) {
-            say.accept("upgrading " + (ofServers ? "" : "member ") + process);
-            if (process instanceof Server server) {
-              server.upgrade();
-            } else {
-              members.upgrade((Integer) process);
-            }
+  /** Half of the time nothing is stopped cleanly, so the folders hold unfinished transactions. */
+  private boolean upgrade(Random random) throws IOException, InterruptedException {
+    boolean crashes = random.nextBoolean();
+    Thread.sleep(CALM_MILLIS + random.nextInt(CALM_MILLIS));
+    say.accept((crashes ? "killing" : "stopping") + " the earlier release");
+    members.killAll(
+        () -> {
+          cluster().build().upgrade();
+          if (crashes) {
+            Server.kill(cluster().servers());
           }
-          if (ofServers) {
-            cluster().awaitHealth();
+        },
+        () -> {
+          if (!crashes) {
+            Server.stop(cluster().servers());
           }
-        } finally {
-          turn.unlock();
-        }
-      }
-      say.accept("every process is upgraded");
-      return true;
-    };
+          for (Server server : cluster().servers()) {
+            server.start();
+          }
+          cluster().findGroups();
+          say.accept("every server is upgraded");
+        });
+    say.accept("every process is upgraded");
+    return true;
   }
 
   /**
    * Harms members and servers side by side, since overlapping faults find what single ones miss. It
-   * draws from these faults while it may go on, and until any upgrade is over.
+   * draws from these faults while it may go on.
    */
   public void mix(Set<Fault> faults, BooleanSupplier goOn, Random random)
       throws InterruptedException, ExecutionException {
+    awaitUpgrade();
     ExecutorService threads = Executors.newFixedThreadPool(3);
     try {
       ExecutorCompletionService<Boolean> lanes = new ExecutorCompletionService<>(threads);
@@ -147,12 +120,11 @@ public final class Injector {
     }
   }
 
-  /** Changes the shape again and again, once no process of an older release is left. */
+  /** Changes the shape again and again. */
   private Callable<Boolean> resharding(BooleanSupplier goOn, long seed) {
     return () -> {
       Random random = new Random(seed);
-      upgrade.get();
-      while (cluster().runsOwnBuild() && goOn.getAsBoolean()) {
+      while (cluster().build().isOwn() && goOn.getAsBoolean()) {
         inflict(Fault.RESHARD, true, random);
         Thread.sleep(random.nextInt(2 * CALM_MILLIS));
       }
@@ -165,7 +137,7 @@ public final class Injector {
     return () -> {
       Random random = new Random(seed);
       List<Fault> deck = new ArrayList<>();
-      while (goOn.getAsBoolean() || !upgrade.isDone()) {
+      while (goOn.getAsBoolean()) {
         if (deck.isEmpty()) {
           deck.addAll(faults);
         }

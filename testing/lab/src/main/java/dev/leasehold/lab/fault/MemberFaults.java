@@ -193,12 +193,6 @@ final class MemberFaults implements Members {
     agenda.next(COLD_START_SECONDS);
   }
 
-  @Override
-  public void upgrade(int member) throws IOException, InterruptedException {
-    fleet.upgrade(member);
-    restartInTurn(List.of(member));
-  }
-
   List<Span.Recovery> takeRecoveries() {
     List<Span.Recovery> taken = List.copyOf(recoveries);
     recoveries.clear();

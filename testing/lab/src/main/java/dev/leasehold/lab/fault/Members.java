@@ -20,7 +20,4 @@ public interface Members {
 
   /** Runs {@code first}, kills every member at once, and runs {@code then} before any is back. */
   void killAll(Meanwhile first, Meanwhile then) throws IOException, InterruptedException;
-
-  /** Closes a member, and replaces it by one of the lab's own build. */
-  void upgrade(int member) throws IOException, InterruptedException;
 }

@@ -364,11 +364,6 @@ public final class Fleet {
     }
   }
 
-  /** From now on, a member's process starts on the lab's own build. */
-  public void upgrade(int member) {
-    launcher.upgrade(member);
-  }
-
   private void tellRate(Collection<MemberProcess> members) {
     long now = System.nanoTime();
     double current = rate;

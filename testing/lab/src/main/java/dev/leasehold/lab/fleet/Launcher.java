@@ -17,9 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Starts one host's members, and the helpers that load the keys and read them back. */
@@ -40,7 +38,6 @@ public final class Launcher {
   private final Setup setup;
   private final Path records;
   private final AtomicInteger processNumbers;
-  private final Set<Integer> upgraded = ConcurrentHashMap.newKeySet();
 
   public Launcher(Processes processes, World world, Host host, Setup setup, Path records) {
     this.processes = processes;
@@ -53,11 +50,6 @@ public final class Launcher {
 
   boolean isTuned() {
     return setup.tuned();
-  }
-
-  /** From now on, a member's process starts on the lab's own build. */
-  void upgrade(int member) {
-    upgraded.add(member);
   }
 
   /** Returns the JVM options for a fleet with that many members on this host. */
@@ -92,7 +84,7 @@ public final class Launcher {
     return new MemberProcess(
         processes,
         name,
-        upgraded.contains(member) ? Build.OWN : setup.build(),
+        setup.build(),
         TunedJvm.outOfStep(options, member),
         settings(member, setup.connector(), false));
   }
@@ -160,7 +152,7 @@ public final class Launcher {
     int most = Math.min(Backend.MAX_LOADERS, Runtime.getRuntime().availableProcessors() / 2);
     int count = Math.max(1, Math.min(most / host.count(), keys / LEAST_HELPER_KEYS));
     List<String> options = JvmOptions.helper(count, Math.min(MOST_HELPER_KEYS, keys / count));
-    Build build = upgraded.isEmpty() ? setup.build() : Build.OWN;
+    Build build = setup.build();
     List<MemberProcess> helpers = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       Worker.Settings settings = settings(i, setup.connector().forHelpers(), true);

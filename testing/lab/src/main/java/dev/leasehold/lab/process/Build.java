@@ -1,6 +1,7 @@
 package dev.leasehold.lab.process;
 
 import dev.leasehold.audit.member.Member;
+import dev.leasehold.internal.wire.Release;
 import dev.leasehold.processes.Commands;
 import dev.leasehold.server.disk.Folders;
 import java.io.File;
@@ -14,12 +15,29 @@ import java.util.List;
 /** The jars that a member or a server runs on: the lab's own, or those of another Leasehold. */
 public final class Build {
   /** The build that the lab is part of. */
-  public static final Build OWN = new Build(System.getProperty("java.class.path"));
+  public static final Build OWN = new Build(System.getProperty("java.class.path"), false);
 
-  private final String classPath;
+  private volatile String classPath;
+  private volatile boolean isEarlierRelease;
 
-  private Build(String classPath) {
+  private Build(String classPath, boolean isEarlierRelease) {
     this.classPath = classPath;
+    this.isEarlierRelease = isEarlierRelease;
+  }
+
+  /** Whether its processes refuse the lab's own connections. */
+  public boolean isEarlierRelease() {
+    return isEarlierRelease;
+  }
+
+  public boolean isOwn() {
+    return classPath.equals(OWN.classPath);
+  }
+
+  /** From now on, whatever starts on this build gets the lab's own jars. */
+  public void upgrade() {
+    classPath = OWN.classPath;
+    isEarlierRelease = false;
   }
 
   /**
@@ -49,7 +67,8 @@ public final class Build {
             File.pathSeparator,
             jarOf(Build.class),
             jarOf(Member.class),
-            jars.toAbsolutePath().resolve("*").toString()));
+            jars.toAbsolutePath().resolve("*").toString()),
+        !Files.exists(jars.resolve("leasehold-core-" + Release.NAME + ".jar")));
   }
 
   private static String jarOf(Class<?> type) throws IOException {

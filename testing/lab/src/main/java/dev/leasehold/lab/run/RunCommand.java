@@ -28,7 +28,7 @@ public final class RunCommand implements Callable<Integer> {
       names = "--upgrade-from",
       paramLabel = "FOLDER",
       description =
-          "Starts as --build does, and then upgrades one process at a time, beside any faults.")
+          "Starts as --build does, stops everything, and starts it on this build before any faults.")
   @Nullable Path upgradeFrom;
 
   @Override
