@@ -63,10 +63,10 @@ public class CalendarOfHeldFormatGoesUnnoticed {
   public static void main(String[] args) {
     Service.check(
         () -> {
-          String jars = List.of(args).contains("0.9.0") ? "JARS_0_9_0" : Builds.NOW;
           boolean control = List.of(args).contains("control");
-          Builds.require("2020", Builds.run(jars, Build.class, "put", "en-US"));
-          return Builds.run(jars, Build.class, "get", control ? "en-US" : "th-TH").equals("1477");
+          Builds.require("2020", Builds.run(Builds.NOW, Build.class, "put", "en-US"));
+          return Builds.run(Builds.NOW, Build.class, "get", control ? "en-US" : "th-TH")
+              .equals("1477");
         });
   }
 }

@@ -31,13 +31,11 @@ public class DefaultChangedInUpgradeGoesUnnoticed {
 
   public static void main(String[] args) {
     int charges = 3 + args.length;
-    Service.check(
+    Service.checkAfterUpgrade(
+        System.getenv("JARS_0_8_0"),
+        OldBuilds.class,
+        "" + charges,
         () -> {
-          String path = Rig.CP.split(":")[0] + ":" + System.getenv("JARS_0_8_0");
-          new ProcessBuilder("java", "-cp", path, OldBuilds.class.getName(), "" + charges)
-              .inheritIO()
-              .start()
-              .waitFor();
           try (Leasehold raw = Service.join();
               Leasehold member = Service.join()) {
             System.out.println(

@@ -51,12 +51,11 @@ public class MachineLocaleRefusesRestart {
   public static void main(String[] args) {
     Service.check(
         () -> {
-          String jars = List.of(args).contains("0.9.0") ? "JARS_0_9_0" : Builds.NOW;
           boolean control = List.of(args).contains("control");
           Builds.OPTIONS.addAll(List.of("-Duser.language=en", "-Duser.country=US"));
-          Builds.require("2020-06-10", Builds.run(jars, Build.class, "put"));
+          Builds.require("2020-06-10", Builds.run(Builds.NOW, Build.class, "put"));
           if (!control) Builds.OPTIONS.add("-Duser.country=GB");
-          return !Builds.run(jars, Build.class, "get").equals("2020-06-10");
+          return !Builds.run(Builds.NOW, Build.class, "get").equals("2020-06-10");
         });
   }
 }

@@ -60,10 +60,9 @@ public class OrdinalsBehindCreatorGoUnnoticed {
   public static void main(String[] args) {
     Service.check(
         () -> {
-          String jars = List.of(args).contains("0.9.0") ? "JARS_0_9_0" : Builds.NOW;
           boolean control = List.of(args).contains("control");
-          Builds.require("SWORD", Builds.run(jars, First.class, "put"));
-          return Builds.run(jars, control ? First.class : Second.class, "get").equals("BOW");
+          Builds.require("SWORD", Builds.run(Builds.NOW, First.class, "put"));
+          return Builds.run(Builds.NOW, control ? First.class : Second.class, "get").equals("BOW");
         });
   }
 }

@@ -81,9 +81,24 @@ class Service implements AutoCloseable {
    * not, and 2 if it could not run.
    */
   static void check(Callable<Boolean> findsFault) {
+    checkAfterUpgrade(null, null, null, findsFault);
+  }
+
+  /** The same, after a build and the servers have run on a release's jars, if there are any. */
+  static void checkAfterUpgrade(
+      String jars, Class<?> build, String argument, Callable<Boolean> findsFault) {
     int code = 2;
     try {
-      new Rig(1, 1, 240).up();
+      Rig rig = new Rig(jars == null ? Rig.CP : jars, 1, 1, 240).up();
+      if (jars != null) {
+        String path = Rig.CP.split(":")[0] + ":" + jars;
+        if (new ProcessBuilder("java", "-cp", path, build.getName(), argument)
+                .inheritIO()
+                .start()
+                .waitFor()
+            != 0) throw new IllegalStateException("the old build failed");
+        rig.upgrade();
+      }
       code = findsFault.call() ? 1 : 0;
       System.out.println(code == 1 ? "FAULT" : "ok");
     } catch (Throwable e) {

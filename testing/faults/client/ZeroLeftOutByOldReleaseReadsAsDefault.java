@@ -22,13 +22,11 @@ public class ZeroLeftOutByOldReleaseReadsAsDefault {
 
   public static void main(String[] args) {
     long lives = args.length > 0 ? 1 : 0;
-    Service.check(
+    Service.checkAfterUpgrade(
+        System.getenv("JARS_0_7_2"),
+        OldBuild.class,
+        "" + lives,
         () -> {
-          String path = Rig.CP.split(":")[0] + ":" + System.getenv("JARS_0_7_2");
-          new ProcessBuilder("java", "-cp", path, OldBuild.class.getName(), "" + lives)
-              .inheritIO()
-              .start()
-              .waitFor();
           try (Leasehold member = Service.join()) {
             long read = member.table("player", Codecs.json(NewPlayer.class)).get("ada").lives;
             System.out.println("the old build leaves " + lives + ", and the new one reads " + read);

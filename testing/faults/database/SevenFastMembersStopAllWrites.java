@@ -5,9 +5,8 @@ import java.util.*;
 /**
  * Seven members on a machine whose clock is 40 s ahead write for a few seconds and stop. PostgreSQL
  * is restored by the manual. A new member with a right clock then makes plain puts until that date
- * has passed. They end as too old. The control has six. With "released" the servers are those of
- * JARS_0_11_0. With "back" only the gateway after the restore is. With "restarts" one member starts
- * nine times.
+ * has passed. They end as too old. The control has six. With "restarts" one member starts nine
+ * times.
  */
 public class SevenFastMembersStopAllWrites {
   public static class Fast {
@@ -33,8 +32,7 @@ public class SevenFastMembersStopAllWrites {
     List<String> args = List.of(a);
     Site.run(
         () -> {
-          String old = System.getenv("JARS_0_11_0");
-          Site site = new Site(args.contains("released") ? old : Rig.CP, 1);
+          Site site = new Site(Rig.CP, 1);
           site.createPostgres(0);
           site.sql(0, "postgres", "CREATE DATABASE game");
           site.startGateway(0, Site.url("game", 0));
@@ -50,7 +48,7 @@ public class SevenFastMembersStopAllWrites {
           Site.stop(site.gateways[0]);
           Site.must(site.tool("pg_restore --clean --create --exit-on-error -d postgres backup"));
           site.sql(0, "game", "CALL leasehold.after_restore()");
-          if (args.contains("back")) site.jars = old;
+
           site.startGateway(0, Site.url("game", 0));
           int tooOld = 0, done = 0;
           try (Leasehold member = Site.member()) {

@@ -9,7 +9,7 @@ import java.util.function.*;
  * Deploys a build that adds a rune to swords, uses the rune, and rolls back, all by docs/schemas.md
  * and under load. Each instance updates players, sends swords through timers and events, reads
  * history, and consumes events and changes. No call of an old instance in service may fail, and
- * every timer must run. With the argument "released", the new build runs release 0.9.1.
+ * every timer must run.
  */
 public class DeployAndRollBackUnderLoad {
   static final int PLAYERS = 40;
@@ -121,10 +121,7 @@ public class DeployAndRollBackUnderLoad {
           var first = e.instance("first", Old.class);
           first.must("serve");
           ProcessBuilder build = Estate.java(New.class.getName(), e.coordinators);
-          if (e.args.contains("released")) {
-            String released = Estate.CP.split(":")[0] + ":" + System.getenv("JARS_0_9_1");
-            Collections.replaceAll(build.command(), Estate.CP, released);
-          }
+
           var next = e.new Instance("new", build).joined();
           next.must("serve");
           Rig.sleep(8000);

@@ -9,10 +9,10 @@ public class BriefBlocksAddUp {
         args,
         f -> {
           f.upSmall();
-          String jars = f.args.contains("old") ? System.getenv("JARS_0_8_0") : null;
-          Fleet.Member owner = Crowd.launch(f, "owner", jars),
-              slow = Crowd.launch(f, "slow", jars),
-              other = Crowd.launch(f, "other", jars);
+
+          Fleet.Member owner = Crowd.launch(f, "owner", null),
+              slow = Crowd.launch(f, "slow", null),
+              other = Crowd.launch(f, "other", null);
           owner.joined().must("own a 100");
           owner.must("own s 100");
           other.joined().must("start quick add a 100 100 0");

@@ -66,7 +66,8 @@ public class RebuildAdmitsOldMember {
           String jars = Camp.CP.split(":")[0] + ":" + System.getenv("JARS_0_8_0");
           Collections.replaceAll(b.command(), Camp.CP, jars);
           e.new Instance("old", b);
-          Camp.need(Camp.within(12, () -> e.log(7400).contains("Not admitting")), "it is refused");
+          Camp.need(
+              Camp.within(12, () -> e.log(7400).contains("cannot run beside")), "it is refused");
 
           e.kill(7400);
           if (e.control) {

@@ -12,7 +12,7 @@ import java.util.*;
  * <p>Cause: a member hears of an added shard only with its next renewal, up to 0.5 s after keys may
  * have moved there. LeaseKeeper.told takes every shard that is new after a rebuild for repaired.
  *
- * <p>In the control the coordinator dies 1.5 s later. With "released", members run JARS_0_11_0.
+ * <p>In the control the coordinator dies 1.5 s later.
  */
 public class RebuildAmidAddShardEndsMembers {
   public static void main(String[] args) {
@@ -23,11 +23,7 @@ public class RebuildAmidAddShardEndsMembers {
           List<Camp.Instance> games = new ArrayList<>();
           for (int i = 0; i < 4; i++) {
             ProcessBuilder b = Camp.java(Shop.class.getName(), e.coordinators);
-            if (e.args.contains("released"))
-              b.command()
-                  .set(
-                      b.command().indexOf("-cp") + 1,
-                      Camp.CP.split(":")[0] + ":" + System.getenv("JARS_0_11_0"));
+
             games.add(e.new Instance("game" + i, b).joined());
             games.get(i).must("put p" + i + " 500");
           }

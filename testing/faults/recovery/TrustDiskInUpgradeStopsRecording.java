@@ -1,11 +1,11 @@
 import java.util.*;
 
 /**
- * A cluster of 0.9.1 with one shard keeps a table's history and changes. The upgrade begins as the
- * manual says, with the coordinator. The shard's server then comes up on this release without its
- * folder, and is repaired with `trust-disk --accept-loss`. That prints "Done." and `status` exits
- * with 0, but no later write is recorded. The control loses the folder after the upgrade. With the
- * argument "old", everything stays on 0.9.1, whose command says to run keep-history again.
+ * A cluster of 0.9.1 with one shard keeps a table's history and changes. It is stopped for the
+ * upgrade. The shard's server then comes up on this release without its folder, and is repaired
+ * with `trust-disk --accept-loss`. That prints "Done." and `status` exits with 0, but no later
+ * write is recorded. The control loses the folder after the upgrade. With the argument "old",
+ * everything stays on 0.9.1, whose command says to run keep-history again.
  *
  * <p>Promise: docs/replication.md, the settings "are lost only with the disks of the coordinator
  * and of every shard, and trust-disk then says beforehand what to set again"; P11, P12.
@@ -15,7 +15,8 @@ import java.util.*;
  */
 public class TrustDiskInUpgradeStopsRecording {
   static ProcessBuilder old(ProcessBuilder b) {
-    Collections.replaceAll(b.command(), Camp.CP, System.getenv("JARS_0_9_1"));
+    Collections.replaceAll(
+        b.command(), Camp.CP, Camp.CP.split(":")[0] + ":" + System.getenv("JARS_0_9_1"));
     return b;
   }
 
@@ -34,16 +35,18 @@ public class TrustDiskInUpgradeStopsRecording {
           say(old(e.command("init", "--coordinators", e.coordinators, "--shard", Camp.at(7500))));
           for (int port : new int[] {7400, 7500}) e.servers.put(port, old(e.server(port)).start());
           Camp.need(e.ready(7400, 7500), "0.9.1 serves");
-          var before = e.instance("before", Shop.class);
+          var before =
+              e.new Instance("before", old(Camp.java(Shop.class.getName(), e.coordinators)))
+                  .joined();
           before.must("keep");
           before.must("put-all 1");
           before.close();
 
-          for (int port :
-              stays ? new int[0] : e.control ? new int[] {7400, 7500} : new int[] {7400}) {
-            e.kill(port);
-            e.start(port);
-            Camp.need(e.ready(port), "upgraded");
+          if (!stays) {
+            e.kill(7400, 7500);
+            int[] whole = e.control ? new int[] {7400, 7500} : new int[] {7400};
+            e.start(whole);
+            Camp.need(e.ready(whole), "upgraded");
           }
           Rig.sleep(3000);
           e.kill(7500);
@@ -61,7 +64,8 @@ public class TrustDiskInUpgradeStopsRecording {
             Camp.need(status.exit() != 0 && status.toString().contains(option), "status");
             e.operate("trust-disk", "--server", Camp.at(7500), "--accept-loss", option);
           }
-          var after = e.instance("after", Shop.class);
+          var shop = Camp.java(Shop.class.getName(), e.coordinators);
+          var after = e.new Instance("after", stays ? old(shop) : shop).joined();
           if (waits) after.must("keep");
           after.must("put-all 2");
           String recorded = after.must("recorded 2");

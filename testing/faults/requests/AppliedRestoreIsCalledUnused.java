@@ -10,7 +10,7 @@ import java.time.*;
  * receipt only if a record shows that its version is out of date. A row at a higher version does
  * not count.
  *
- * <p>The control runs the same service on 0.9.1. With "postgres" the store is PostgreSQL.
+ * <p>With "postgres" the store is PostgreSQL.
  */
 public class AppliedRestoreIsCalledUnused {
   public static class Service {
@@ -36,14 +36,12 @@ public class AppliedRestoreIsCalledUnused {
     Desk.run(
         args,
         desk -> {
-          String path =
-              desk.control ? Desk.CP.split(":")[0] + ":" + System.getenv("JARS_0_9_1") : Desk.CP;
           int exit =
               new ProcessBuilder(
                       "java",
                       "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
                       "-cp",
-                      path,
+                      Desk.CP,
                       Service.class.getName(),
                       Desk.at(Desk.COORDINATOR))
                   .inheritIO()

@@ -17,7 +17,7 @@ import java.util.concurrent.*;
  * Legend.shorten drops only the facts that a field is unset, and Effect.ifItFits excuses only the
  * legends of events and timers, not that of the result.
  *
- * <p>The control's scores are 1 and true. With "old" the service runs on 0.10.0.
+ * <p>The control's scores are 1 and true.
  */
 public class BoxedZerosCostResultAndArgument {
   public record Score(Integer wins, Boolean paid) {}
@@ -56,10 +56,8 @@ public class BoxedZerosCostResultAndArgument {
     Desk.run(
         args,
         desk -> {
-          String old = Desk.CP.split(":")[0] + ":" + System.getenv("JARS_0_10_0");
-          String path = desk.args.contains("old") ? old : Desk.CP;
           int exit =
-              new ProcessBuilder("java", "-cp", path, Service.class.getName(), "" + desk.control)
+              new ProcessBuilder("java", "-cp", Desk.CP, Service.class.getName(), "" + desk.control)
                   .inheritIO()
                   .start()
                   .waitFor();

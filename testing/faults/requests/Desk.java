@@ -20,6 +20,9 @@ final class Desk {
   /** The shards' ports, or the gateway's. */
   final int[] store;
 
+  /** What the servers and the commands run on. */
+  String jars;
+
   interface Scenario {
     boolean showsBug(Desk desk) throws Exception;
   }
@@ -33,9 +36,15 @@ final class Desk {
 
   /** The settings are lines of the cluster file. */
   static void run(String[] args, Scenario scenario, String... settings) {
+    runFrom(CP, args, scenario, settings);
+  }
+
+  /** The same on a release's servers, which the scenario may {@linkplain #upgrade upgrade}. */
+  static void runFrom(String jars, String[] args, Scenario scenario, String... settings) {
     int exit = 2;
     try {
       Desk desk = new Desk(args);
+      desk.jars = jars;
       desk.up(settings);
       exit = scenario.showsBug(desk) ? 1 : 0;
     } catch (Throwable e) {
@@ -64,7 +73,7 @@ final class Desk {
     List<String> line =
         new ArrayList<>(List.of("java", "-Xmx2g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
     line.addAll(
-        List.of("-cp", CP, "dev.leasehold.server.Main", name, "--config", dir + "/c.properties"));
+        List.of("-cp", jars, "dev.leasehold.server.Main", name, "--config", dir + "/c.properties"));
     line.addAll(List.of(words));
     return new ProcessBuilder(line).redirectErrorStream(true);
   }
@@ -114,6 +123,16 @@ final class Desk {
       pg("initdb -D pg -U postgres -A trust -E UTF8 --no-locale --no-sync");
       startPostgres();
     }
+    launch(COORDINATOR);
+    start(store);
+    awaitReady(COORDINATOR);
+  }
+
+  /** Stops every server, and starts them all on this release. */
+  void upgrade() throws Exception {
+    servers.values().forEach(Process::destroy);
+    for (Process server : servers.values()) server.waitFor();
+    jars = CP;
     launch(COORDINATOR);
     start(store);
     awaitReady(COORDINATOR);

@@ -10,7 +10,7 @@ import java.time.*;
  * <p>Cause: RequestCommand goes through Finding.of, which drops a namesake if the id is past the
  * retention. The command could show it with its own time.
  *
- * <p>The control asks with 0.9.1's command. With "postgres" the store is PostgreSQL.
+ * <p>With "postgres" the store is PostgreSQL.
  */
 public class EarlyGuessHidesReceipt {
   public static void main(String[] args) {
@@ -27,8 +27,7 @@ public class EarlyGuessHidesReceipt {
                   "request",
                   "gold/ada",
                   RequestId.of("order-17", now.minus(Duration.ofHours(25))).toString());
-          if (desk.control)
-            ask.command().set(ask.command().indexOf(Desk.CP), System.getenv("JARS_0_9_1"));
+
           String said = new String(ask.start().getInputStream().readAllBytes());
           Rig.say("expected to be told of the applied order; got\n" + said);
           Desk.need(said.contains("outcome"), "an answer");

@@ -16,7 +16,7 @@ import java.util.function.*;
  * where no code or cipher writes the value. Digest gives 0 to both null and Date(0), and adds up
  * fields by their bare names.
  *
- * <p>The control's second values differ in another way. With "old" the service runs on 0.10.0.
+ * <p>The control's second values differ in another way.
  */
 public class EqualDigestPassesForRetry {
   public record Cooldowns(Map<String, Date> until) {}
@@ -88,10 +88,8 @@ public class EqualDigestPassesForRetry {
     Desk.run(
         args,
         desk -> {
-          String old = Desk.CP.split(":")[0] + ":" + System.getenv("JARS_0_10_0");
-          String path = desk.args.contains("old") ? old : Desk.CP;
           int exit =
-              new ProcessBuilder("java", "-cp", path, Service.class.getName(), "" + desk.control)
+              new ProcessBuilder("java", "-cp", Desk.CP, Service.class.getName(), "" + desk.control)
                   .inheritIO()
                   .start()
                   .waitFor();

@@ -17,7 +17,7 @@ import java.util.*;
  * random number or any static field. RetryCheck then says UNCOMPARED, and EarlierReceipt.judge
  * replays a refusal for that as for a retry.
  *
- * <p>The control's record has no factory. With "old" the service runs on 0.10.0.
+ * <p>The control's record has no factory.
  */
 public class FactoryHidesReusedId {
   public interface Priced {
@@ -72,10 +72,8 @@ public class FactoryHidesReusedId {
     Desk.run(
         args,
         desk -> {
-          String old = Desk.CP.split(":")[0] + ":" + System.getenv("JARS_0_10_0");
-          String path = desk.args.contains("old") ? old : Desk.CP;
           int exit =
-              new ProcessBuilder("java", "-cp", path, Service.class.getName(), "" + desk.control)
+              new ProcessBuilder("java", "-cp", Desk.CP, Service.class.getName(), "" + desk.control)
                   .inheritIO()
                   .start()
                   .waitFor();

@@ -13,7 +13,7 @@ import java.util.concurrent.*;
  * <p>Cause: Gate.begin, OutcomeCall and RequestCommand take RecordedIds' mark for a receipt on
  * every key, though the mark does not say on which keys its write ran.
  *
- * <p>The control runs the same service on 0.9.1. With "postgres" the store is PostgreSQL.
+ * <p>With "postgres" the store is PostgreSQL.
  */
 public class ItemsIdSkipsWriteToOtherKey {
   public static class Service {
@@ -84,14 +84,12 @@ public class ItemsIdSkipsWriteToOtherKey {
     Desk.run(
         args,
         desk -> {
-          String path =
-              desk.control ? Desk.CP.split(":")[0] + ":" + System.getenv("JARS_0_9_1") : Desk.CP;
           int exit =
               new ProcessBuilder(
                       "java",
                       "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
                       "-cp",
-                      path,
+                      Desk.CP,
                       Service.class.getName(),
                       Desk.at(Desk.COORDINATOR))
                   .inheritIO()

@@ -15,8 +15,7 @@ import java.util.concurrent.*;
  * payload into a Span and a String for each scalar, and runs several streams for each. One call
  * does that four times, twice inside the function's run.
  *
- * <p>The control's default is 0. With "old" the same service runs on 0.9.1, and with "roomy" its
- * heap is 4 GB.
+ * <p>The control's default is 0.
  */
 public class LegendOfLargePayloadStopsMember {
   static final int THREADS = 3, CALLS = 6;
@@ -82,13 +81,12 @@ public class LegendOfLargePayloadStopsMember {
     Desk.run(
         args,
         desk -> {
-          String old = Desk.CP.split(":")[0] + ":" + System.getenv("JARS_0_9_1");
           Path log = desk.dir.resolve("service.log");
           new ProcessBuilder(
                   "java",
                   desk.args.contains("roomy") ? "-Xmx4g" : "-Xmx512m",
                   "-cp",
-                  desk.args.contains("old") ? old : Desk.CP,
+                  Desk.CP,
                   Service.class.getName(),
                   Desk.at(Desk.COORDINATOR),
                   "" + desk.control)

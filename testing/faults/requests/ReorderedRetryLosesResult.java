@@ -16,7 +16,7 @@ import java.util.*;
  * a digest without order. Over 1 KiB no argument is kept, and RetryCheck.byContents distrusts the
  * equal state if any transient field is set (ArgumentState.hidesField).
  *
- * <p>The control's retry has the same order. With "old" the service runs on 0.10.0.
+ * <p>The control's retry has the same order.
  */
 public class ReorderedRetryLosesResult {
   public static class Party {
@@ -69,10 +69,8 @@ public class ReorderedRetryLosesResult {
     Desk.run(
         args,
         desk -> {
-          String old = Desk.CP.split(":")[0] + ":" + System.getenv("JARS_0_10_0");
-          String path = desk.args.contains("old") ? old : Desk.CP;
           int exit =
-              new ProcessBuilder("java", "-cp", path, Service.class.getName(), "" + desk.control)
+              new ProcessBuilder("java", "-cp", Desk.CP, Service.class.getName(), "" + desk.control)
                   .inheritIO()
                   .start()
                   .waitFor();

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.*;
  * A consumer works through a backlog of 2 KB values on two shards, and a call takes 2 s. The link
  * from one shard then narrows, so that a page takes 1.7 s. The other shard answers at once.
  *
- * <p>The handler must wait for a page or two. With {@code released} the consumer is of 0.11.0.
+ * <p>The handler must wait for a page or two.
  *
  * <p>It idled for about 10 s at a time while a range's turn lasted only 0.5 s. Cause: {@code
  * Delivery.rereadStale} takes a shard for silent once a range's turn has ended, and reads all
@@ -53,12 +53,9 @@ public class SlowShardStartsRereadStorm {
           Rig.Tally puts =
               Rig.pump(30_000, 256, 90, i -> players.async().put("p" + i, Rig.noise(2000)));
           Desk.need(puts.ok() == 30_000, "the backlog: " + puts);
-          String classes =
-              desk.args.contains("released")
-                  ? Rig.CP.split(":")[0] + ":" + System.getenv("JARS_0_11_0")
-                  : Rig.CP;
+
           List<String> line =
-              new ArrayList<>(List.of("java", "-Xmx1g", "-XX:+UseSerialGC", "-cp", classes));
+              new ArrayList<>(List.of("java", "-Xmx1g", "-XX:+UseSerialGC", "-cp", Rig.CP));
           line.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=error");
           line.add(Consumer.class.getName());
           line.addAll(desk.args);

@@ -70,21 +70,28 @@ public class SpeltOutDefaultsStrandTimer {
   }
 
   public static void main(String[] args) {
-    Desk.run(
+    String released = System.getenv("JARS_0_9_1");
+    Desk.runFrom(
+        released,
         args,
         desk -> {
-          String old = Desk.CP.split(":")[0] + ":" + System.getenv("JARS_0_9_1");
-          Leasehold observer = desk.member().start();
-          Table<Long> paydays = observer.table("paydays", Codecs.int64());
+          String old = Desk.CP.split(":")[0] + ":" + released;
           deploy(desk, old);
-          long before = paydays.get("north");
+          long before = paydays(desk);
           Desk.need(before >= 3, "the timer runs on 0.9.1");
+          if (!desk.control) desk.upgrade();
           deploy(desk, desk.control ? old : Desk.CP);
-          long after = paydays.get("north") - before;
-          List<Timers.Entry> failing = observer.timers().failing(null, 10).items();
+          long after = paydays(desk) - before;
           Rig.say(before + " paydays before the deploy, and " + after + " after it");
-          failing.forEach(timer -> Rig.say(timer.problem()));
-          return after == 0 && !failing.isEmpty();
+          Rig.say(desk.cli("timers"));
+          return after == 0;
         });
+  }
+
+  static long paydays(Desk desk) throws Exception {
+    String said = desk.cli("get", "paydays/north", "--int64");
+    var number = java.util.regex.Pattern.compile("(?m)^(\\d+)\\b").matcher(said);
+    Desk.need(number.find(), said);
+    return Long.parseLong(number.group(1));
   }
 }

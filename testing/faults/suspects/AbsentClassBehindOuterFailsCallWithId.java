@@ -1,6 +1,6 @@
 // A bag's items are of an inner class of the shop. The shop has a field whose class is of a
 // dependency that this service leaves out. Once the bag is over 1 KiB, every put with an id throws
-// NoClassDefFoundError and stores nothing. 0.11.0 ("released") stores it. With "control" the class
+// NoClassDefFoundError and stores nothing. 0.11.0 stores it. With "control" the class
 // is there.
 //
 // Promise: the changelog's "This release only fixes bugs"; a call throws only the guide's outcomes.
@@ -47,8 +47,7 @@ public class AbsentClassBehindOuterFailsCallWithId {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_11_0") : Rig.CP;
-          Edition build = new Edition(GAME, jars);
+          Edition build = new Edition(GAME);
           if (!control)
             Rig.sh("rm " + System.getProperty("java.io.tmpdir") + "/build*/'Game$Report.class'");
           var game = build.start("game");

@@ -1,7 +1,7 @@
 // An argument's class comes from a shared module, and has a static helper that returns a
 // List<Row>. Row is of a dependency that this service leaves out, and the helper is never called.
 // Every call under a caller's id throws TypeNotPresentException; calls without one work.
-// New in 0.11.0: with "released" the service runs 0.10.0, and works. With "control" Row is there.
+// New in 0.11.0. With "control" Row is there.
 //
 // Promise: the changelog's "This release only fixes bugs"; values.md lists what is refused, and
 // how.
@@ -36,8 +36,7 @@ public class AbsentClassFailsCallsWithIds {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
-          Edition build = new Edition(GAME, jars);
+          Edition build = new Edition(GAME);
           if (!control)
             Rig.sh("rm " + System.getProperty("java.io.tmpdir") + "/build*/'Game$Row.class'");
           var service = build.start("service");

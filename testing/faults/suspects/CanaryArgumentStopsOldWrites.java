@@ -2,8 +2,7 @@
 // refused, and history keeps the argument. An old instance shows that history, as docs/history.md
 // says, and then refuses every player's updates. With "row", the canary only emits an event, whose
 // class is stored as an array and has gained a place that is unset; the old instance reads it, and
-// can pass no such argument any more. With "control", the canary is of the old build. With
-// "released", all runs on 0.9.1, which has both.
+// can pass no such argument any more. With "control", the canary is of the old build.
 //
 // Promise: S7, "a canary makes no call of the old builds fail".
 // Cause: TableCalls.calling adds a legend but checks no hold. LegendCheck.guests sees no unknown
@@ -53,12 +52,11 @@ public class CanaryArgumentStopsOldWrites {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_9_1") : Rig.CP;
           boolean row = List.of(args).contains("row");
-          var old = new Edition(GAME.replaceAll("«.*?»", ""), jars).start("old");
+          var old = new Edition(GAME.replaceAll("«.*?»", "")).start("old");
           old.require("keep", "done");
           old.require("put ada", "done");
-          Edition next = new Edition(GAME.replaceAll("«(.*?)»", control ? "" : "$1"), jars);
+          Edition next = new Edition(GAME.replaceAll("«(.*?)»", control ? "" : "$1"), Rig.CP);
           String called = next.start("canary").ask(row ? "buy cy" : "appraise");
           if (!row && Edition.isRefusal(called)) return Edition.verdict(false, "no harm", "a hold");
           Edition.need(called.equals("ok done"), "the canary's call");

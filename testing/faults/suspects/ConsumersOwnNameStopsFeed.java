@@ -1,8 +1,7 @@
 // A shop emits Sale(id, seller, price). Billing has a class of its own for the two fields that it
 // needs, and calls the seller "id" in its code: @JsonProperty("seller") String id. No class ever
 // changes. After the upgrade from 0.10.0, value() throws for every event, and the consumer is
-// stuck.
-// With "released" billing runs 0.10.0, and gets the event. With "control" it calls the field "who".
+// stuck. With "control" it calls the field "who".
 //
 // Promise: P12, P8; schemas.md: "A consumer with a class of its own may take any field as a plain
 // text or number", and a build refuses only what it would read in another sense.
@@ -53,10 +52,9 @@ public class ConsumersOwnNameStopsFeed {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
           new Edition(SHOP).start("shop").result("sell");
           var billing =
-              new Edition(BILLING.replace("NAME", control ? "who" : "id"), jars).start("billing");
+              new Edition(BILLING.replace("NAME", control ? "who" : "id")).start("billing");
           String got = billing.askWhile("last", "ok nothing", 15);
           Edition.need(!got.equals("ok nothing"), "an event");
           return Edition.verdict(!got.startsWith("ok paid"), "ada to be paid 40", got);

@@ -1,8 +1,7 @@
-// A service keeps save games in a table of bytes, with history, through a view with a timeout of
-// 1 s. Another member, which owns none of its keys, crashes. History.restore then fails until that
+// A service keeps save games in a table of bytes, with history, through a view with a timeout of 1
+// s. Another member, which owns none of its keys, crashes. History.restore then fails until that
 // member's lease has ended, with "timed out waiting for the list of members". With the default
-// timeout it takes 2 s. With "released" the services run 0.10.0, and it takes milliseconds. With
-// "control" nobody crashes.
+// timeout it takes 2 s. With "control" nobody crashes.
 //
 // Promise: a member's crash stalls only the keys that it owns.
 // Cause: since f0f56e9b each restore in a table of bytes asks every member of the fleet whether it
@@ -37,8 +36,7 @@ public class DeadMemberFailsRestoreOfBytes {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
-          Edition build = new Edition(GAME, jars);
+          Edition build = new Edition(GAME);
           var support = build.start("support");
           support.result("play");
           String other = build.start("other").result("pid");

@@ -1,11 +1,10 @@
 // A record that is only an event and a timer's argument has a Map. A deploy adds the usual
 // defensive copy to its constructor, items = Map.copyOf(items), and changes no type. The new build
 // starts with no warning. It never runs the old build's waiting timers, and its consumer is stuck
-// on
-// the old build's events. With "released" both builds run 0.10.0, and all is well. With "control"
-// there is no copy. With "hash" the old build declares a HashMap and the new one a Map, and it is
-// the new one's timer and event that the old one cannot read after a rollback. With "check"
-// both builds copy, and the deploy only drops a check for an empty map, so both decode alike.
+// on the old build's events. With "control" there is no copy. With "hash" the old build declares a
+// HashMap and the new one a Map, and it is the new one's timer and event that the old one cannot
+// read after a rollback. With "check" both builds copy, and the deploy only drops a check for an
+// empty map, so both decode alike.
 //
 // Promise: P8, P13; a sound deploy that worked on 0.10.0. schemas.md speaks only of a changed kind,
 // "a list to an unordered set".
@@ -57,7 +56,6 @@ public class DefensiveCopyStrandsTimer {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
           boolean hash = List.of(args).contains("hash");
           String plain = GAME.replace("TYPE", "Map").replace("COPY", "");
           String other =
@@ -67,8 +65,8 @@ public class DefensiveCopyStrandsTimer {
             String check = "if (items.isEmpty()) throw new IllegalArgumentException();";
             plain = other.replace("items = Map.copyOf", check + " items = Map.copyOf");
           }
-          var writer = new Edition(plain, jars).start("writer");
-          var reader = new Edition(control ? plain : other, jars).start("reader");
+          var writer = new Edition(plain).start("writer");
+          var reader = new Edition(control ? plain : other).start("reader");
           writer.result("win");
           writer.stop();
           reader.result("consume");

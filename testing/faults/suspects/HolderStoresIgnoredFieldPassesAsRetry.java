@@ -1,7 +1,7 @@
 // An order's items do not store their counts themselves (@JsonIgnore). The order does, as one
-// list, through a getter and a setter. One sword is ordered. Another order of 50 under the same id,
-// in the same process, returns normally with the first result, and does not run. With "control"
-// each item stores its own count. With "released" the service runs 0.10.0.
+// list, through a getter and a setter. One sword is ordered. Another order of 50 under the same
+// id, in the same process, returns normally with the first result, and does not run. With
+// "control" each item stores its own count.
 //
 // Promise: P6 and the assumption on ids; changelog: "Another request no longer passes for a retry
 // by
@@ -48,9 +48,8 @@ public class HolderStoresIgnoredFieldPassesAsRetry {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
           var service =
-              new Edition(GAME.replace("MARK", control ? "public" : "@JsonIgnore"), jars)
+              new Edition(GAME.replace("MARK", control ? "public" : "@JsonIgnore"))
                   .start("service");
           service.require("buy 1", "true, has 1");
           String answer = service.ask("buy 50");

@@ -1,7 +1,7 @@
 // SlotBagPassesAsRetry with Codecs.json: a converter stores the bag's slots and gold. A put with
 // 500
 // gold, under the id of a put with 100, returns normally and stores nothing. So it does in 0.11.0
-// ("released"). With "control" the gold is not transient.
+// . With "control" the gold is not transient.
 //
 // Promise: P1, and the guide: other arguments under a used id throw.
 // Cause: RetryCheck.compare sees only the elements of a collection that keeps its own.
@@ -44,9 +44,8 @@ public class JsonSlotBagPassesAsRetry {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_11_0") : Rig.CP;
           String gold = control ? "long gold" : "transient long gold";
-          var game = new Edition(GAME.replace("GOLD", gold), jars).start("game");
+          var game = new Edition(GAME.replace("GOLD", gold)).start("game");
           game.require("put 100", "100");
           String got = game.ask("put 500");
           return Edition.verdict(got.equals("ok 100"), "a reused or unverified id", got);

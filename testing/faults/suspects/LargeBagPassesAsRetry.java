@@ -1,7 +1,6 @@
 // A bag extends ArrayList, and has a transient field for its gold, which the service's own codec
 // stores. Its items take over 1 KiB. A put with 500 gold, under the id of a put with 100, returns
 // normally and stores nothing. With "control" the bag is small, and the put is told of the reuse.
-// With "released" the service runs 0.10.0.
 //
 // Promise: P1; the changelog's "Another request no longer passes for a retry by an added or
 // transient field". The known issue names only "a sorted set's comparator or the like".
@@ -47,8 +46,7 @@ public class LargeBagPassesAsRetry {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
-          var game = new Edition(GAME, jars).start("game");
+          var game = new Edition(GAME).start("game");
           int items = control ? 5 : 200;
           game.require("put 100 " + items, "100");
           String got = game.ask("put 500 " + items);

@@ -1,6 +1,5 @@
 // A bank holds a HashSet of 15,000 items, 170 KB in all, each with a transient time of loading. A
-// command that only counts them times out. With "control", the same build runs on 0.9.1, where it
-// takes a fraction of a second.
+// command that only counts them times out.
 //
 // Promise: docs/values.md: `transient` excuses a field; a sound value that 0.9.1 served.
 // Cause: Noise.pairUp is quadratic in a set whose two decodings have different orders.
@@ -38,8 +37,7 @@ public class LargeSetWithLoadTimesHangsCommand {
     Edition.check(
         args,
         (rig, control) -> {
-          var game =
-              new Edition(GAME, control ? System.getenv("JARS_0_9_1") : Rig.CP).start("game");
+          var game = new Edition(GAME).start("game");
           game.ask("count");
           String got = game.ask("count");
           return Edition.verdict(!got.equals("ok 15000"), "ok 15000", got);

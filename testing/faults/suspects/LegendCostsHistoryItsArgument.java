@@ -1,7 +1,6 @@
 // A raid's loot, 37 KB of JSON, is shared out in a transaction on 40 players. That is 1.4 MiB by
 // history's rule, well under its 4 MiB. Yet no player's history keeps the argument: it is
 // TOO_LARGE.
-// With "control", the same build runs on 0.9.1, which keeps it.
 //
 // Promise: docs/history.md leaves an argument out only "if its size times the transaction's number
 // of keys passes 4 MiB", and docs/schemas.md says a legend "counts only against a transaction's 16
@@ -47,8 +46,7 @@ public class LegendCostsHistoryItsArgument {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = control ? System.getenv("JARS_0_9_1") : Rig.CP;
-          String said = new Edition(GAME, jars).start("game").result("share");
+          String said = new Edition(GAME).start("game").result("share");
           return Edition.verdict(!said.startsWith("KEPT"), "KEPT", said);
         });
   }

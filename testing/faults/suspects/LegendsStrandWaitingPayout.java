@@ -39,13 +39,15 @@ public class LegendsStrandWaitingPayout {
       """;
 
   public static void main(String[] args) {
-    Edition.check(
+    Edition.checkFrom(
+        System.getenv("JARS_0_9_1"),
         args,
         (rig, control) -> {
-          Edition released = new Edition(GAME, System.getenv("JARS_0_9_1"));
+          Edition released = new Edition(GAME, rig.jars);
           var before = released.start("0.9.1");
           before.result("begin");
           before.stop();
+          if (!control) rig.upgrade();
           var after = (control ? released : new Edition(GAME)).start("next");
           String got = after.askWhile("get", "ok open", 20);
           Edition.need(got.startsWith("ok "), "the season");

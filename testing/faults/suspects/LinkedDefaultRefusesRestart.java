@@ -1,6 +1,6 @@
 // A class behind a serializer has the default new LinkedHashSet<>(Set.of(...)), which no stored
 // value relies on. The same build's next process is refused at table(...), since Set.of has another
-// order in each JVM. New in 0.11.0: with "released" all run 0.10.0. With "control" it copies a
+// order in each JVM. New in 0.11.0. With "control" it copies a
 // List.
 //
 // Promise: schemas.md: "A build that was admitted once can always come back"; the changelog says
@@ -49,8 +49,7 @@ public class LinkedDefaultRefusesRestart {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
-          Edition build = new Edition(GAME.replace("SOURCE", control ? "List" : "Set"), jars);
+          Edition build = new Edition(GAME.replace("SOURCE", control ? "List" : "Set"));
           String got = "ok";
           for (int i = 0; i < 5 && got.startsWith("ok"); i++) {
             var instance = build.start("instance " + i);

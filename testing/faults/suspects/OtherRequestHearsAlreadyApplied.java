@@ -36,14 +36,16 @@ public class OtherRequestHearsAlreadyApplied {
       """;
 
   public static void main(String[] args) {
-    Edition.check(
+    boolean upgrade = List.of(args).contains("upgrade");
+    Edition.checkFrom(
+        upgrade ? System.getenv("JARS_0_8_0") : Rig.CP,
         args,
         (rig, control) -> {
-          boolean upgrade = List.of(args).contains("upgrade");
           var time = java.time.Instant.now();
-          var old = new Edition(GAME, upgrade ? System.getenv("JARS_0_8_0") : Rig.CP).start("old");
+          var old = new Edition(GAME, rig.jars).start("old");
           old.require("deposit 5 " + time, "5");
           old.stop();
+          if (upgrade) rig.upgrade();
           String source = control || upgrade ? GAME : GAME.replace("{ GOLD }", "{ GOLD, GEMS }");
           var next = new Edition(source).start("new");
           String heard = next.ask("deposit 500 " + time).split(":")[0];

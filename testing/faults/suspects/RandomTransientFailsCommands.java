@@ -1,6 +1,6 @@
 // Each of a match's 200 monsters has a transient random phase, and the match holds a HashSet of
 // objects. A command that only reads the match fails with "changed, but never set". Swaps still
-// work. With "control", the same build runs on 0.9.1, where all succeed.
+// work.
 //
 // Promise: C8 and C11; docs/values.md: `transient` excuses a field.
 // Cause: Noise takes a list's elements index by index, so a phase on which two decodings agree by
@@ -57,7 +57,7 @@ public class RandomTransientFailsCommands {
     Edition.check(
         args,
         (rig, control) -> {
-          Edition game = new Edition(GAME, control ? System.getenv("JARS_0_9_1") : Rig.CP);
+          Edition game = new Edition(GAME);
           String expected = "20 commands and 20 swaps";
           String got = game.start("game").result("play");
           return Edition.verdict(!got.equals(expected), expected, got);

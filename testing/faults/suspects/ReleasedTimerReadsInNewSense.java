@@ -5,15 +5,17 @@
 // tell.
 public class ReleasedTimerReadsInNewSense {
   public static void main(String[] args) {
-    Edition.check(
+    Edition.checkFrom(
+        System.getenv("JARS_0_9_1"),
         args,
         (rig, control) -> {
           String game = TimerReadsArgumentInNewSense.GAME;
           Edition newer = new Edition(game.replace("PARCEL", Parcels.changed(args)));
-          String released = System.getenv("JARS_0_9_1");
+          String released = rig.jars;
           var old = new Edition(game.replace("PARCEL", Parcels.FIRST), released).start("old");
           old.require("order", "1 SWORD");
           old.stop();
+          rig.upgrade();
           String bag = newer.start("new").askWhile("get", "ok nothing", 20);
           Edition.need(bag.startsWith("ok "), "the bag");
           return Edition.verdict(bag.equals("ok 10 SWORD"), "1 SWORD or a timer that waits", bag);

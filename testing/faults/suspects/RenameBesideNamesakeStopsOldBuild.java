@@ -54,11 +54,10 @@ public class RenameBesideNamesakeStopsOldBuild {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
           String game = GAME.replace("OTHER", control ? "PLAIN" : "NONE");
-          var reader = new Edition(game.replace("FIRST", "DEFAULT"), jars).start("old");
+          var reader = new Edition(game.replace("FIRST", "DEFAULT")).start("old");
           var writer =
-              new Edition(game.replace("FIRST", "@JsonAlias(\"DEFAULT\") NONE"), jars)
+              new Edition(game.replace("FIRST", "@JsonAlias(\"DEFAULT\") NONE"), Rig.CP)
                   .start("canary");
           writer.result("win");
           writer.stop();

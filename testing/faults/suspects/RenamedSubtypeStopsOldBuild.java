@@ -1,8 +1,8 @@
 // A deploy renames a subtype's class and keeps its id, with names = {"g", "Gold"} as upgrading.md
 // and schemas.md say. The table admits both builds, and they read each other's values. The canary
 // emits one event and sets one timer, and is rolled back. The old build's consumer is stuck on that
-// event, with all later ones of its part, and the timer never pays. New in 0.11.0: with "released"
-// both builds run 0.10.0, and all is well. With "control" the class keeps its name.
+// event, with all later ones of its part, and the timer never pays. New in 0.11.0.
+// With "control" the class keeps its name.
 //
 // Promise: P8, P13; schemas.md: "If a subtype's class only has a new name, list it with names",
 // and "A build that was admitted once can always come back".
@@ -61,12 +61,11 @@ public class RenamedSubtypeStopsOldBuild {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
           String before = GAME.replace("CLASS", "Gold").replace("NAMES", "name = \"g\"");
           String after =
               GAME.replace("CLASS", "Coins").replace("NAMES", "names = {\"g\", \"Gold\"}");
-          var old = new Edition(before, jars).start("old");
-          var canary = new Edition(control ? before : after, jars).start("canary");
+          var old = new Edition(before).start("old");
+          var canary = new Edition(control ? before : after).start("canary");
           canary.result("win");
           canary.stop();
           old.require("shelf", "100");

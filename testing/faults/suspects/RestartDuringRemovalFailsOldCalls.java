@@ -1,11 +1,8 @@
 // A field is removed by the manual: the first build no longer uses or sets it, though old swords
 // still have it, and a canary of the second lists it in @Retired. Another instance of the first
-// build
-// then starts, as after a crash. From then on the instance that has run all along cannot return,
-// trade or emit such a sword. With "again", the canary leaves, a sword is shown, and the deploy is
-// made anew: the second build cannot write. With "control", no old instance starts. With
-// "released",
-// all runs on 0.9.1, where every call succeeds.
+// build then starts, as after a crash. From then on the instance that has run all along cannot
+// return, trade or emit such a sword. With "again", the canary leaves, a sword is shown, and the
+// deploy is made anew: the second build cannot write. With "control", no old instance starts.
 //
 // Promise: S7, "a canary makes no call of the old builds fail", and S8.
 // Cause: ReturnedFields.marked takes the restart for a return, and OpenSchemas.seal and
@@ -42,12 +39,11 @@ public class RestartDuringRemovalFailsOldCalls {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_9_1") : Rig.CP;
           Edition first =
-              new Edition(GAME.replace("SWORD", "record Sword(String name, int wear) {}"), jars);
+              new Edition(GAME.replace("SWORD", "record Sword(String name, int wear) {}"), Rig.CP);
           Edition second =
               new Edition(
-                  GAME.replace("SWORD", "@Retired(\"wear\") record Sword(String name) {}"), jars);
+                  GAME.replace("SWORD", "@Retired(\"wear\") record Sword(String name) {}"), Rig.CP);
           var old = first.start("old");
           rig.cli("put", "player/ada", "{\"gold\":0,\"sword\":{\"name\":\"a\",\"wear\":3}}");
           old.require("earn", "5");

@@ -1,7 +1,7 @@
 // A service stores Protocol Buffers through a codec of its own that compresses them. A canary adds
 // a field and puts a player under a request id. The client retries at an old instance, which never
 // reads that key. From then on every write of that class at the old instance is refused, on all
-// keys, until it restarts. New in 0.11.0: with "released" both run 0.10.0, and it goes on writing.
+// keys, until it restarts. New in 0.11.0: on 0.10.0 it goes on writing.
 // With "control" the canary leaves the field unset.
 //
 // Promise: docs/guide.md, "A deploy may change the argument's class between two tries"; schemas.md
@@ -60,12 +60,10 @@ public class RetryStopsOldInstance {
     Edition.check(
         args,
         (rig, control) -> {
-          boolean released = List.of(args).contains("released");
-          String jars = released ? System.getenv("JARS_0_10_0") : Rig.CP;
           Path module = Files.createTempDirectory("protobuf");
           Rig.sh(
-              "javac -proc:none -nowarn -d %s -cp %s $(find %sleasehold-protobuf/src/main -name '*.java')"
-                  .formatted(module, jars, released ? ".leasehold/releases/0.10.0/" : ""));
+              "javac -proc:none -nowarn -d %s -cp %s $(find leasehold-protobuf/src/main -name '*.java')"
+                  .formatted(module, Rig.CP));
           Edition build = new Edition(GAME, module + ":" + jars);
           String at = "-Dat=" + System.currentTimeMillis() / 1000;
           var old = build.start("old", at, "-Dfields=1");

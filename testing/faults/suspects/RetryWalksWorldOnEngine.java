@@ -1,7 +1,7 @@
 // A small order is stored by the service's own codec with a nonce, as a cipher does. It has a
 // transient field that points to the game's static world, which the codec does not store. A true
 // retry of one put walks the whole world on the member's engine thread, so all other calls of that
-// member stop. No release had it ("released"). With "control" the field is null.
+// member stop. No release had it. With "control" the field is null.
 //
 // Promise: P4, a call ends by its deadline; values.md excuses transient fields.
 // Cause: journal/attempts/fields-of-own-collections.patch, now undone, followed transient fields
@@ -63,10 +63,9 @@ public class RetryWalksWorldOnEngine {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_11_0") : Rig.CP;
           String side = List.of(args).contains("small") ? "1000" : "2000";
           String source = GAME.replace("POINTS", control ? "null" : "WORLD").replace("SIDE", side);
-          var game = new Edition(source, jars).start("game", "-Xmx2g");
+          var game = new Edition(source).start("game", "-Xmx2g");
           game.result("put");
           Rig.sleep(1000);
           game.ask("others");

@@ -1,5 +1,5 @@
 // A small bag is stored by the service's own codec with a nonce, as a cipher does. A true retry of
-// its put, in the same process, throws UnverifiedRetryException. 0.11.0 ("released") gives the
+// its put, in the same process, throws UnverifiedRetryException. 0.11.0 gives the
 // first
 // outcome. The bag holds a Guava HashMultiset. With "wrapper" it holds a list of the game's own
 // whose only field is not transient. With "cache" it holds an ArrayList, and an unstored transient
@@ -56,7 +56,6 @@ public class SealedMultisetRetryIsUnverified {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = words.contains("released") ? System.getenv("JARS_0_11_0") : Rig.CP;
           boolean order = words.contains("order"), cache = words.contains("cache");
           String items =
               control || cache
@@ -68,7 +67,7 @@ public class SealedMultisetRetryIsUnverified {
               GAME.replace("ITEMS", items)
                   .replace("PRICES", cache && !control ? "CACHE" : "null")
                   .replace("NONCE", order ? "0" : "UUID.randomUUID()");
-          var game = new Edition(source, jars).start("game");
+          var game = new Edition(source).start("game");
           game.require("put new,rare", "saved");
           String got = game.ask(order ? "put rare,new" : "put new,rare");
           return Edition.verdict(!got.equals("ok saved"), "the first outcome", got);

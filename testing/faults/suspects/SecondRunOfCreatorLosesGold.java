@@ -74,13 +74,15 @@ public class SecondRunOfCreatorLosesGold {
       """;
 
   public static void main(String[] args) {
-    Edition.check(
+    Edition.checkFrom(
+        System.getenv("JARS_0_9_1"),
         args,
         (rig, control) -> {
-          Edition released = new Edition(GAME, System.getenv("JARS_0_9_1"));
+          Edition released = new Edition(GAME, rig.jars);
           var before = released.start("0.9.1");
           before.require("create", "1 items, 0 gold");
           before.stop();
+          if (!control) rig.upgrade();
           var after = (control ? released : new Edition(GAME)).start("next");
           boolean party = List.of(args).contains("party");
           String expected = party ? "ok [ada, bo]" : "ok 0 items, 100 gold";

@@ -1,10 +1,9 @@
 // LargeBagPassesAsRetry, which is fixed, with one change: the bag extends AbstractList and keeps
-// its
-// slots in a transient array, as collections that serialize themselves do. Its codec stores slots
-// and gold. A put with 500 gold, under the id of a put with 100, returns normally and stores
+// its slots in a transient array, as collections that serialize themselves do. Its codec stores
+// slots and gold. A put with 500 gold, under the id of a put with 100, returns normally and stores
 // nothing. With "small" the bag is under 1 KiB. With "captured" the bag is an ordinary class whose
 // transient field holds an anonymous object that has captured the gold. With "control" the bag
-// extends ArrayList. With "released" the service runs 0.10.0.
+// extends ArrayList.
 //
 // Promise: P1; the changelog's "Another request no longer passes for a retry by an added or
 // transient field". The known issues name such a collection only for compareAndSet.
@@ -81,9 +80,8 @@ public class SlotBagPassesAsRetry {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = words.contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
           String bag = control ? CONTROL : words.contains("captured") ? CAPTURED : SLOTS;
-          var game = new Edition(GAME.replace("BAG", bag), jars).start("game");
+          var game = new Edition(GAME.replace("BAG", bag)).start("game");
           int items = words.contains("small") ? 5 : 200;
           game.require("put 100 " + items, "100");
           String got = game.ask("put 500 " + items);

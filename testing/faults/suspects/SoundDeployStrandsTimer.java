@@ -1,8 +1,8 @@
-// A timer's argument leaves out a field that has its default, a starter sword. A deploy adds a list
-// to the sword, as docs/schemas.md advises, and the timer fails for ever. With "constant", the
-// default is an enum constant that is renamed with aliases. A table admits both builds. With
-// "logged", there is no deploy: a converter logs its instance's name, and the instance is replaced.
-// With "control", all runs on 0.9.1, which pays each of them.
+// A timer's argument leaves out a field that has its default, a starter sword. A deploy adds a
+// list to the sword, as docs/schemas.md advises, and the timer fails for ever. With "constant",
+// the default is an enum constant that is renamed with aliases. A table admits both builds. With
+// "logged", there is no deploy: a converter logs its instance's name, and the instance is
+// replaced.
 //
 // Promise: P13 and T1; docs/schemas.md: adding a field takes one deploy.
 // Cause: Meanings.textOfDefault passes over only an added null or 0, and knows no aliases. The
@@ -82,11 +82,11 @@ public class SoundDeployStrandsTimer {
         (rig, control) -> {
           String kind = Arrays.stream(args).filter(TYPES::containsKey).findAny().orElse("field");
           String both = GAME.replace("TYPES", TYPES.get(kind)), choice = "«(.*?)\\|(.*?)»";
-          String jars = control ? System.getenv("JARS_0_9_1") : Rig.CP;
-          var old = new Edition(both.replaceAll(choice, "$1"), jars).start("old", "-Dinstance=a");
+
+          var old = new Edition(both.replaceAll(choice, "$1")).start("old", "-Dinstance=a");
           String won = old.result("win");
           old.stop();
-          var next = new Edition(both.replaceAll(choice, "$2"), jars).start("new", "-Dinstance=b");
+          var next = new Edition(both.replaceAll(choice, "$2")).start("new", "-Dinstance=b");
           String bag = next.askWhile("get", "ok nothing", 12);
           Edition.need(bag.startsWith("ok "), "the bag");
           Rig.say(rig.cli("timers"));

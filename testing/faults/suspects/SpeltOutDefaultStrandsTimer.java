@@ -56,15 +56,17 @@ public class SpeltOutDefaultStrandsTimer {
       """;
 
   public static void main(String[] args) {
-    Edition.check(
+    Edition.checkFrom(
+        System.getenv("JARS_0_9_1"),
         args,
         (rig, control) -> {
           String game = GAME.replace("FIELD", List.of(args).contains("setter") ? SETTER : NEVER);
-          Edition released = new Edition(game, System.getenv("JARS_0_9_1"));
+          Edition released = new Edition(game, rig.jars);
           Edition next = control ? released : new Edition(game);
           var old = released.start("old");
           old.result("win");
           old.stop();
+          if (!control) rig.upgrade();
           String bag = next.start("new").askWhile("get", "ok nothing", 14);
           String timers = rig.cli("timers");
           Rig.say(timers);

@@ -1,14 +1,12 @@
 // A deploy adds `Map<String, Integer> skills = new HashMap<>()` to a class, as docs/schemas.md
-// allows.
-// The only member then reads a player that the old build stored, and swaps from that very value.
-// compareAndSet returns false each time, so the usual loop never ends. With "control", the new
-// field is a LinkedHashMap. With "released", all runs on 0.9.1.
+// allows. The only member then reads a player that the old build stored, and swaps from that very
+// value. compareAndSet returns false each time, so the usual loop never ends. With "control", the
+// new field is a LinkedHashMap.
 //
 // Promise: P2, and Table.compareAndSet: it "replaces the value if it has the contents of expected".
 // Cause: Sameness.matches decodes the expected value again, which makes the map a LinkedHashMap.
 // The stored value lacks the field and keeps its HashMap. CollectionRules.lostIn calls that a
 // change.
-import java.util.List;
 
 public class SwapFailsAfterAddedMap {
   static final String GAME =
@@ -44,14 +42,13 @@ public class SwapFailsAfterAddedMap {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_9_1") : Rig.CP;
-          var old = new Edition(GAME.replace("FIELD", ""), jars).start("old");
+          var old = new Edition(GAME.replace("FIELD", "")).start("old");
           old.require("pay", "paid at try 1");
           old.stop();
           String field =
               "public Map<String, Integer> skills = new %sHashMap<>();"
                   .formatted(control ? "Linked" : "");
-          String said = new Edition(GAME.replace("FIELD", field), jars).start("new").result("pay");
+          String said = new Edition(GAME.replace("FIELD", field)).start("new").result("pay");
           return Edition.verdict(!said.equals("paid at try 1"), "paid at try 1", said);
         });
   }

@@ -2,7 +2,7 @@
 // is
 // 12 bytes, a technology that a serializer stores as its id. The call never returns, whatever its
 // timeout. With "control" it has no id. With "final" the class is immutable, and hangs too.
-// 0.10.0 ("released") has it too.
+// 0.10.0 has it too.
 //
 // Promise: a call ends within its timeout; changelog: "an immutable catalogue whose items share
 // parts no longer hangs a call".
@@ -75,10 +75,9 @@ public class TechTreeHangsCallWithId {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
           var game =
               new Edition(
-                      GAME.replace("FINAL", List.of(args).contains("final") ? "final" : ""), jars)
+                      GAME.replace("FINAL", List.of(args).contains("final") ? "final" : ""), Rig.CP)
                   .start("game");
           game.result("start 1");
           game.result("withId 1");

@@ -1,12 +1,9 @@
 // A game has a static tree of 100 technologies, each of which requires two or three earlier ones.
-// A serializer stores a technology as its id, and the deserializer looks it up. So the argument and
-// the event of "research" are 20 bytes. After the upgrade from 0.10.0, a call with a late
-// technology
-// never returns, whatever its timeout, and a command that emits one hangs at its owner.
-// With "released" the service runs 0.10.0, and each takes milliseconds. With "control" it
-// researches
-// an early technology. With "final" the class is immutable, and 0.10.0 hangs too, since
-// Immutability.holds walks in the same way.
+// A serializer stores a technology as its id, and the deserializer looks it up. So the argument
+// and the event of "research" are 20 bytes. After the upgrade from 0.10.0, a call with a late
+// technology never returns, whatever its timeout, and a command that emits one hangs at its owner.
+// With "control" it researches an early technology. With "final" the class is immutable, and
+// 0.10.0 hangs too, since Immutability.holds walks in the same way.
 //
 // Promise: every call ends within its timeout; values.md, rule 5, allows "an item of a catalogue".
 // Cause: since 47fe3b3c each legend of a type with a serializer has DecodedState's digest. Digest
@@ -84,10 +81,9 @@ public class TechTreeHangsPayloads {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
           var game =
               new Edition(
-                      GAME.replace("FINAL", List.of(args).contains("final") ? "final" : ""), jars)
+                      GAME.replace("FINAL", List.of(args).contains("final") ? "final" : ""), Rig.CP)
                   .start("game");
           for (int id : new int[] {1, 39, 59}) game.result("start " + id);
           game.result("finish 1");

@@ -1,9 +1,8 @@
 // A timer is to pay 100 gold. A deploy gives the subtypes each other's ids, and it pays 100 gems.
-// With "names", two fields swap their stored names. With "rename", a field that was left out as 100
-// gets a new name and default, and 0 is paid. A table refuses each of these builds. With "order", a
-// default list that was left out is reordered, which a table's entry misses too. With "control",
-// the
-// build stays as it is. With "released", all runs on 0.9.1, which has them too.
+// With "names", two fields swap their stored names. With "rename", a field that was left out as
+// 100 gets a new name and default, and 0 is paid. A table refuses each of these builds. With
+// "order", a default list that was left out is reordered, which a table's entry misses too. With
+// "control", the build stays as it is.
 //
 // Promise: P8; docs/schemas.md: a build "that would read any other part in another sense does not
 // read it".
@@ -81,11 +80,11 @@ public class TimerPaysGemsForGold {
         (rig, control) -> {
           String kind = Arrays.stream(args).filter(TYPES::containsKey).findAny().orElse("subtype");
           String both = GAME.replace("TYPES", TYPES.get(kind)), choice = "«(.*?)\\|(.*?)»";
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_9_1") : Rig.CP;
-          var old = new Edition(both.replaceAll(choice, "$1"), jars).start("old");
+
+          var old = new Edition(both.replaceAll(choice, "$1")).start("old");
           String won = old.result("win");
           old.stop();
-          var next = new Edition(both.replaceAll(choice, control ? "$1" : "$2"), jars).start("new");
+          var next = new Edition(both.replaceAll(choice, control ? "$1" : "$2")).start("new");
           String bag = next.askWhile("get", "ok nothing", 12);
           Edition.need(bag.startsWith("ok "), "the bag");
           boolean waits = bag.equals("ok nothing") && rig.cli("timers").contains("payout");

@@ -1,6 +1,6 @@
 // An inventory is stored with Gson, through a codec of the service's own. Each item has a transient
 // field that points to the game's static catalogue. A put of 200 items under a request id takes
-// milliseconds on 0.10.0 ("released"). On 0.11.0 the caller's thread computes for far longer than
+// milliseconds on 0.10.0. On 0.11.0 the caller's thread computes for far longer than
 // the call's timeout before anything is sent, at each such call. With "tree" the field is a node of
 // a crafting tree of 100 recipes instead, and the call never returns. With "control" it has no id.
 //
@@ -67,12 +67,11 @@ public class TransientCatalogueHangsCallWithId {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
           String shared =
               List.of(args).contains("tree")
                   ? "Recipe recipe = RECIPES.get(99)"
                   : "Catalogue catalogue = CATALOGUE";
-          var game = new Edition(GAME.replace("SHARED", shared), jars).start("game");
+          var game = new Edition(GAME.replace("SHARED", shared)).start("game");
           game.result("plain 200");
           game.result("id 10");
           String got = game.ask(control ? "plain 200" : "id 200");

@@ -1,7 +1,7 @@
 // A bag extends ArrayList, is stored by the service's own codec, and has a transient field that
 // points to the game's price list: a Map that only looks up, and whose entrySet() throws. Once the
 // bag is over 1 KiB, every put with an id throws that exception, and stores nothing. With "plain"
-// the bag is an ordinary class. 0.10.0 ("released") stores both. With "control" the put has no id.
+// the bag is an ordinary class. 0.10.0 stores both. With "control" the put has no id.
 //
 // Promise: values.md, "Your own codec", excuses transient fields; a call throws only the outcomes
 // of the guide. Cause: ArgumentState.digestOfAllFields runs size() and forEach() of whatever
@@ -46,12 +46,11 @@ public class TransientLookupFailsCallWithId {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
           String shape =
               List.of(args).contains("plain")
                   ? "{ List<String> items = new ArrayList<>(); List<String> items() { return items; }"
                   : "extends ArrayList<String> { List<String> items() { return this; }";
-          var game = new Edition(GAME.replace("SHAPE", shape), jars).start("game");
+          var game = new Edition(GAME.replace("SHAPE", shape)).start("game");
           game.require("plain 300", "300");
           game.require("id 10", "10");
           String got = game.ask(control ? "plain 200" : "id 200");

@@ -1,6 +1,6 @@
 // TransientCatalogueHangsCallWithId, which is fixed, with one change: each item's transient field
 // points to the world's static BitSet of walkable tiles (4096 x 4096). A put of 200 items under an
-// id computes for far longer than its timeout, at each call. 0.10.0 ("released") takes
+// id computes for far longer than its timeout, at each call. 0.10.0 takes
 // milliseconds. With "control" the put has no id.
 //
 // Promise: a call ends within its timeout; 93209e55's "bound what transient fields reach".
@@ -51,8 +51,7 @@ public class TransientTerrainDelaysCallWithId {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
-          var game = new Edition(GAME, jars).start("game");
+          var game = new Edition(GAME).start("game");
           game.result("plain 200");
           game.result("id 10");
           String got = game.ask(control ? "plain 200" : "id 200");

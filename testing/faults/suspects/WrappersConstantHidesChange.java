@@ -58,26 +58,23 @@ public class WrappersConstantHidesChange {
     Edition.check(
         args,
         (rig, control) -> {
-          String jars = List.of(args).contains("released") ? System.getenv("JARS_0_10_0") : Rig.CP;
           String constant =
               "static final Codec<Player> PLAYER = new Gzip<>(Codecs.json(Player.class));";
           String game =
               GAME.replace("INSIDE", control ? "" : constant)
                   .replace("OUTSIDE", control ? constant : "");
           String before = "MEMBER, OFFICER";
-          var old =
-              new Edition(game.replace("RANKS", before).replace("GOLD", "long"), jars).start("old");
+          var old = new Edition(game.replace("RANKS", before).replace("GOLD", "long")).start("old");
           if (List.of(args).contains("other")) {
             old.require("chat", "hello");
             var next =
-                new Edition(game.replace("RANKS", before).replace("GOLD", "String"), jars)
-                    .start("new");
+                new Edition(game.replace("RANKS", before).replace("GOLD", "String")).start("new");
             String got = next.ask("chat");
             return Edition.verdict(!got.equals("ok hello"), "the texts' table to open", got);
           }
           old.require("put", "MEMBER");
           var next =
-              new Edition(game.replace("RANKS", "OFFICER, MEMBER").replace("GOLD", "long"), jars)
+              new Edition(game.replace("RANKS", "OFFICER, MEMBER").replace("GOLD", "long"))
                   .start("new");
           String got = next.ask("get");
           return Edition.verdict(got.equals("ok OFFICER"), "MEMBER or a refusal", got);

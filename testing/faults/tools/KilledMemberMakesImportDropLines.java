@@ -13,7 +13,7 @@ import java.util.*;
  * <p>Cause: RepairCheck throws the same CodecException for a census that met a silent member as for
  * an unreadable value. ImportCommand.feed counts it as a bad line, and the lanes' marks pass it.
  *
- * <p>The control kills nobody. With "0.9.1" the command is of that release.
+ * <p>The control kills nobody.
  */
 public class KilledMemberMakesImportDropLines {
   public record Player(long gold) {}
@@ -49,7 +49,6 @@ public class KilledMemberMakesImportDropLines {
             lines.append("{\"key\":\"p" + i + "\",\"value\":{\"gold\":5,\"fame\":9}}\n");
           }
           Files.writeString(site.dir.resolve("fame.jsonl"), lines);
-          if (List.of(args).contains("0.9.1")) site.jars = System.getenv("JARS_0_9_1");
 
           Process command = site.command("import", "p", "fame.jsonl").start();
           Rig.sleep(500);

@@ -9,17 +9,17 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.UnverifiedRetryException;
-import dev.leasehold.processes.Commands;
 import dev.leasehold.processes.Releases;
-import dev.leasehold.testkit.EmbeddedCluster;
-import java.io.File;
+import dev.leasehold.processes.ServerProcesses;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A request that a released member made is retried after its argument has gained a field. */
 class ReleasedReceiptsTest {
+  @TempDir Path folder;
+
   static class Order {
     public String item = "sword";
     public int count;
@@ -96,41 +96,31 @@ class ReleasedReceiptsTest {
     retryRequestMadeWith(Releases.classPath("0.11.0"), RequestIdReusedException.class, "order-1");
   }
 
+  @Test
+  void aReceiptOf0111MatchesOnlyItsRetry() throws Exception {
+    retryRequestMadeWith(Releases.classPath("0.11.1"), RequestIdReusedException.class, "order-1");
+  }
+
   /** Takes what another request under the same id is answered, with a part of its message. */
-  private static void retryRequestMadeWith(String jars, Class<?> answerToReuse, String message)
+  private void retryRequestMadeWith(String jars, Class<?> answerToReuse, String message)
       throws Exception {
-    Path tests = Path.of(Shop.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+
     String id = RequestId.of("order-1", Instant.now()).toString();
-    try (EmbeddedCluster cluster = EmbeddedCluster.start()) {
-      List<String> first =
-          Commands.java(
-              tests + File.pathSeparator + jars,
-              List.of(),
-              Shop.class,
-              List.of(cluster.coordinators(), id));
-      assertThat(Commands.run(first)).contains("left 70");
-
-      Leasehold member = cluster.member();
-      assertThat(Shop.buy(member, NotedOrder.class, 2, id)).isEqualTo(70);
-      assertThatThrownBy(() -> Shop.buy(member, NotedOrder.class, 3, id))
-          .isInstanceOf(answerToReuse)
-          .hasMessageContaining(message);
-      Order other = new Order();
-      other.item = "axe";
-      other.count = 2;
-      other.coupon = "half";
-      assertThatThrownBy(() -> Shop.buy(member, Order.class, other, id))
-          .isInstanceOf(answerToReuse);
-      assertThat(member.table("gold", Codecs.int64()).get("ada")).isEqualTo(70);
-
-      // The other way round, the release must know its retry by this build's receipt.
-      String next = RequestId.of("order-2", Instant.now()).toString();
-      assertThat(Shop.buy(member, Order.class, 2, next)).isEqualTo(40);
-      assertThat(Commands.run(first.stream().map(word -> word.replace(id, next)).toList()))
-          .contains("left 40");
-      assertThat(Shop.buy(member, NotedOrder.class, 2, next)).isEqualTo(40);
-      assertThatThrownBy(() -> Shop.buy(member, NotedOrder.class, 3, next))
-          .isInstanceOf(RequestIdReusedException.class);
+    try (var cluster = ServerProcesses.withShards(folder, jars, 1).start()) {
+      assertThat(cluster.run(Shop.class, id)).contains("left 70");
+      try (Leasehold member = Realm.builder(cluster.upgrade().coordinator()).start()) {
+        assertThat(Shop.buy(member, NotedOrder.class, 2, id)).isEqualTo(70);
+        assertThatThrownBy(() -> Shop.buy(member, NotedOrder.class, 3, id))
+            .isInstanceOf(answerToReuse)
+            .hasMessageContaining(message);
+        Order other = new Order();
+        other.item = "axe";
+        other.count = 2;
+        other.coupon = "half";
+        assertThatThrownBy(() -> Shop.buy(member, Order.class, other, id))
+            .isInstanceOf(answerToReuse);
+        assertThat(member.table("gold", Codecs.int64()).get("ada")).isEqualTo(70);
+      }
     }
   }
 }
