@@ -7,12 +7,7 @@ import java.util.*;
  * coordinator is rebuilt by the manual, and admits it. While it runs, the timers that were waiting
  * do not, and no write can set one. In the control the coordinator restarts on its own folder.
  *
- * <p>Promises: docs/timers.md: "From the first timer on, the coordinator admits no older member";
- * docs/replication.md, by which a rebuild loses nothing.
- *
- * <p>Cause: HistoryPermit's flag is only in the coordinator's log. The shards know that they have
- * had timers, but their answers to the fence do not say so. TimerPermit then waits for the old
- * member to leave before it offers to run any.
+ * <p>Promises: the coordinator admits no older member, and a rebuild loses nothing (docs/replication.md).
  */
 public class RebuildAdmitsOldMember {
   static final Command<Long, Void, Void> FINISH =

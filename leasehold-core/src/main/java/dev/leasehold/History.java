@@ -18,11 +18,9 @@ public interface History<V> {
   /**
    * Has the whole cluster keep this table's history for at least so long. Every write that starts
    * after this returns is recorded, whichever process makes it. A longer time that is set already
-   * stays, with a warning in the log, so any build may call this at its start. From then on the
-   * cluster admits no member of a release before 0.9.0.
+   * stays, with a warning in the log, so any build may call this at its start.
    *
    * @throws IllegalArgumentException unless the time is from 1 second to 100 years
-   * @throws IllegalStateException if a member runs a release that cannot record its writes
    * @throws UnsupportedOperationException if the store cannot keep history
    * @throws NotAppliedException if not all of the store has confirmed it in time; call again
    */

@@ -160,7 +160,7 @@ final class ShapeChange implements AutoCloseable {
 
   private Progress ask(SortedMap<Integer, List<Address>> changes) throws IOException {
     String otherwise =
-        "The coordinator did not answer within %d s. It needs a majority, and all of its servers must have run release 0.4 or later. A change that it has begun goes on; run this command again to follow it"
+        "The coordinator did not answer within %d s. It needs a majority. A change that it has begun goes on; run this command again to follow it"
             .formatted(PATIENCE.toSeconds());
     return (Progress) leases.call(new Reshape(tier, changes), PATIENCE, otherwise);
   }
