@@ -20,6 +20,7 @@
     <module>leasehold-spring</module>
     <module>leasehold-protobuf</module>
     <module>testing/compatibility</module>
+    <module>testing/upgrade</module>
     <module>testing/sim</module>
     <module>testing/audit</module>
     <module>testing/lab</module>

@@ -56,12 +56,6 @@
     </dependency>
     <dependency>
       <groupId>dev.leasehold</groupId>
-      <artifactId>leasehold-local-postgres</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.leasehold</groupId>
       <artifactId>leasehold-processes</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -1,4 +1,4 @@
-package dev.leasehold.compatibility;
+package dev.leasehold.upgrade;
 
 import static dev.leasehold.processes.ServerProcesses.THIS_BUILD;
 import static org.assertj.core.api.Assertions.assertThat;

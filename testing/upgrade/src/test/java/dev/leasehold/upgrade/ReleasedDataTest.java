@@ -1,8 +1,8 @@
-package dev.leasehold.compatibility;
+package dev.leasehold.upgrade;
 
-import static dev.leasehold.compatibility.Realm.ACCOUNTS;
-import static dev.leasehold.compatibility.Realm.FIRST_TRADES;
-import static dev.leasehold.compatibility.Realm.account;
+import static dev.leasehold.upgrade.Realm.ACCOUNTS;
+import static dev.leasehold.upgrade.Realm.FIRST_TRADES;
+import static dev.leasehold.upgrade.Realm.account;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,7 +10,7 @@ import dev.leasehold.History;
 import dev.leasehold.Leasehold;
 import dev.leasehold.RefusedException;
 import dev.leasehold.Timers;
-import dev.leasehold.compatibility.Realm.Hero;
+import dev.leasehold.upgrade.Realm.Hero;
 import dev.leasehold.localpostgres.Launcher;
 import dev.leasehold.localpostgres.LocalPostgres;
 import dev.leasehold.processes.Releases;

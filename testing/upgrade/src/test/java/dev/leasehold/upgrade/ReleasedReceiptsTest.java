@@ -1,4 +1,4 @@
-package dev.leasehold.compatibility;
+package dev.leasehold.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package dev.leasehold.compatibility;
+package dev.leasehold.upgrade;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
