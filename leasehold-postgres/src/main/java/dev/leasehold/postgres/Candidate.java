@@ -26,7 +26,7 @@ record Candidate(Anchor anchor, long horizonMillis, boolean isDeclared, boolean 
             server,
             Admission.ANY_COORDINATOR,
             String.class,
-            "open_3",
+            "open_5",
             clusterId,
             Columns.pairs(last.calls()));
     String[] words = answer.value().split(" ", -1);

@@ -15,21 +15,19 @@ BEGIN
   RETURN ticket;
 END $$;
 
--- What a process of 0.8.0 calls. Through such a gateway, a table would seem to keep no history, and an
--- erasure to have reached it. So it is sent to be admitted again, and is then told of the format.
-CREATE OR REPLACE FUNCTION leasehold.only_in(admitted text, ticket bigint[]) RETURNS bigint[]
-LANGUAGE plpgsql
+-- What a process of 0.9.0 to 0.11.1 calls when it starts or reconnects.
+CREATE OR REPLACE PROCEDURE leasehold.open_3(
+  ticket bigint[], known_lineage uuid, declared text, cluster text, anchored bigint[],
+  INOUT answer text) LANGUAGE plpgsql
 AS $$
 BEGIN
-  IF (SELECT format FROM leasehold.store WHERE only_row) > 3 THEN
-    RAISE SQLSTATE 'LH002' USING MESSAGE = 'A table keeps its history, which this release cannot. Upgrade it.';
-  END IF;
-  RETURN leasehold.only_in_4(admitted, ticket);
+  RAISE object_not_in_prerequisite_state USING MESSAGE =
+    'This database has been upgraded to release 0.12.0, and cannot go back. Start this process on that release.';
 END $$;
 
 -- Gives a new database to the cluster, or makes sure that it is the cluster's already. It answers the
 -- lineage, the time, the horizon, and whether the database has the anchor's calls.
-CREATE OR REPLACE PROCEDURE leasehold.open_3(
+CREATE OR REPLACE PROCEDURE leasehold.open_5(
   ticket bigint[], known_lineage uuid, declared text, cluster text, anchored bigint[],
   INOUT answer text) LANGUAGE plpgsql
 AS $$

@@ -228,21 +228,6 @@ BEGIN
   COMMIT;
 END $$;
 
--- What a process of 0.8.0 calls.
-CREATE OR REPLACE PROCEDURE leasehold.commit_3(
-  ticket bigint[], known_lineage uuid, declared text,
-  commits bigint[], members bigint[], sequences bigint[], show_olds bigint[],
-  keys bytea[], epochs bigint[], versions bigint[], newest_requests bigint[], ledgers bytea[],
-  new_values bytea[], heads bigint[], tails bigint[], claims boolean[], erases boolean[],
-  receipt_commits bigint[], receipt_keys bytea[], receipt_issues bigint[], requests bytea[],
-  new_receipts bytea[], INOUT answer text) LANGUAGE plpgsql
-AS $$
-BEGIN
-  CALL leasehold.commit_4(ticket, known_lineage, declared, commits, members, sequences, show_olds, keys, epochs,
-    versions, newest_requests, ledgers, new_values, heads, tails, claims, erases, receipt_commits, receipt_keys,
-    receipt_issues, requests, new_receipts, answer => answer);
-END $$;
-
 -- The owner of a row's epoch, or 0 if that is unknown.
 CREATE OR REPLACE FUNCTION leasehold.owner_at(epoch bigint, owner bigint, owner_epoch bigint)
 RETURNS bigint LANGUAGE sql IMMUTABLE

@@ -1,12 +1,11 @@
 -- Format 4 adds history, feeds and timers. Their tables stay empty until one of those is first used. Only
--- then does the format rise, so until then a process of format 3 works beside newer ones, and a subscriber
--- gets no row.
+-- then does the format rise, so until then commits pass them by, and a subscriber gets no row.
 
 -- As enter_3 found it in this transaction.
 CREATE OR REPLACE FUNCTION leasehold.has_format_4() RETURNS boolean LANGUAGE sql STABLE
 RETURN current_setting('leasehold.has_format_4', true) IS NOT DISTINCT FROM 'yes';
 
--- Shuts out the processes of earlier formats, and gives each table the row by which it is known whole.
+-- Raises the format, and gives each table the row by which it is known whole.
 CREATE OR REPLACE FUNCTION leasehold.begin_format_4() RETURNS void LANGUAGE plpgsql
 AS $$
 BEGIN

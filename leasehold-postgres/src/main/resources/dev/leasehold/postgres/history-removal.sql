@@ -131,16 +131,3 @@ BEGIN
   answer := answer + more::integer;
   COMMIT;
 END $$;
-
--- What releases before 0.11.0 call. It answers whether there are more.
-CREATE OR REPLACE PROCEDURE leasehold.purge_history(
-  ticket bigint[], known_lineage uuid, declared text, max_rows integer, max_bytes bigint,
-  caller_now_millis bigint, from_start boolean, INOUT answer boolean) LANGUAGE plpgsql
-AS $$
-DECLARE
-  flags integer;
-BEGIN
-  CALL leasehold.purge_history_range(
-    ticket, known_lineage, declared, max_rows, max_bytes, caller_now_millis, from_start, 0, 2147483647, flags);
-  answer := flags = 1;
-END $$;

@@ -28,7 +28,7 @@ BEGIN
   PERFORM leasehold.enter_3(ticket, known_lineage, declared);
   -- The purge holds this too, so none goes on by a shorter time once a longer one has been confirmed.
   PERFORM pg_advisory_xact_lock(1818583411, 6);
-  -- A member first sends no setting at all, to see that it could. That must shut no old release out.
+  -- A setting that says "none" must not begin format 4.
   IF new_revision > 0 THEN
     PERFORM leasehold.add_setting(wanted, 0, 0);
   END IF;

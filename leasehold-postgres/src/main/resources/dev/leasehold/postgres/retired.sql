@@ -1,5 +1,5 @@
--- Shuts out the processes of earlier releases. One that runs finds its procedures gone, and one from before 0.8.0
--- that starts is told of the format.
+-- Shuts out the processes of earlier releases. One that runs finds its procedures gone, and one that starts
+-- is refused by open_3, or by the format if it is from before 0.8.0.
 DECLARE
   routine regprocedure;
 BEGIN
@@ -10,7 +10,7 @@ BEGIN
       'halt_if_behind', 'await_predecessor', 'succeed', 'survey', 'survey_2', 'followers', 'senders', 'leave',
       'place', 'is_loopback', 'continuity', 'own_continuity', 'note_unmarked_use', 'is_used_elsewhere',
       'serve_coordinator', 'hides_headers', 'is_hidden', 'refuse_header', 'erase_receipts',
-      'load_3', 'read_old_3', 'read_old_4')
+      'load_3', 'read_old_3', 'read_old_4', 'only_in', 'commit_3', 'purge_history')
   LOOP
     EXECUTE format('DROP ROUTINE %s', routine);
   END LOOP;

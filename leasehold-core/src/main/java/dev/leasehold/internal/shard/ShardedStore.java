@@ -97,11 +97,10 @@ public final class ShardedStore extends RemoteStore {
     return true;
   }
 
-  /** Every shard is ready for them. */
+  /** Every shard is ready for them, so any answer will do. */
   @Override
   public Call expectTimers(Runnable reply) {
-    reply.run();
-    return () -> {};
+    return read(PROBE_KEY, unused -> reply.run());
   }
 
   @Override

@@ -87,7 +87,11 @@ public final class TimerPermit {
   private void prepare() {
     if (stage == Stage.UNASKED && context.joined() && !isLogged()) {
       stage = Stage.ASKING;
-      asked = context.store().expectTimers(this::storeIsReady);
+      if (context.shards.areBundled()) {
+        storeIsReady();
+      } else {
+        asked = context.store().expectTimers(this::storeIsReady);
+      }
     }
   }
 

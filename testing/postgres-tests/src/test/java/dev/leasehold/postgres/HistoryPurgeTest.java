@@ -58,16 +58,6 @@ class HistoryPurgeTest {
   }
 
   @Test
-  void theCallOfEarlierReleasesStillTakesAll() throws Exception {
-    try (Session session = SERVER.session()) {
-      long now = System.currentTimeMillis();
-      assertThat(session.call(Boolean.class, "purge_history", 600, 1L << 20, now, false)).isTrue();
-      assertThat(session.call(Boolean.class, "purge_history", 600, 1L << 20, now, false)).isFalse();
-    }
-    assertThat(entries()).isZero();
-  }
-
-  @Test
   void aRangeThatAlwaysHasMoreTakesTurnsWithTheOthers() {
     HistoryPurge purge = new HistoryPurge();
     purge.beginPass(false);

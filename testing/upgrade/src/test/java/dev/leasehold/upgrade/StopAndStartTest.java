@@ -12,6 +12,7 @@ import dev.leasehold.localpostgres.LocalPostgres;
 import dev.leasehold.postgres.PostgresStore;
 import dev.leasehold.processes.Releases;
 import dev.leasehold.processes.ServerProcesses;
+import dev.leasehold.server.disk.Folders;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -75,6 +76,24 @@ class StopAndStartTest {
     }
   }
 
+  @Test
+  void anUpgradedDatabaseRefusesAnOldGatewayEvenUnderAnOldCoordinator() throws Exception {
+    try (var postgres = LocalPostgres.start(folder, 1, List.of(), Launcher.loggingTo(folder));
+        var cluster =
+            ServerProcesses.withGateway(folder.resolve("cluster"), released, postgres.url())) {
+      cluster.start().operate("put", "bag/ada", "sword");
+      cluster.upgrade().stop().use(released).operate("rebuild-coordinator");
+      Folders.delete(folder.resolve("cluster/data-0"));
+      String gateway = cluster.addresses().get(1);
+
+      cluster.addresses().forEach(cluster::launch);
+
+      ServerProcesses.await(
+          "the refusal",
+          () -> cluster.log(gateway).contains("upgraded to release 0.12.0, and cannot go back"));
+    }
+  }
+
   private static void upgradeBeside(ServerProcesses cluster, Process old) throws IOException {
     ServerProcesses.await("the old member", () -> cluster.log("Forgotten").contains("owns 1"));
 
@@ -116,10 +135,13 @@ class StopAndStartTest {
       cluster.upgrade().operate("put", "bag/ada", "shield");
 
       cluster.stop().use(released);
-      for (String address : cluster.addresses()) {
-        assertThat(cluster.launch(address).waitFor()).isNotZero();
-        assertThat(cluster.log(address)).contains("upgraded past 0.11, and cannot go back");
-      }
+      String shard = cluster.addresses().get(1);
+      cluster.launch(shard);
+      assertThat(cluster.launch(cluster.coordinator()).waitFor()).isNotZero();
+      assertThat(cluster.log(cluster.coordinator()))
+          .contains("upgraded past 0.11, and cannot go back");
+      ServerProcesses.await(
+          "the shard", () -> cluster.log(shard).contains("is waiting for a leader"));
 
       assertThat(cluster.upgrade().operate("get", "bag/ada")).contains("shield");
     }
