@@ -19,7 +19,7 @@ public final class QueueTime {
 
   /** Bounds a number from the wire. */
   public static int received(long millis) {
-    return (int) Math.max(1, Math.min(millis, MOST_MILLIS));
+    return (int) Math.max(0, Math.min(millis, MOST_MILLIS));
   }
 
   /**

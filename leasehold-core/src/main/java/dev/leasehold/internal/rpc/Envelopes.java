@@ -2,6 +2,7 @@ package dev.leasehold.internal.rpc;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.QueueTime;
+import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
@@ -29,12 +30,13 @@ public final class Envelopes {
               new Request(in.readLong(), getName(in), Messages.get(in, inner), LogMark.get(in));
           case Reply.MARKED_TAG ->
               new Reply(in.readLong(), Messages.get(in, inner), LogMark.get(in));
-          case Reply.QUEUED_TAG ->
+          case Reply.TIMED_TAG ->
               new Reply(
                   in.readLong(),
                   Messages.get(in, inner),
                   in.readBoolean() ? LogMark.get(in) : null,
-                  QueueTime.received(Wire.getNumber(in)));
+                  QueueTime.received(Wire.getNumber(in)),
+                  Spent.get(in));
           case NotLeader.TAG ->
               new NotLeader(in.readLong(), in.readBoolean() ? Address.get(in) : null);
           case Busy.TAG -> new Busy(in.readLong());

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.rpc;
 
 import dev.leasehold.internal.protocol.QueueTime;
+import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
@@ -13,12 +14,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mark how far the group had committed, if its leader says so; see {@link Sightings}
  * @param queuedMillis the request's {@link QueueTime} at the server
+ * @param spent what a shard did with the time for which it had the request
  */
-public record Reply(long call, Message body, @Nullable LogMark mark, int queuedMillis)
+public record Reply(long call, Message body, @Nullable LogMark mark, int queuedMillis, Spent spent)
     implements Answer {
   static final int TAG = 2;
   static final int MARKED_TAG = 12;
-  static final int QUEUED_TAG = 224;
+  static final int TIMED_TAG = 224;
 
   public Reply(long call, Message body) {
     this(call, body, null);
@@ -28,22 +30,28 @@ public record Reply(long call, Message body, @Nullable LogMark mark, int queuedM
     this(call, body, mark, 0);
   }
 
+  public Reply(long call, Message body, @Nullable LogMark mark, int queuedMillis) {
+    this(call, body, mark, queuedMillis, Spent.NONE);
+  }
+
   @Override
   public int tag() {
-    return queuedMillis > 0 ? QUEUED_TAG : mark == null ? TAG : MARKED_TAG;
+    return queuedMillis > 0 || !spent.isNone() ? TIMED_TAG : mark == null ? TAG : MARKED_TAG;
   }
 
   @Override
   public void write(Buffer out) {
     Messages.put(out.writeLong(call), body);
-    if (queuedMillis > 0) {
+    boolean timed = tag() == TIMED_TAG;
+    if (timed) {
       out.writeBoolean(mark != null);
     }
     if (mark != null) {
       LogMark.put(out, mark);
     }
-    if (queuedMillis > 0) {
+    if (timed) {
       Wire.putNumber(out, queuedMillis);
+      Spent.put(out, spent);
     }
   }
 
@@ -53,6 +61,6 @@ public record Reply(long call, Message body, @Nullable LogMark mark, int queuedM
     Message readable = body.at(level);
     return readable == body
         ? this
-        : readable == null ? null : new Reply(call, readable, mark, queuedMillis);
+        : readable == null ? null : new Reply(call, readable, mark, queuedMillis, spent);
   }
 }

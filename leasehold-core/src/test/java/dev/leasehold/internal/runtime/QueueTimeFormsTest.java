@@ -2,8 +2,10 @@ package dev.leasehold.internal.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.peer.PeerMessage.Response;
 import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.rpc.LogMark;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
@@ -23,12 +25,18 @@ class QueueTimeFormsTest {
   void aServersReply() {
     check(
         new Reply(7, LANDED, MARK, 300),
-        "e000000000000000075301010000000000000001000000000000000203ac02");
+        "e000000000000000075301010000000000000001000000000000000203ac020000");
   }
 
   @Test
   void aGatewaysReply() {
-    check(new Reply(7, LANDED, null, 300), "e00000000000000007530100ac02");
+    check(new Reply(7, LANDED, null, 300), "e00000000000000007530100ac020000");
+  }
+
+  @Test
+  void aShardsReplyAfterAMillisecond() {
+    Spent spent = Spent.of(Phase.SHARD_QUEUE, 5_000, Phase.REPLICATION, 1_000_000);
+    check(new Reply(7, LANDED, null, 0, spent), "e000000000000000075301000080800305e80700");
   }
 
   @Test

@@ -1,13 +1,17 @@
 package dev.leasehold.server.monitor;
 
+import dev.leasehold.server.disk.Durations;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicaStatus;
 import dev.leasehold.server.replication.Vitals;
 import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -83,8 +87,14 @@ final class ServerMetrics implements MultiCollector {
         .get()
         .forEach(
             (group, answer) ->
-                figures(answer).forEach(figure -> add.accept(Labels.of("group", group), figure)));
+                figures(answer).forEach(figure -> add.accept(labels(group, figure), figure)));
     return new MetricSnapshots(byName.values().stream().map(ServerMetrics::metric).toList());
+  }
+
+  private static Labels labels(String group, Figure figure) {
+    Labels.Builder labels = Labels.builder().label("group", group);
+    figure.labels().forEach(labels::label);
+    return labels.build();
   }
 
   private static List<Figure> figures(Optional<Vitals> answer) {
@@ -111,10 +121,23 @@ final class ServerMetrics implements MultiCollector {
     return figures;
   }
 
+  private static HistogramDataPointSnapshot buckets(Sample sample) {
+    long[] counts = sample.figure.buckets().stream().mapToLong(count -> count).toArray();
+    return HistogramDataPointSnapshot.builder()
+        .labels(sample.labels)
+        .classicHistogramBuckets(ClassicHistogramBuckets.of(Durations.boundsSeconds(), counts))
+        .sum(sample.figure.value() / 1e9)
+        .build();
+  }
+
   private static MetricSnapshot metric(List<Sample> samples) {
     Figure first = samples.get(0).figure;
     String name = PREFIX + first.name();
-    if (name.endsWith(COUNTER_SUFFIX)) {
+    if (!first.buckets().isEmpty()) {
+      var histogram = HistogramSnapshot.builder().name(name).help(first.meaning());
+      samples.forEach(s -> histogram.dataPoint(buckets(s)));
+      return histogram.build();
+    } else if (name.endsWith(COUNTER_SUFFIX)) {
       var counter =
           CounterSnapshot.builder()
               .name(name.substring(0, name.length() - COUNTER_SUFFIX.length()))

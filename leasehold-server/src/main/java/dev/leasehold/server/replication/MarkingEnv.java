@@ -20,7 +20,8 @@ record MarkingEnv(Env plain, LossWatch watch) implements Env {
                 reply.call(),
                 reply.body(),
                 watch.mark(),
-                reply.queuedMillis() + QueueTime.toMillis(queuedNanos()))
+                reply.queuedMillis() + QueueTime.toMillis(queuedNanos()),
+                reply.spent())
             : message);
   }
 

@@ -37,6 +37,7 @@ final class RaftCalls {
   final VotePromise promise;
   final Precedence precedence;
   final Candidacy candidacy = new Candidacy();
+  final FollowerLogs followers = new FollowerLogs();
 
   private final Env env;
   private final RestartRule rule;
@@ -183,6 +184,7 @@ final class RaftCalls {
         && result.body() instanceof AppendEntriesResponse response
         && response.getSuccess()) {
       lease.accepted(call.peer, call.append);
+      followers.accepted(call.peer, (AppendEntriesRequest) call.sent.body());
     }
     Runnable deliver = () -> call.end(result.body(), null);
     if (call.election == null) {

@@ -299,8 +299,22 @@ public final class Replica<T> implements AutoCloseable {
   /** Completes within a second: with nothing, if the role's thread is too busy to say. */
   public CompletableFuture<Optional<Vitals>> vitals() {
     boolean diskStalls = diskWatches.stream().anyMatch(DiskWatch::stalls);
-    return CompletableFuture.supplyAsync(() -> Optional.of(host.vitals(diskStalls)), host.env)
+    return CompletableFuture.supplyAsync(
+            () -> Optional.of(withLog(host.vitals(diskStalls))), host.env)
         .completeOnTimeout(Optional.empty(), 1, TimeUnit.SECONDS);
+  }
+
+  private Vitals withLog(Vitals vitals) {
+    Figure syncs =
+        new Figure(
+            "replica_sync_seconds",
+            "How long the log's writes took, each with its sync",
+            log.syncs);
+    boolean leads = vitals.status().state() == ReplicaStatus.State.LEADER;
+    return vitals
+        .with(List.of(syncs))
+        .with(
+            leads ? link.calls.followers.lags(vitals.status(), log.getLastLogIndex()) : List.of());
   }
 
   /** Hands leadership over, if this replica has it, and stops. */

@@ -1,6 +1,7 @@
 package dev.leasehold.server.replication;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How a replica is doing, as its role's thread sees it.
@@ -14,4 +15,13 @@ public record Vitals(
     boolean ready,
     boolean diskStalls,
     List<Figure> figures,
-    List<String> detours) {}
+    List<String> detours) {
+  Vitals with(List<Figure> more) {
+    return new Vitals(
+        status,
+        ready,
+        diskStalls,
+        Stream.concat(figures.stream(), more.stream()).toList(),
+        detours);
+  }
+}

@@ -108,6 +108,7 @@ final class Attempts {
   }
 
   void begin(Caller caller, Commit commit) {
+    caller.commitsOnSeveralShards();
     Open earlier = byCommit.get(CommitId.of(commit));
     if (earlier != null) {
       await(earlier, caller);

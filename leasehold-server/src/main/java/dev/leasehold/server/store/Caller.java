@@ -9,18 +9,55 @@ import dev.leasehold.internal.rpc.Busy;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.Reply;
+import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.reshape.Holdings;
+import org.jspecify.annotations.Nullable;
 
-/** Whom to answer. */
-record Caller(Env env, Address address, long call) {
+/** Whom to answer. A request that was sent again has an equal one. */
+final class Caller {
+  private final Env env;
+  private final Address address;
+  private final long call;
+  private final ShardTimes times;
+  private final long arrivedNanos;
+  private ShardTimes.Kind kind;
+
+  Caller(Env env, Address address, Request request, ShardTimes times) {
+    this.env = env;
+    this.address = address;
+    this.times = times;
+    call = request.call();
+    kind = ShardTimes.Kind.of(request.body());
+    arrivedNanos = times.arrivedNanos();
+  }
+
+  Env env() {
+    return env;
+  }
+
+  Address address() {
+    return address;
+  }
+
+  long call() {
+    return call;
+  }
+
+  void commitsOnSeveralShards() {
+    kind = ShardTimes.Kind.COMMIT_ON_SEVERAL_SHARDS;
+  }
+
   void reply(Message body) {
-    env.send(address, new Reply(call, body));
+    reply(body, 0);
   }
 
   void reply(Message body, long queuedNanos) {
-    env.send(address, new Reply(call, body, null, QueueTime.toMillis(queuedNanos)));
+    env.send(
+        address,
+        new Reply(
+            call, body, null, QueueTime.toMillis(queuedNanos), times.answered(kind, arrivedNanos)));
   }
 
   void verdict(boolean accepted) {
@@ -46,5 +83,15 @@ record Caller(Env env, Address address, long call) {
 
   void busy() {
     env.send(address, new Busy(call));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Caller caller && call == caller.call && address.equals(caller.address);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(call);
   }
 }

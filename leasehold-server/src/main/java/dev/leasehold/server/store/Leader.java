@@ -104,7 +104,7 @@ final class Leader implements Leadership {
             this,
             maps,
             new Verdict(false));
-    this.proposals = new Proposals(log);
+    this.proposals = new Proposals(log, env.clock());
     this.resumption = new Resumption(state, log, proposals, env.clock().nanos());
     this.copiedSettings = new CopiedSettings(state.holdings.group(), resumption, hasCoordinator);
     this.lockWaits = new LockWaits(state, proposals, handovers, env.clock());

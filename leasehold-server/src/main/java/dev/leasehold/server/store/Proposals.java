@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
@@ -18,12 +19,14 @@ final class Proposals {
   private static final long MOST_BYTES = 64 << 20;
 
   private final ReplicatedLog<ShardRole.Batch> log;
+  private final Clock clock;
   private final Buffer entry = new Buffer(4096);
   private List<Proposal> gathered = new ArrayList<>();
   private int steps;
   private long bytesInFlight;
 
-  Proposals(ReplicatedLog<ShardRole.Batch> log) {
+  Proposals(ReplicatedLog<ShardRole.Batch> log, Clock clock) {
+    this.clock = clock;
     this.log = log;
   }
 
@@ -79,7 +82,7 @@ final class Proposals {
   }
 
   private void append() {
-    ShardRole.Batch batch = new ShardRole.Batch(gathered, entry.readableBytes());
+    ShardRole.Batch batch = new ShardRole.Batch(gathered, entry.readableBytes(), clock.nanos());
     gathered = new ArrayList<>();
     bytesInFlight += batch.bytes;
     while (entry.isReadable()) {

@@ -65,6 +65,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   private final Duration retention;
   private final Storage storage;
   private final Audit audit;
+  private final ShardTimes times;
   private MapMemory maps = MapMemory.NONE;
   private AddressBook book = new AddressBook();
   private boolean hasCoordinator;
@@ -105,6 +106,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
     this.retention = retention;
     this.storage = storage;
     this.audit = audit;
+    this.times = new ShardTimes(env);
     this.state = takeUpStorage();
     state.heads.startEmpty();
     Tasks.then(storage.failure(), env, never -> {});
@@ -159,7 +161,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
       if (leader == null) {
         env.send(from, new NotLeader(request.call(), log.leader()));
       } else {
-        leader.handle(new Caller(env, from, request.call()), request.body());
+        leader.handle(new Caller(env, from, request, times), request.body());
       }
     } else if (message instanceof Probe probe) {
       env.send(from, probe.answer(leader != null, log.leader()));
@@ -190,6 +192,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   @Override
   public long endTurn() {
     audit.flush();
+    times.endTurn();
     long ownNanos = state.keepers.endTurn();
     return leader == null ? ownNanos : Math.min(ownNanos, leader.endTurn());
   }
@@ -198,7 +201,8 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   public void apply(long index, byte[] entry, @Nullable Batch attachment) {
     if (leader != null && attachment != null) {
       state.summary.pieces.clear();
-      leader.apply(index, attachment);
+      Leader applying = leader;
+      times.apply(attachment.appendedNanos, () -> applying.apply(index, attachment));
       return;
     }
     Buffer in = Pieces.join(state.summary.pieces, entry);
@@ -223,7 +227,9 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   public List<Figure> figures() {
     return leader == null
         ? List.of()
-        : Stream.concat(Stream.of(leader.figures()), state.keepers.stream().map(Keeper::figures))
+        : Stream.concat(
+                Stream.of(leader.figures(), times.figures()),
+                state.keepers.stream().map(Keeper::figures))
             .flatMap(List::stream)
             .toList();
   }
@@ -307,8 +313,10 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   public static final class Batch {
     final List<Proposals.Proposal> proposals;
     final int bytes;
+    final long appendedNanos;
 
-    Batch(List<Proposals.Proposal> proposals, int bytes) {
+    Batch(List<Proposals.Proposal> proposals, int bytes, long appendedNanos) {
+      this.appendedNanos = appendedNanos;
       this.proposals = proposals;
       this.bytes = bytes;
     }

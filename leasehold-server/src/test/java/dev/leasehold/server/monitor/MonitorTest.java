@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.Codecs;
+import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.Protection;
 import dev.leasehold.server.inspect.TestCluster;
@@ -121,6 +122,50 @@ class MonitorTest {
       assertThat(get(monitor, "/metrics"))
           .contains("leasehold_replica_ready{group=\"shard-0\"} 0.0");
     }
+  }
+
+  @Test
+  void aLeaderShowsItsTimesAndHowFarEachReplicaIsBehind() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 3, Protection.LOOPBACK);
+        Monitor monitor = new Monitor(ANY_PORT, folder)) {
+      Table<String> table = cluster.member(builder -> builder).table("t", Codecs.string());
+      table.put("a", "x");
+      List<Address> followers = new ArrayList<>(cluster.file.shards().get(0));
+      for (Address replica : cluster.file.shards().get(0)) {
+        monitor.watch(cluster.servers.get(replica));
+        if (get(monitor, "/metrics").contains("replica_leader{group=\"shard-0\"} 1.0")) {
+          followers.remove(replica);
+          break;
+        }
+      }
+      cluster.servers.get(followers.get(0)).abort();
+      for (int i = 0; i < 20; i++) {
+        table.put("a", "x" + i);
+      }
+      table.keys("", null, 1);
+
+      String metrics = get(monitor, "/metrics");
+      String lag = "replica_lag_entries{group=\"shard-0\",replica=\"%s\"}";
+      assertThat(value(metrics, lag.replace("%s", followers.get(0).toString())))
+          .isGreaterThanOrEqualTo(20);
+      assertThat(value(metrics, lag.replace("%s", followers.get(1).toString()))).isZero();
+      assertThat(value(metrics, "store_queue_seconds_count{group=\"shard-0\",request=\"commit\"}"))
+          .isGreaterThan(20);
+      assertThat(value(metrics, "store_scan_seconds_count{group=\"shard-0\"}")).isPositive();
+      assertThat(value(metrics, "store_replication_seconds_sum{group=\"shard-0\"}")).isPositive();
+      assertThat(value(metrics, "replica_sync_seconds_sum{group=\"shard-0\"}")).isPositive();
+    }
+  }
+
+  private static double value(String metrics, String series) {
+    String start = "leasehold_" + series + " ";
+    return Double.parseDouble(
+        metrics
+            .lines()
+            .filter(line -> line.startsWith(start))
+            .findFirst()
+            .orElseThrow()
+            .substring(start.length()));
   }
 
   @Test

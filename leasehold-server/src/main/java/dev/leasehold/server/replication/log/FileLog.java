@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import dev.leasehold.server.disk.Durations;
 import dev.leasehold.server.disk.Folders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -35,6 +36,9 @@ public final class FileLog implements LogStorage {
   private static final int SCRATCH_BYTES = 1 << 20;
 
   public final Writes writes = new Writes();
+
+  /** How long each batch of entries took to be written and synced. */
+  public final Durations syncs = new Durations();
 
   private final ConcurrentSkipListMap<Long, Segment> byFirstIndex = new ConcurrentSkipListMap<>();
   private final List<ConfigurationEntry> configurationsFound = new ArrayList<>();
@@ -168,7 +172,13 @@ public final class FileLog implements LogStorage {
 
   @Override
   public int appendEntries(List<LogEntry> entries) {
-    return entries.isEmpty() || change(() -> append(entries)) ? entries.size() : 0;
+    if (entries.isEmpty()) {
+      return 0;
+    }
+    long beganNanos = System.nanoTime();
+    boolean appended = change(() -> append(entries));
+    syncs.add(System.nanoTime() - beganNanos);
+    return appended ? entries.size() : 0;
   }
 
   private void append(List<LogEntry> entries) throws IOException {

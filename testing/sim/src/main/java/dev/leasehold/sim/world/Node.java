@@ -162,7 +162,12 @@ public final class Node implements Env {
     // A real replica adds this to its role's replies.
     Message timed =
         message instanceof Reply reply && reply.queuedMillis() == 0
-            ? new Reply(reply.call(), reply.body(), reply.mark(), QueueTime.toMillis(queuedNanos()))
+            ? new Reply(
+                reply.call(),
+                reply.body(),
+                reply.mark(),
+                QueueTime.toMillis(queuedNanos()),
+                reply.spent())
             : message;
     outbox.add(() -> network.send(this, to, timed));
   }

@@ -1,0 +1,132 @@
+package dev.leasehold.internal.protocol;
+
+import dev.leasehold.SlowCall.Phase;
+import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Wire;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a call's time went, as an answer tells it. Each process that a call passes adds the part
+ * that it saw, so no two clocks are compared. It never changes.
+ */
+public final class Spent {
+  /** Less is not worth telling, so the asker takes it for the network's. */
+  public static final long LEAST_NANOS = Timing.MILLISECOND_NANOS;
+
+  static final List<Phase> PHASES = List.of(Phase.values());
+
+  public static final Spent NONE = new Spent(new int[PHASES.size()], 0);
+
+  /** The size of the key's value, if the teller has it. */
+  public final int valueBytes;
+
+  /** By the phases' ordinals. */
+  final int[] micros;
+
+  Spent(int[] micros, int valueBytes) {
+    this.micros = micros;
+    this.valueBytes = valueBytes;
+  }
+
+  public static Spent of(Phase phase, long nanos, Phase other, long otherNanos) {
+    int[] micros = new int[PHASES.size()];
+    add(micros, phase.ordinal(), nanos);
+    add(micros, other.ordinal(), otherNanos);
+    return new Spent(micros, 0);
+  }
+
+  /** A phase stops growing after 35 minutes. */
+  static void add(int[] micros, int phase, long nanos) {
+    micros[phase] = (int) Math.min(Integer.MAX_VALUE, micros[phase] + Math.max(0, nanos / 1000));
+  }
+
+  public Spent plus(Phase phase, long nanos) {
+    if (nanos <= 0) {
+      return this;
+    }
+    int[] more = micros.clone();
+    add(more, phase.ordinal(), nanos);
+    return new Spent(more, valueBytes);
+  }
+
+  public long nanos(Phase phase) {
+    return 1000L * micros[phase.ordinal()];
+  }
+
+  public long nanos() {
+    long sum = 0;
+    for (int each : micros) {
+      sum += each;
+    }
+    return 1000 * sum;
+  }
+
+  /** Returns the phases that took any time, the longest first. */
+  public Map<Phase, Duration> longestFirst() {
+    Map<Phase, Duration> phases = new LinkedHashMap<>();
+    PHASES.stream()
+        .filter(phase -> nanos(phase) > 0)
+        .sorted(Comparator.comparingLong(phase -> -nanos(phase)))
+        .forEach(phase -> phases.put(phase, Duration.ofNanos(nanos(phase))));
+    return Collections.unmodifiableMap(phases);
+  }
+
+  /** Writes a bit for each phase that took any time, then those times, then the size. */
+  public static void put(Buffer out, Spent spent) {
+    long present = 0;
+    for (int i = 0; i < spent.micros.length; i++) {
+      present |= spent.micros[i] > 0 ? 1L << i : 0;
+    }
+    Wire.putNumber(out, present);
+    for (; present != 0; present &= present - 1) {
+      Wire.putNumber(out, spent.micros[Long.numberOfTrailingZeros(present)]);
+    }
+    Wire.putNumber(out, spent.valueBytes);
+  }
+
+  /** A phase of a later release is skipped, and so counts as the asker's own wait. */
+  public static Spent get(Buffer in) {
+    int[] micros = new int[PHASES.size()];
+    for (long present = Wire.getNumber(in); present != 0; present &= present - 1) {
+      int phase = Long.numberOfTrailingZeros(present);
+      int time = bounded(Wire.getNumber(in));
+      if (phase < micros.length) {
+        micros[phase] = time;
+      }
+    }
+    return new Spent(micros, bounded(Wire.getNumber(in)));
+  }
+
+  private static int bounded(long number) {
+    return (int) Math.max(0, Math.min(Integer.MAX_VALUE, number));
+  }
+
+  public boolean isNone() {
+    return equals(NONE);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof Spent spent
+            && valueBytes == spent.valueBytes
+            && Arrays.equals(micros, spent.micros));
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(micros);
+  }
+
+  @Override
+  public String toString() {
+    return longestFirst().toString();
+  }
+}
