@@ -88,10 +88,16 @@ public class SpeltOutDefaultsStrandTimer {
         });
   }
 
+  public static class Observer {
+    public static void main(String[] a) {
+      try (Leasehold member = Leasehold.builder().coordinators(a[0]).start()) {
+        System.out.println(member.table("paydays", Codecs.int64()).get("north"));
+      }
+    }
+  }
+
   static long paydays(Desk desk) throws Exception {
-    String said = desk.cli("get", "paydays/north", "--int64");
-    var number = java.util.regex.Pattern.compile("(?m)^(\\d+)\\b").matcher(said);
-    Desk.need(number.find(), said);
-    return Long.parseLong(number.group(1));
+    String path = Desk.CP.split(":")[0] + ":" + desk.jars;
+    return Long.parseLong(new ProcessBuilder("java", "-cp", path, Observer.class.getName(), Desk.at(Desk.COORDINATOR)).start().inputReader().readLine());
   }
 }

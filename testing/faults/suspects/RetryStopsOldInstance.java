@@ -64,7 +64,7 @@ public class RetryStopsOldInstance {
           Rig.sh(
               "javac -proc:none -nowarn -d %s -cp %s $(find leasehold-protobuf/src/main -name '*.java')"
                   .formatted(module, Rig.CP));
-          Edition build = new Edition(GAME, module + ":" + jars);
+          Edition build = new Edition(GAME, module + ":" + Rig.CP);
           String at = "-Dat=" + System.currentTimeMillis() / 1000;
           var old = build.start("old", at, "-Dfields=1");
           var canary = build.start("canary", at, "-Dfields=2");
