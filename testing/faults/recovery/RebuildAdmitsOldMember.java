@@ -7,7 +7,8 @@ import java.util.*;
  * coordinator is rebuilt by the manual, and admits it. While it runs, the timers that were waiting
  * do not, and no write can set one. In the control the coordinator restarts on its own folder.
  *
- * <p>Promises: the coordinator admits no older member, and a rebuild loses nothing (docs/replication.md).
+ * <p>Promises: the coordinator admits no older member, and a rebuild loses nothing
+ * (docs/replication.md).
  */
 public class RebuildAdmitsOldMember {
   static final Command<Long, Void, Void> FINISH =

@@ -98,6 +98,10 @@ public class SpeltOutDefaultsStrandTimer {
 
   static long paydays(Desk desk) throws Exception {
     String path = Desk.CP.split(":")[0] + ":" + desk.jars;
-    return Long.parseLong(new ProcessBuilder("java", "-cp", path, Observer.class.getName(), Desk.at(Desk.COORDINATOR)).start().inputReader().readLine());
+    return Long.parseLong(
+        new ProcessBuilder("java", "-cp", path, Observer.class.getName(), Desk.at(Desk.COORDINATOR))
+            .start()
+            .inputReader()
+            .readLine());
   }
 }

@@ -40,12 +40,19 @@ final class Api {
             leasehold.table("json-slots", Codecs.json(String.class)));
   }
 
+  /** Earlier releases have another {@code update}, whose retries this one cannot compare. */
+  private static Kind kindOf(Request request) {
+    return request.kind() == Kind.UPDATE && Boolean.getBoolean(Member.UPGRADES)
+        ? Kind.COMMAND
+        : request.kind();
+  }
+
   CompletableFuture<String> callAsync(Request request) {
     String key = names(request).get(0);
     Order order = new Order(request.number(), request.world(), request.keys());
     Table<String> slots = slots(request);
     RequestId id = id(request);
-    return switch (request.kind()) {
+    return switch (kindOf(request)) {
       case GET -> purses.async().get(key).thenApply(purse -> show(order, purse));
       case GET_ALL -> purses.async().getAll(names(request)).thenApply(all -> showAll(order, all));
       case SNAPSHOT -> leasehold.transactAsync(Game.SNAPSHOT, keys(request), order);
@@ -84,7 +91,7 @@ final class Api {
     Order order = new Order(request.number(), request.world(), request.keys());
     Table<String> slots = slots(request);
     RequestId id = id(request);
-    return switch (request.kind()) {
+    return switch (kindOf(request)) {
       case GET -> show(order, purses.get(key));
       case GET_ALL -> showAll(order, purses.getAll(names(request)));
       case SNAPSHOT -> leasehold.transact(Game.SNAPSHOT, keys(request), order);

@@ -42,10 +42,11 @@ public final class Member {
   /** The line on standard input that has it make thousands of calls at once. */
   public static final String FLOOD = "flood";
 
-  /**
-   * The system property that has it make calls on keys that expire, which shuts old members out.
-   */
+  /** The system property that has it make calls on keys that expire. */
   public static final String SESSIONS = "audit.sessions";
+
+  /** The one that says that the run began on other jars. */
+  public static final String UPGRADES = "audit.upgrades";
 
   private static final int FLOOD_CALLS = 8000;
   private static final int MOST_IN_FLIGHT = 2000;

@@ -135,6 +135,7 @@ final class Players implements AutoCloseable {
             "-Xms32m",
             "-Xmx512m",
             "-D" + Member.SESSIONS + "=" + build.isOwn(),
+            "-D" + Member.UPGRADES + "=" + !build.equals(Build.OWN),
             "-Dorg.slf4j.simpleLogger.showDateTime=true",
             "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
     List<String> arguments = new ArrayList<>(cluster);

@@ -16,6 +16,7 @@ import dev.leasehold.lab.load.Change;
 import dev.leasehold.lab.load.Moved;
 import dev.leasehold.lab.load.Value;
 import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,11 @@ final class LeaseholdBackend implements Backend {
           Change.BINARY,
           Moved.BINARY,
           (from, to, c) -> new Moved(add(from, c.id(), -c.amount()), add(to, c.id(), c.amount())));
+
+  /** False on the jars of a release before 0.12.0, where a command stands in for a lambda. */
+  private static final boolean UPDATES_ARE_NAMED =
+      Arrays.stream(Table.class.getMethods())
+          .anyMatch(method -> method.getName().equals("update") && method.getParameterCount() == 4);
 
   private final Leasehold leasehold;
   private final Table<Value> table;
@@ -100,6 +106,9 @@ final class LeaseholdBackend implements Backend {
 
   @Override
   public CompletableFuture<State> lambda(int key, Change change, @Nullable RequestId id) {
+    if (!UPDATES_ARE_NAMED) {
+      return command(key, change, id);
+    }
     String name = Integer.toString(key);
     UnaryOperator<@Nullable Value> update = value -> plus(value, change.id(), change.amount());
     return callers == null
