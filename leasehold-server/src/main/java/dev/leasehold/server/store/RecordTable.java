@@ -12,22 +12,25 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hash table from bytes to bytes that only grows. It is a few large arrays with no references in
- * them, so a million records that each live for seconds cost the garbage collector nothing. A value
- * is overwritten in place when the new one fits.
+ * A hash table from bytes to bytes that only grows. It is some arrays with no references in them,
+ * so a million records that each live for seconds cost the garbage collector nothing. A value is
+ * overwritten in place when the new one fits.
+ *
+ * <p>No array is larger than a region of the heap, unless one record is. The collector would need
+ * neighbouring free regions for it, and would move it only while it stops the whole process.
  */
 final class RecordTable {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-  private static final int OFFSET_BITS = 22;
+  private static final int OFFSET_BITS = 20;
   private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
   private static final long PLACE_MASK = 0xFFFF_FFFFL;
   private static final int MOST_SLABS = 1 << (Integer.SIZE - OFFSET_BITS);
   private static final int FIRST_SLAB_BYTES = 1024;
 
-  /** Leaves room for an array's header, so that a slab fills whole regions of the heap. */
+  /** Leaves room for an array's header, so that a slab fills one region of a 2 or 3 GiB heap. */
   private static final int LARGEST_SLAB_BYTES = (1 << OFFSET_BITS) - 64;
 
   private static final int CACHE_LINE_BYTES = 64;
@@ -46,7 +49,7 @@ final class RecordTable {
   private int slabCount = 1;
 
   /** Each slot is zero, or holds a hash that is not zero, a slab's number and an offset in it. */
-  private long[] slots;
+  private PagedLongs slots;
 
   private int size;
   private int usedInLastSlab;
@@ -56,7 +59,7 @@ final class RecordTable {
   RecordTable(long seed, int expectedRecords) {
     this.seed = seed;
     this.slabs[0] = new byte[FIRST_SLAB_BYTES];
-    this.slots = new long[Integer.highestOneBit(Math.max(expectedRecords, 8)) * 4];
+    this.slots = new PagedLongs(Integer.highestOneBit(Math.max(expectedRecords, 8)) * 4);
   }
 
   /** Returns an empty table that can take as many records as this one without a pause to grow. */
@@ -78,7 +81,7 @@ final class RecordTable {
   }
 
   byte @Nullable [] get(byte[] key) {
-    long slot = slots[find(key, hash(key))];
+    long slot = slots.get(find(key, hash(key)));
     return slot == 0 ? null : value(slot);
   }
 
@@ -97,14 +100,14 @@ final class RecordTable {
   private int put(byte[] key, byte[] value, boolean anew) {
     int hash = hash(key);
     int index = find(key, hash);
-    long slot = slots[index];
+    long slot = slots.get(index);
     if (slot == 0) {
       size++;
     }
     if (slot == 0 || anew || field(slot, VALUE_ROOM) < value.length) {
       // A row's ledger makes it a little longer or shorter with each commit.
       slot = (long) hash << Integer.SIZE | allocate(key, value.length + value.length / 16);
-      slots[index] = slot;
+      slots.set(index, slot);
     }
     INT.set(slab(slot), offset(slot) + VALUE_LENGTH, value.length);
     System.arraycopy(value, 0, slab(slot), offset(slot) + KEY + key.length, value.length);
@@ -150,10 +153,10 @@ final class RecordTable {
       found[i] = hash(keys.get(i));
     }
     for (long hash : found) {
-      sum += (int) slots[(int) hash & (slots.length - 1)];
+      sum += (int) slots.get((int) hash & (slots.length - 1));
     }
     for (int i = 0; i < found.length; i++) {
-      found[i] = slots[nextWith((int) found[i], (int) found[i])];
+      found[i] = slots.get(nextWith((int) found[i], (int) found[i]));
       sum += slab(found[i])[offset(found[i])];
     }
     for (long slot : found) {
@@ -177,7 +180,8 @@ final class RecordTable {
 
   /** Passes on the keys that a filter wants, in no order. The table must not change meanwhile. */
   void forEachKey(Storage.KeyFilter wanted, Consumer<byte[]> action) {
-    for (long slot : slots) {
+    for (int i = 0; i < slots.length; i++) {
+      long slot = slots.get(i);
       if (slot != 0 && wanted.passes(slab(slot), offset(slot) + KEY, field(slot, KEY_LENGTH))) {
         action.accept(key(slot));
       }
@@ -189,14 +193,15 @@ final class RecordTable {
    * table must not change while they are read.
    */
   Stream<Entry> entries() {
+    long[] order = new long[size];
+    for (int i = 0, found = 0; found < size; i++) {
+      if (slots.get(i) != 0) {
+        order[found++] = slots.get(i) & PLACE_MASK;
+      }
+    }
     // In the order of their places, so that keys which begin alike are read from memory in
     // sequence.
-    long[] order =
-        Arrays.stream(slots)
-            .filter(slot -> slot != 0)
-            .map(slot -> slot & PLACE_MASK)
-            .sorted()
-            .toArray();
+    Arrays.sort(order);
     sort(order, 0, order.length, 0);
     return Arrays.stream(order).mapToObj(slot -> new Entry(key(slot), value(slot)));
   }
@@ -231,7 +236,7 @@ final class RecordTable {
 
   private int find(byte[] key, int hash) {
     int index = nextWith(hash, hash);
-    while (slots[index] != 0 && !hasKey(slots[index], key)) {
+    while (slots.get(index) != 0 && !hasKey(slots.get(index), key)) {
       index = nextWith(hash, index + 1);
     }
     return index;
@@ -241,7 +246,7 @@ final class RecordTable {
   private int nextWith(int hash, int from) {
     int mask = slots.length - 1;
     int index = from & mask;
-    while (slots[index] != 0 && highHalf(slots[index]) != hash) {
+    while (slots.get(index) != 0 && highHalf(slots.get(index)) != hash) {
       index = (index + 1) & mask;
     }
     return index;
@@ -261,7 +266,8 @@ final class RecordTable {
       }
       slab = new byte[Math.max(length, Math.min(2 * slab.length, LARGEST_SLAB_BYTES))];
       slabs[slabCount++] = slab;
-      slabBytes += slab.length;
+      // The rest of a huge slab's last region is lost.
+      slabBytes += slab.length > LARGEST_SLAB_BYTES ? (slab.length + 64) | OFFSET_MASK : slab.length;
       usedInLastSlab = 0;
     }
     int offset = usedInLastSlab;
@@ -273,15 +279,16 @@ final class RecordTable {
   }
 
   private void grow() {
-    long[] larger = new long[slots.length * 2];
+    PagedLongs larger = new PagedLongs(slots.length * 2);
     int mask = larger.length - 1;
-    for (long slot : slots) {
+    for (int i = 0; i < slots.length; i++) {
+      long slot = slots.get(i);
       if (slot != 0) {
         int index = highHalf(slot) & mask;
-        while (larger[index] != 0) {
+        while (larger.get(index) != 0) {
           index = (index + 1) & mask;
         }
-        larger[index] = slot;
+        larger.set(index, slot);
       }
     }
     slots = larger;

@@ -3,6 +3,10 @@ package dev.leasehold.server.store;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -29,6 +33,40 @@ class RecordTableTest {
             .map(e -> Map.entry(new String(e.key(), ISO_8859_1), new String(e.value(), ISO_8859_1)))
             .toList();
     assertThat(listed).isEqualTo(List.copyOf(model.entrySet()));
+  }
+
+  /** A server's heap has regions of 1 MiB, and a larger array needs several in a row. */
+  @Test
+  void aLargeTableHoldsNoArrayThatOutgrowsARegion() throws IllegalAccessException {
+    RecordTable table = new RecordTable(1, 0);
+    for (int i = 0; i < 500_000; i++) {
+      table.put(Integer.toString(i).getBytes(ISO_8859_1), new byte[20]);
+    }
+    assertThat(largestArrayIn(table)).isBetween(1L << 19, (1L << 20) - 64);
+    assertThat(largestArrayIn(table.successor())).isLessThan(1 << 20);
+  }
+
+  private static long largestArrayIn(Object object) throws IllegalAccessException {
+    List<Object> parts = new ArrayList<>();
+    if (object instanceof byte[] bytes) {
+      return bytes.length;
+    } else if (object instanceof long[] numbers) {
+      return (long) numbers.length * Long.BYTES;
+    } else if (object instanceof Object[] array) {
+      parts.addAll(Arrays.asList(array));
+    } else if (object != null) {
+      for (Field field : object.getClass().getDeclaredFields()) {
+        if (!field.getType().isPrimitive() && !Modifier.isStatic(field.getModifiers())) {
+          field.setAccessible(true);
+          parts.add(field.get(object));
+        }
+      }
+    }
+    long largest = 0;
+    for (Object part : parts) {
+      largest = Math.max(largest, largestArrayIn(part));
+    }
+    return largest;
   }
 
   @Test
