@@ -24,6 +24,7 @@ public final class MemoryStorage implements Storage {
   private static final String FILE = "records";
 
   private final TreeMap<byte[], byte[]> records = new TreeMap<>(Arrays::compareUnsigned);
+  private final KeyGaps gaps = new KeyGaps();
 
   @Override
   public byte @Nullable [] get(byte[] key) {
@@ -33,11 +34,13 @@ public final class MemoryStorage implements Storage {
   @Override
   public void put(byte[] key, byte[] value) {
     records.put(key, value);
+    gaps.wrote(key, value);
   }
 
   @Override
   public void delete(byte[] key) {
     records.remove(key);
+    gaps.wrote(key, new byte[0]);
   }
 
   @Override
@@ -82,6 +85,11 @@ public final class MemoryStorage implements Storage {
                 at = records.higherKey(at);
               }
             }));
+  }
+
+  @Override
+  public <T> CompletableFuture<T> readRows(Function<RowCursor, T> reader) {
+    return read(cursor -> new RowCursor(cursor, records::get, gaps, () -> 0).run(reader));
   }
 
   @Override
@@ -168,6 +176,7 @@ public final class MemoryStorage implements Storage {
   public void restore(Path directory) throws IOException {
     Buffer in = new Buffer(Files.readAllBytes(directory.resolve(FILE)));
     records.clear();
+    gaps.clear();
     Wire.getList(in, Entry::get).forEach(entry -> records.put(entry.key(), entry.value()));
   }
 

@@ -1,6 +1,7 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.FairQueue;
 import dev.leasehold.store.Commit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,12 +17,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's queue of reads of ranges: of scans, history, feeds or timers. One batch at a time is
- * read in the background, so they cannot crowd it.
+ * read in the background, so they cannot crowd it. Groups of requests, such as the scans of each
+ * table, take turns.
  *
  * @param <W> one request's part in the background
  */
 final class RangeReads<W> {
   private static final int MOST_WAITING = 1024;
+
+  /** Beyond that, so many more may come from groups that have less than a batch waiting. */
+  private static final int MOST_OF_SMALL_GROUPS = 1024;
+
   private static final int MOST_IN_BATCH = 16;
 
   /**
@@ -48,17 +54,17 @@ final class RangeReads<W> {
     @Nullable W begin();
   }
 
-  private record Waiting<W>(Caller caller, Read<W> read) {}
+  private record Waiting<W>(Caller caller, String group, Read<W> read) {}
 
   private final ShardState state;
   private final LockWaits lockWaits;
   private final Env env;
   private final Function<List<W>, CompletableFuture<List<Runnable>>> background;
-  private final Queue<Waiting<W>> waiting = new ArrayDeque<>();
+  private final FairQueue<Waiting<W>> waiting = new FairQueue<>(Waiting::group);
   private final Set<Caller> callers = new HashSet<>();
   private boolean reading;
 
-  private RangeReads(
+  RangeReads(
       ShardState state,
       LockWaits lockWaits,
       Env env,
@@ -101,7 +107,13 @@ final class RangeReads<W> {
    *     is to abort it.
    */
   void add(Caller caller, @Nullable Predicate<Commit.Write> matters, Read<W> read) {
-    if (callers.size() >= MOST_WAITING || state.summary.loading) {
+    add(caller, "", matters, read);
+  }
+
+  /** The same, for a request of a group that takes turns with others. */
+  void add(Caller caller, String group, @Nullable Predicate<Commit.Write> matters, Read<W> read) {
+    boolean small = waiting.sizeOf(group) < MOST_IN_BATCH;
+    if (callers.size() >= MOST_WAITING + (small ? MOST_OF_SMALL_GROUPS : 0) || state.summary.loading) {
       caller.busy();
     } else if (callers.add(caller)) {
       // A prepared write may have been acknowledged already. One prepared from now on was not.
@@ -109,7 +121,7 @@ final class RangeReads<W> {
       if (matters != null) {
         blockers.addAll(state.attemptsWith(matters));
       }
-      queueAfter(blockers, new Waiting<>(caller, read));
+      queueAfter(blockers, new Waiting<>(caller, group, read));
     }
   }
 

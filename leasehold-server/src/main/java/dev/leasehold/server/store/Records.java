@@ -76,6 +76,16 @@ final class Records {
     return sibling(claimKey, ERASURE);
   }
 
+  /** Returns the key of the claim record that goes with any record of a key, and is its first. */
+  static byte[] firstOf(byte[] recordKey) {
+    return sibling(recordKey, CLAIM);
+  }
+
+  /** Returns a bound above all the records of this record's key, and below the next key's. */
+  static byte[] past(byte[] recordKey) {
+    return sibling(recordKey, (byte) 0xFF);
+  }
+
   private static byte[] sibling(byte[] claimKey, byte kind) {
     byte[] key = claimKey.clone();
     key[key.length - 1] = kind;
@@ -175,6 +185,7 @@ final class Records {
   record RowRecord(long member, long sequence, int showOldMillis, Row row, Margins margins) {
 
     private static final int NUMBERS_BEFORE_ROW = 3;
+    private static final int NUMBERS_BEFORE_LEDGER = NUMBERS_BEFORE_ROW + 2;
 
     byte[] toBytes() {
       Buffer out = scratch();
@@ -194,6 +205,14 @@ final class Records {
         Wire.getNumber(in);
       }
       return Wire.getNumber(in);
+    }
+
+    static boolean hasValue(byte[] bytes) {
+      Buffer in = new Buffer(bytes);
+      for (int skipped = 0; skipped < NUMBERS_BEFORE_LEDGER; skipped++) {
+        Wire.getNumber(in);
+      }
+      return in.skipBytes(Wire.getCount(in)).readBoolean();
     }
 
     static RowRecord of(byte[] bytes) {

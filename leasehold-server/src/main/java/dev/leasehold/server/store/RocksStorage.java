@@ -43,6 +43,10 @@ public final class RocksStorage implements Storage {
   private final Path folder;
   private final long bufferBytes;
   private final ResidentRows resident;
+
+  /** Only the worker uses them. */
+  private final KeyGaps gaps = new KeyGaps();
+
   private final SlowDeleter deleter;
   private final Backlog backlog;
   private final CompletableFuture<?> failure = new CompletableFuture<>();
@@ -225,7 +229,7 @@ public final class RocksStorage implements Storage {
         drain(
             full.bytes(),
             () -> {
-              database.write(full.entries().peek(this::keep).iterator(), ranges);
+              database.write(full.entries().peek(this::written).iterator(), ranges);
               forgetSorted.run();
               return frozen.remove(full);
             }));
@@ -239,6 +243,12 @@ public final class RocksStorage implements Storage {
                 return true;
               });
     }
+  }
+
+  /** Hears, on the worker, of a record that goes to the database. */
+  private void written(Entry record) {
+    keep(record);
+    gaps.wrote(record.key(), record.value());
   }
 
   /** Starts an empty buffer, and returns the task that takes the last one out of the indexes. */
@@ -286,6 +296,12 @@ public final class RocksStorage implements Storage {
   @Override
   public <T> CompletableFuture<T> read(Function<Cursor, T> reader) {
     return whenDrained(false, () -> database.read(null, reader));
+  }
+
+  @Override
+  public <T> CompletableFuture<T> readRows(Function<RowCursor, T> reader) {
+    return read(
+        cursor -> new RowCursor(cursor, database::get, gaps, Clock.SYSTEM::nanos).run(reader));
   }
 
   @Override
@@ -399,6 +415,7 @@ public final class RocksStorage implements Storage {
 
   private void replace(Path snapshot) {
     try {
+      gaps.clear();
       database.close();
       Folders.delete(databaseFolder());
       Folders.share(snapshot, Files.createDirectory(databaseFolder()), Database::isImmutable);

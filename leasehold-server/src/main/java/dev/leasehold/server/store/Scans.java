@@ -5,17 +5,25 @@ import dev.leasehold.internal.shard.ScanMessages.KeysScanned;
 import dev.leasehold.internal.shard.ScanMessages.ScanKeys;
 import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.store.Scan;
+import java.util.function.Function;
 
 /** A leader's scans. */
 final class Scans {
   private final Holdings holdings;
   private final Summary summary;
-  private final RangeReads<RangeReads.Work> reads;
+  private final RangeReads<Function<RowCursor, Runnable>> reads;
 
   Scans(ShardState state, LockWaits lockWaits, Env env) {
     this.holdings = state.holdings;
     this.summary = state.summary;
-    this.reads = RangeReads.withCursor(state, lockWaits, env);
+    this.reads = 
+        new RangeReads<>(
+            state,
+            lockWaits,
+            env,
+            batch ->
+                state.storage.readRows(
+                    cursor -> batch.stream().map(work -> work.apply(cursor)).toList()));
   }
 
   void endTurn() {
@@ -27,19 +35,20 @@ final class Scans {
     Scan scan = request.scan();
     reads.add(
         caller,
+        scan.table(),
         write ->
             write.key().table().equals(scan.table())
                 && write.key().name().startsWith(scan.prefix()),
         () -> caller.correctMap(request.map(), holdings) ? null : work(caller, request));
   }
 
-  private RangeReads.Work work(Caller caller, ScanKeys request) {
+  private Function<RowCursor, Runnable> work(Caller caller, ScanKeys request) {
     RangeFloors leastVersions = summary.leastVersions;
-    return new RangeReads.Work(null, cursor -> read(caller, request, leastVersions, cursor));
+    return cursor -> read(caller, request, leastVersions, cursor);
   }
 
   private Runnable read(
-      Caller caller, ScanKeys request, RangeFloors leastVersions, Storage.Cursor cursor) {
+      Caller caller, ScanKeys request, RangeFloors leastVersions, RowCursor cursor) {
     Scan scan = request.scan();
     Scan.Page page =
         scan.table().equals(Scan.TABLES)

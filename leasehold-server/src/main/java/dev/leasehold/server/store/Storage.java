@@ -68,6 +68,9 @@ public interface Storage extends AutoCloseable {
   /** Runs {@code reader} in the background, on all the records as they are now. */
   <T> CompletableFuture<T> read(Function<Cursor, T> reader);
 
+  /** As {@link #read(Function)}, for the keys that have values. */
+  <T> CompletableFuture<T> readRows(Function<RowCursor, T> reader);
+
   /**
    * As {@link #read(Function)}, but it seldom waits for writing. Records that the filter does not
    * pass may be shown as they were earlier, and so may those of a range that has been expired.

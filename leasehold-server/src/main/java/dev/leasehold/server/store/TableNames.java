@@ -9,13 +9,13 @@ import java.util.List;
 final class TableNames {
   private TableNames() {}
 
-  static Scan.Page page(Scan scan, Storage.Cursor cursor) {
+  static Scan.Page page(Scan scan, RowCursor cursor) {
     List<Scan.Item> items = new ArrayList<>();
     String name = scan.after();
     for (int seen = 0; seen < scan.limit(); seen++) {
       cursor.seek(name == null ? Records.KEYS : past(name));
       byte[] key = cursor.key();
-      if (key == null || key[0] != Records.KEYS[0]) {
+      if (key == null) {
         return new Scan.Page(items, null);
       }
       name = Records.keyOf(key).table();

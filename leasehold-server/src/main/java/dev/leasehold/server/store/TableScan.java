@@ -2,7 +2,6 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
-import dev.leasehold.server.store.Records.RowRecord;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Scan;
@@ -10,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -17,13 +17,16 @@ import java.util.function.Predicate;
  * by the names' lengths first. So a prefix is one range for each length, and the rest is skipped.
  */
 final class TableScan {
-  /** Bounds the time that a page takes where most keys have no value, or none is sent. */
+  /** Bounds the time that a batch of pages takes where most keys have no value. */
   private static final int MOST_STEPS = 30_000;
+
+  /** A page may pass over so many keys, however many the others of its batch have. */
+  private static final int LEAST_IDLE_STEPS = 1000;
 
   private static final long MOST_BYTES_READ = 8L * Scan.PAGE_BYTES;
   private static final byte[] NOTHING = {};
 
-  /** Sorts after every byte of UTF-8, and after every kind of record. */
+  /** Sorts after every byte of UTF-8. */
   private static final byte LAST = (byte) 0xFF;
 
   private final Scan scan;
@@ -32,14 +35,14 @@ final class TableScan {
   private final Predicate<Key> own;
 
   private final RangeFloors leastVersions;
-  private final Storage.Cursor cursor;
+  private final RowCursor cursor;
   private final byte[] table;
   private final byte[] prefix;
   private final List<Scan.Item> items = new ArrayList<>();
   private long bytesRead;
   private long bytesKept;
 
-  TableScan(Scan scan, Predicate<Key> own, RangeFloors leastVersions, Storage.Cursor cursor) {
+  TableScan(Scan scan, Predicate<Key> own, RangeFloors leastVersions, RowCursor cursor) {
     this.leastVersions = leastVersions;
     this.own = own;
     this.scan = scan;
@@ -50,7 +53,7 @@ final class TableScan {
 
   Scan.Page page() {
     String after = scan.after();
-    cursor.seek(after == null ? table : past(Records.claimKey(new Key(scan.table(), after))));
+    cursor.seek(after == null ? table : Records.past(Records.claimKey(new Key(scan.table(), after))));
     for (int steps = 0; ; steps++) {
       byte[] key = cursor.key();
       if (key == null || !startsWith(key, 0, table)) {
@@ -68,7 +71,7 @@ final class TableScan {
       if (items.size() >= scan.limit()
           || bytesKept >= Scan.PAGE_BYTES
           || bytesRead >= MOST_BYTES_READ
-          || steps >= MOST_STEPS) {
+          || (steps - items.size() >= LEAST_IDLE_STEPS && cursor.taken() >= MOST_STEPS)) {
         return new Scan.Page(items, name);
       }
     }
@@ -87,42 +90,22 @@ final class TableScan {
     cursor.seek(target);
   }
 
-  /** Passes all of one key's records, and keeps its row if it has a value. */
-  private void take(String name, byte[] first) {
-    byte[] whole = null;
-    byte[] patch = null;
-    for (byte[] key = first; key != null && isSibling(key, first); key = cursor.key()) {
-      if (Records.isRow(key)) {
-        whole = cursor.value();
-      } else if (Records.isPatch(key)) {
-        patch = cursor.value();
-      }
-      cursor.next();
-    }
-    Key found = new Key(scan.table(), name);
-    if (whole == null || !own.test(found)) {
+  /** Passes one key, and keeps its row if it has a value. */
+  private void take(String name, byte[] recordKey) {
+    RowCursor.Stored stored = cursor.take();
+    if (stored == null) {
       return;
     }
-    bytesRead += whole.length;
-    Row row = Rows.atLeast(leastVersions.at(found), RowRecord.newest(whole, patch).row());
-    byte[] value = row.value();
-    if (value != null) {
-      byte[] sent = scan.values() ? value : NOTHING;
+    bytesRead += stored.whole().length;
+    Key found = new Key(scan.table(), name);
+    if (own.test(found)) {
+      Row row = Rows.atLeast(leastVersions.at(found), stored.row());
+      byte[] sent = scan.values() ? Objects.requireNonNull(row.value()) : NOTHING;
       items.add(
           new Scan.Item(
               name, new Row(row.version(), row.newestRequestMillis(), row.ledger(), sent)));
-      bytesKept += first.length + row.ledger().length + sent.length;
+      bytesKept += recordKey.length + row.ledger().length + sent.length;
     }
-  }
-
-  private static boolean isSibling(byte[] key, byte[] first) {
-    return Arrays.equals(key, 0, key.length - 1, first, 0, first.length - 1);
-  }
-
-  private static byte[] past(byte[] claimKey) {
-    byte[] key = claimKey.clone();
-    key[key.length - 1] = LAST;
-    return key;
   }
 
   static boolean startsWith(byte[] key, int at, byte[] part) {

@@ -84,6 +84,11 @@ final class WatchedStorage implements Storage {
   }
 
   @Override
+  public <T> CompletableFuture<T> readRows(Function<RowCursor, T> reader) {
+    return storage.readRows(reader);
+  }
+
+  @Override
   public <T> CompletableFuture<T> readFew(KeyFilter wanted, Function<Cursor, T> reader) {
     return storage.readFew(wanted, reader);
   }

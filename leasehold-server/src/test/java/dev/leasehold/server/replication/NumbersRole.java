@@ -31,6 +31,7 @@ final class NumbersRole implements Role<CompletableFuture<Boolean>> {
   volatile boolean stalled;
   volatile long bytesPerSecond = ANY_RATE;
   volatile Runnable onLeading = () -> {};
+  volatile Runnable onApply = () -> {};
 
   NumbersRole(Env env, ReplicatedLog<CompletableFuture<Boolean>> log) {
     this.env = env;
@@ -99,6 +100,7 @@ final class NumbersRole implements Role<CompletableFuture<Boolean>> {
     if (number == POISON) {
       throw new IllegalStateException("poison");
     }
+    onApply.run();
     numbers.add(number);
     if (done != null) {
       finish(done);
