@@ -24,14 +24,17 @@ final class RecordTable {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-  private static final int OFFSET_BITS = 20;
+  private static final int OFFSET_BITS = 22;
   private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
   private static final long PLACE_MASK = 0xFFFF_FFFFL;
   private static final int MOST_SLABS = 1 << (Integer.SIZE - OFFSET_BITS);
   private static final int FIRST_SLAB_BYTES = 1024;
 
   /** Leaves room for an array's header, so that a slab fills one region of a 2 or 3 GiB heap. */
-  private static final int LARGEST_SLAB_BYTES = (1 << OFFSET_BITS) - 64;
+  private static final int FULL_SLAB_BYTES = (1 << 20) - 64;
+
+  /** For records that outgrow a region. Several share one, since each would waste nearly another. */
+  private static final int HUGE_SLAB_BYTES = (1 << OFFSET_BITS) - 64;
 
   private static final int CACHE_LINE_BYTES = 64;
 
@@ -264,10 +267,11 @@ final class RecordTable {
       if (slabCount == MOST_SLABS) {
         throw new IllegalStateException("A record table has grown to " + bytes() + " bytes");
       }
-      slab = new byte[Math.max(length, Math.min(2 * slab.length, LARGEST_SLAB_BYTES))];
+      int usual =
+          length > FULL_SLAB_BYTES ? HUGE_SLAB_BYTES : Math.min(2 * slab.length, FULL_SLAB_BYTES);
+      slab = new byte[Math.max(length, usual)];
       slabs[slabCount++] = slab;
-      // The rest of a huge slab's last region is lost.
-      slabBytes += slab.length > LARGEST_SLAB_BYTES ? (slab.length + 64) | OFFSET_MASK : slab.length;
+      slabBytes += slab.length;
       usedInLastSlab = 0;
     }
     int offset = usedInLastSlab;

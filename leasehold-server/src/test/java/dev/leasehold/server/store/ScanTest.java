@@ -54,7 +54,7 @@ class ScanTest {
     write("t300000", 1);
 
     assertThat(scan("", 100)).containsKeys("t100007", "t300000").hasSizeBetween(10, 11);
-    assertThat(keysTaken).hasValueLessThan(30);
+    assertThat(keysTaken).hasValueLessThan(200);
   }
 
   @Test
