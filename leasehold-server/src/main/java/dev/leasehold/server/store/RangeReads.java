@@ -113,7 +113,8 @@ final class RangeReads<W> {
   /** The same, for a request of a group that takes turns with others. */
   void add(Caller caller, String group, @Nullable Predicate<Commit.Write> matters, Read<W> read) {
     boolean small = waiting.sizeOf(group) < MOST_IN_BATCH;
-    if (callers.size() >= MOST_WAITING + (small ? MOST_OF_SMALL_GROUPS : 0) || state.summary.loading) {
+    if (callers.size() >= MOST_WAITING + (small ? MOST_OF_SMALL_GROUPS : 0)
+        || state.summary.loading) {
       caller.busy();
     } else if (callers.add(caller)) {
       // A prepared write may have been acknowledged already. One prepared from now on was not.

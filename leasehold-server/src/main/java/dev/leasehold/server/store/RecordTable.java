@@ -33,7 +33,9 @@ final class RecordTable {
   /** Leaves room for an array's header, so that a slab fills one region of a 2 or 3 GiB heap. */
   private static final int FULL_SLAB_BYTES = (1 << 20) - 64;
 
-  /** For records that outgrow a region. Several share one, since each would waste nearly another. */
+  /**
+   * For records that outgrow a region. Several share one, since each would waste nearly another.
+   */
   private static final int HUGE_SLAB_BYTES = (1 << OFFSET_BITS) - 64;
 
   private static final int CACHE_LINE_BYTES = 64;

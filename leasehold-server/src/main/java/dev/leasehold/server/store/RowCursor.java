@@ -41,9 +41,7 @@ final class RowCursor {
     }
   }
 
-  /**
-   * Takes a cursor and a look-up that show the records of which the gaps are true.
-   */
+  /** Takes a cursor and a look-up that show the records of which the gaps are true. */
   RowCursor(
       Storage.Cursor records,
       Function<byte[], byte @Nullable []> get,

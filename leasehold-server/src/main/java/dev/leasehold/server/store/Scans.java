@@ -16,7 +16,7 @@ final class Scans {
   Scans(ShardState state, LockWaits lockWaits, Env env) {
     this.holdings = state.holdings;
     this.summary = state.summary;
-    this.reads = 
+    this.reads =
         new RangeReads<>(
             state,
             lockWaits,

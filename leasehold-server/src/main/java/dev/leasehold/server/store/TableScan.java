@@ -53,7 +53,8 @@ final class TableScan {
 
   Scan.Page page() {
     String after = scan.after();
-    cursor.seek(after == null ? table : Records.past(Records.claimKey(new Key(scan.table(), after))));
+    cursor.seek(
+        after == null ? table : Records.past(Records.claimKey(new Key(scan.table(), after))));
     for (int steps = 0; ; steps++) {
       byte[] key = cursor.key();
       if (key == null || !startsWith(key, 0, table)) {
