@@ -44,7 +44,7 @@ final class Alterations {
           "name. Until that is done, a write under a new id of its caller's may have to wait");
 
   /**
-   * These only save time. All but the first are made with their tables, but a restore may lack
+   * These only save time. All but the first two are made with their tables, but a restore may lack
    * them.
    */
   private static final List<Index> FOR_SPEED =
@@ -54,6 +54,11 @@ final class Alterations {
               "rows_by_name",
               "(leasehold.as_text(substring(key FROM position('\\xff'::bytea IN key) + 1)) text_pattern_ops)",
               "name. Until that is done, a look-up in leasehold.entries reads them all"),
+          new Index(
+              "leasehold.rows",
+              "rows_with_values",
+              "((key || '')) WHERE empty_since_millis IS NULL",
+              "the keys that have values. Until that is done, a scan steps over deleted keys"),
           new Index(
               "leasehold.timer_queue",
               "timer_queue_due",

@@ -1,10 +1,10 @@
 package dev.leasehold.postgres;
 
 import dev.leasehold.internal.log.Logs;
+import dev.leasehold.internal.protocol.FairQueue;
 import dev.leasehold.internal.protocol.QueueTime;
 import dev.leasehold.store.Call;
 import java.sql.SQLException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,7 +56,7 @@ final class Lane<R extends Request> {
   private final Executor replies;
   private final Patience patience;
   private final List<R> unflushed = new ArrayList<>();
-  private final ArrayDeque<R> queue = new ArrayDeque<>();
+  private final FairQueue<R> queue = new FairQueue<>(Request::group);
 
   /** Requests that the server refused and that have no answer for that. They are retried later. */
   private final Set<R> setAside = new LinkedHashSet<>();
@@ -138,7 +138,7 @@ final class Lane<R extends Request> {
       return false;
     }
     synchronized (this) {
-      queue.addAll(unflushed);
+      unflushed.forEach(queue::add);
     }
     unflushed.clear();
     return true;
@@ -150,7 +150,7 @@ final class Lane<R extends Request> {
 
   synchronized int waiting() {
     if (!setAside.isEmpty() && System.nanoTime() - retryAtNanos >= 0) {
-      queue.addAll(setAside);
+      setAside.forEach(queue::add);
       setAside.clear();
     }
     return queue.size();

@@ -22,6 +22,11 @@ abstract class Request implements Call {
   /** Returns about how many bytes it adds to a batch. */
   abstract long bytes();
 
+  /** Returns the group in whose line it waits. A lane's groups take turns. */
+  String group() {
+    return "";
+  }
+
   /** The server refuses this request, whatever it is sent with. It stays unanswered by default. */
   void refused() {
     wasRefused = true;

@@ -91,6 +91,11 @@ final class Scans implements Lane.Work<Scans.Ask> {
     }
 
     @Override
+    String group() {
+      return scan.table();
+    }
+
+    @Override
     public String toString() {
       return "to list " + scan.table();
     }

@@ -46,6 +46,12 @@ BEGIN
            WHERE oid = 'leasehold.rows'::regclass)), '');
 END $$;
 
+-- A deleted key keeps its row for the retention, and a scan must not step over those. The expression keeps
+-- the planner from taking the primary key for it. Alterations builds it in a database that is migrated.
+IF is_new THEN
+  CREATE INDEX rows_with_values ON leasehold.rows ((key || '')) WHERE empty_since_millis IS NULL;
+END IF;
+
 -- Answers the last key looked at, unless the range has ended, and then the rows that have a value.
 --
 -- While a snapshot stays open, a scan steps over every version since. So a page also ends once that has
@@ -62,13 +68,21 @@ DECLARE
   stored record;
   last_block bigint;
   is_full boolean := false;
+  indexed boolean;
 BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   PERFORM leasehold.enter_3(ticket, known_lineage, declared);
   last_block := pg_stat_get_xact_blocks_fetched('leasehold.rows'::regclass) + 5000;
+  indexed := EXISTS (
+    SELECT FROM pg_index WHERE indexrelid = to_regclass('leasehold.rows_with_values') AND indisvalid);
   FOR stored IN
-    SELECT * FROM leasehold.rows WHERE key >= lowest AND key < above ORDER BY key LIMIT max_rows
+    (SELECT * FROM leasehold.rows
+     WHERE indexed AND empty_since_millis IS NULL AND key || '' >= lowest AND key || '' < above
+     ORDER BY key || '' LIMIT max_rows)
+    UNION ALL
+    (SELECT * FROM leasehold.rows
+     WHERE NOT indexed AND key >= lowest AND key < above ORDER BY key LIMIT max_rows)
   LOOP
     looked_at := looked_at + 1;
     last_key := stored.key;

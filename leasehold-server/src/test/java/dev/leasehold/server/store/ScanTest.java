@@ -136,7 +136,7 @@ class ScanTest {
 
   private void put(String name, byte[] recordKey, int value) {
     Row row = new Row(++version, 0, new byte[0], value == 0 ? null : new byte[] {(byte) value});
-    storage.put(claimKey(name), new ClaimRecord(1, 0, 0).toBytes());
+    storage.put(claimKey(name), new ClaimRecord(1, 0, 0, 0).toBytes());
     storage.put(recordKey, new RowRecord(1, version, 0, row, Margins.NONE).toBytes());
   }
 

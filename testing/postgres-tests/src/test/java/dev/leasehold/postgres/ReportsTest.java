@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -138,6 +139,39 @@ class ReportsTest {
       assertThat(pages).hasSizeGreaterThan(1);
       assertThat(pages.stream().mapToInt(size -> size).sum()).isEqualTo(200);
     }
+  }
+
+  @Test
+  void aScanStepsOverDeletedKeysOnlyWhileItsIndexIsMissing() throws Exception {
+    TestMember member = SERVER.member("member");
+    SERVER.sql(
+        "insert into leasehold.rows (key, epoch, version, value, empty_since_millis) select"
+            + " 'players\\377'::bytea || (n + 10000)::text::bytea, 1, 1,"
+            + " case when n % 1000 = 0 then 'x'::bytea end,"
+            + " case when n % 1000 > 0 then leasehold.now_millis() end"
+            + " from generate_series(1, 5500) n; analyze leasehold.rows");
+    assertThat(pagesOfKeys(member)).containsExactly(5);
+
+    SERVER.sql("drop index leasehold.rows_with_values");
+    assertThat(pagesOfKeys(member)).containsExactly(1, 1, 1, 1, 1, 0);
+  }
+
+  @Test
+  void aTablesScanPassesAnotherTablesLongLine() throws Exception {
+    TestMember member = SERVER.member("member");
+    List<CompletableFuture<Scan.Page>> busy = new ArrayList<>();
+    CompletableFuture<Long> answeredBefore;
+    try (Connection lock = DriverManager.getConnection(SERVER.postgres.url())) {
+      lock.createStatement().execute("begin; lock leasehold.rows");
+      for (int i = 0; i < 300; i++) {
+        busy.add(member.scan(new Scan("busy", "", null, 10, false)));
+      }
+      answeredBefore =
+          member
+              .scan(new Scan("other", "", null, 10, false))
+              .thenApply(page -> busy.stream().filter(CompletableFuture::isDone).count());
+    }
+    assertThat(answeredBefore.get()).isLessThan(150);
   }
 
   private static List<Integer> pagesOfKeys(TestMember member) throws Exception {
