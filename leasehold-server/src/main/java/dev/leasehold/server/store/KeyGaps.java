@@ -34,7 +34,7 @@ final class KeyGaps {
    */
   private record Gap(byte[] from, byte[] to, long worth) {
     long bytes() {
-      return GAP_BYTES + from.length + to.length;
+      return (long) GAP_BYTES + from.length + to.length;
     }
   }
 
