@@ -12,10 +12,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the heads of the keys in recent use, so that a commit reads nothing from storage. There are
  * two generations: when the young one is full, the old one is dropped whole.
+ *
+ * <p>Every change of a head passes through here. So a key that is in neither generation has not
+ * changed for a while, and what the leader has logged of it since then is still true.
  */
 final class Heads {
   /** Stands for a head that must be read from storage, whatever an older table or scan says. */
   private static final byte[] UNKNOWN = {0};
+
+  /** What the log entry that is being applied says of its keys' heads. */
+  @Nullable KnownHeads told;
 
   private final Storage storage;
   private final Env env;
@@ -27,12 +33,22 @@ final class Heads {
   private long forgottenNanos;
 
   private long generationNanos;
+
+  /** The entry that is being applied, or was last. */
+  private long index;
+
+  /** No key that is in neither generation has changed after this entry. */
+  private long forgottenIndex = Long.MAX_VALUE;
+
+  private long generationIndex;
   private boolean warming;
 
   /**
    * Whether every key that has a record is in memory, so that storage need not be asked for others.
    */
   private boolean complete;
+
+  private boolean hasUnknown;
 
   Heads(Storage storage, Env env, long generationBytes) {
     this.storage = storage;
@@ -44,30 +60,77 @@ final class Heads {
     this.generationNanos = forgottenNanos;
   }
 
+  /** Hears of each entry before it is applied. */
+  void beginEntry(long next) {
+    if (forgottenIndex == Long.MAX_VALUE) {
+      forgottenIndex = next - 1;
+    }
+    index = next;
+  }
+
+  /** Returns an index up to which all entries have been applied whole. */
+  long wholeIndex() {
+    return Math.max(0, index - 1);
+  }
+
   /** Returns the head of a key, or null if it has no record. */
   @Nullable Head get(byte[] claimKey) {
     byte[] cached = young.get(claimKey);
-    if (cached != null && cached.length != UNKNOWN.length) {
+    if (cached != null && isKnown(cached)) {
       return decode(claimKey, cached);
     }
     cached = cached == null ? old.get(claimKey) : cached;
     if (cached == null && complete) {
       return null;
     }
-    Head head =
-        cached != null && cached.length != UNKNOWN.length
-            ? decode(claimKey, cached)
-            : load(claimKey);
+    Head head;
+    if (cached == null && told != null && told.tells(claimKey, forgottenIndex)) {
+      head = told.get(claimKey, forgottenNanos);
+    } else {
+      head = cached != null && isKnown(cached) ? decode(claimKey, cached) : load(claimKey);
+    }
     if (head != null) {
       put(head);
     }
     return head;
   }
 
+  /** Whether {@link #get} needs no storage for a key. */
+  boolean knows(byte[] claimKey) {
+    byte[] cached = cached(claimKey);
+    return cached == null ? complete : isKnown(cached);
+  }
+
+  /** Whether it {@link #knows} every key. */
+  boolean knowsAll() {
+    return complete && !hasUnknown;
+  }
+
+  /** Returns a key's head if that is in memory. */
+  @Nullable Head peek(byte[] claimKey) {
+    byte[] cached = cached(claimKey);
+    return cached != null && isKnown(cached) ? decode(claimKey, cached) : null;
+  }
+
+  /** Makes it {@link #knows know} a key, also one that has no record. */
+  void fill(byte[] claimKey) {
+    if (get(claimKey) == null) {
+      remove(claimKey);
+    }
+  }
+
+  private byte @Nullable [] cached(byte[] claimKey) {
+    byte[] cached = young.get(claimKey);
+    return cached == null ? old.get(claimKey) : cached;
+  }
+
+  private static boolean isKnown(byte[] cached) {
+    return cached.length != UNKNOWN.length;
+  }
+
   /** Returns the keys of the records that a read of a key will get, without getting any. */
   List<byte[]> recordsOf(byte[] claimKey) {
-    byte[] cached = young.get(claimKey);
-    cached = cached == null ? old.get(claimKey) : cached;
+    byte[] cached = cached(claimKey);
     if (cached == null ? !complete : cached.length == UNKNOWN.length) {
       return List.of(claimKey, Records.rowKey(claimKey), Records.patchKey(claimKey));
     }
@@ -100,6 +163,7 @@ final class Heads {
   }
 
   void forget(byte[] claimKey) {
+    hasUnknown = true;
     keep(claimKey, UNKNOWN);
   }
 
@@ -112,6 +176,8 @@ final class Heads {
       // What is dropped was last written before the generation that has just ended.
       forgottenNanos = generationNanos;
       generationNanos = env.clock().nanos();
+      forgottenIndex = Math.max(forgottenIndex, generationIndex);
+      generationIndex = index;
     }
     young.put(claimKey, fields);
   }
@@ -170,6 +236,10 @@ final class Heads {
   void bypassed() {
     complete = false;
     warming = false;
+    forgottenIndex = index;
+    // They can only say that keys are absent, which may no longer be so.
+    young = young.successor();
+    old = old.successor();
   }
 
   void stopWarming() {

@@ -104,7 +104,7 @@ final class Leader implements Leadership {
             this,
             maps,
             new Verdict(false));
-    this.proposals = new Proposals(log, env.clock());
+    this.proposals = new Proposals(log, state.heads, env.clock());
     this.resumption = new Resumption(state, log, proposals, env.clock().nanos());
     this.copiedSettings = new CopiedSettings(state.holdings.group(), resumption, hasCoordinator);
     this.lockWaits = new LockWaits(state, proposals, handovers, env.clock());
@@ -182,7 +182,13 @@ final class Leader implements Leadership {
       kinds.handle(caller, request);
     } else if (state.summary.loading) {
       caller.busy();
-    } else if (request instanceof CommitWrites commit) {
+    } else if (!rowReads.putsOff(caller, request, () -> handle(caller, request))) {
+      change(caller, request);
+    }
+  }
+
+  private void change(Caller caller, Message request) {
+    if (request instanceof CommitWrites commit) {
       commits++;
       commit(caller, commit);
     } else if (request instanceof ClaimKey claim) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lookahead {
   /** What so many keys use stays in the cache until their turn comes. */
-  private static final int MOST_KEYS = 128;
+  static final int MOST_KEYS = 128;
 
   private final ShardState state;
   private final List<byte[]> heads = new ArrayList<>();

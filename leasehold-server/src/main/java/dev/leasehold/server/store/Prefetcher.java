@@ -1,9 +1,14 @@
 package dev.leasehold.server.store;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -12,37 +17,58 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 
-/** Reads records of the database ahead of the role's thread, on a few threads of its own. */
+/** Reads records of the database ahead of the role's thread, side by side. */
 final class Prefetcher implements AutoCloseable {
-  private static final int THREADS = 3;
+  /** A disk answers so many reads at once in about the time of one. */
+  static final int THREADS = 32;
 
   /** A batch ends here. Copying a large value costs the role's thread as much as reading it. */
-  private static final int MOST_BYTES = 1 << 20;
+  private static final int MOST_BYTES = 512 << 10;
+
+  private static final byte[] ABSENT = {};
 
   private final ExecutorService readers;
 
   /** Keeps the database open under a reader. */
   private final ReadWriteLock inUse = new ReentrantReadWriteLock();
 
+  private final Set<Fetch> open = Collections.newSetFromMap(new IdentityHashMap<>());
   private volatile long generation;
   private Map<ByteBuffer, byte[]> ready = Map.of();
+
+  /**
+   * A batch whose task has not begun.
+   *
+   * @param written those of its keys that have been written since it was asked for
+   */
+  private record Fetch(List<byte[]> keys, List<byte[]> written) {}
 
   Prefetcher(DiskThreads threads) {
     readers = threads.newPool(THREADS, "leasehold-rows");
   }
 
-  /** Hears that the database is about to change, so that what is being read may be out of date. */
+  /** Hears that a buffer goes to the database, after which it no longer hides what was read. */
+  void outdate(RecordTable buffer) {
+    for (Fetch fetch : open) {
+      fetch.keys.stream().filter(key -> buffer.get(key) != null).forEach(fetch.written::add);
+    }
+    if (!ready.isEmpty()) {
+      ready.keySet().removeIf(key -> buffer.get(key.array()) != null);
+    }
+  }
+
+  /** Hears that any record may be about to change. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the role's thread writes it.
-  void outdate() {
+  void outdateAll() {
     generation++;
     ready = Map.of();
   }
 
-  /** As {@link #outdate}, and returns once no reader will touch the database again. */
+  /** As {@link #outdateAll}, and returns once no reader will touch the database again. */
   void leaveDatabase() {
     inUse.writeLock().lock();
     try {
-      outdate();
+      outdateAll();
     } finally {
       inUse.writeLock().unlock();
     }
@@ -56,10 +82,14 @@ final class Prefetcher implements AutoCloseable {
   /** Reads records that no buffer holds, and then runs a task on the role's thread. */
   void fetch(Database database, List<byte[]> keys, Executor role, Runnable task) {
     long asked = generation;
+    Fetch fetch = new Fetch(keys, new ArrayList<>());
+    open.add(fetch);
     Tasks.then(
         CompletableFuture.supplyAsync(() -> read(database, keys, asked), readers),
         role,
         records -> {
+          open.remove(fetch);
+          fetch.written.forEach(key -> records.remove(ByteBuffer.wrap(key)));
           ready = generation == asked ? records : Map.of();
           try {
             task.run();
@@ -74,12 +104,18 @@ final class Prefetcher implements AutoCloseable {
     Lock lock = inUse.readLock();
     lock.lock();
     try {
+      byte[] unclaimed = ABSENT;
       for (int i = 0, bytes = 0;
           i < keys.size() && bytes < MOST_BYTES && generation == asked;
           i++) {
-        byte[] value = database.get(keys.get(i));
-        records.put(ByteBuffer.wrap(keys.get(i)), value == null ? new byte[0] : value);
-        bytes += value == null ? 0 : value.length;
+        byte[] key = keys.get(i);
+        // Nobody asks for the row of a key that has no claim.
+        if (unclaimed.length == 0 || !Arrays.equals(Records.firstOf(key), unclaimed)) {
+          byte[] value = database.get(key);
+          records.put(ByteBuffer.wrap(key), value == null ? ABSENT : value);
+          bytes += value == null ? 0 : value.length;
+          unclaimed = value == null && Records.isClaim(key) ? key : ABSENT;
+        }
       }
       return records;
     } finally {

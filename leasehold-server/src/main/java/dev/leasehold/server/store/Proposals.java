@@ -19,15 +19,17 @@ final class Proposals {
   private static final long MOST_BYTES = 64 << 20;
 
   private final ReplicatedLog<ShardRole.Batch> log;
+  private final Heads heads;
   private final Clock clock;
   private final Buffer entry = new Buffer(4096);
   private List<Proposal> gathered = new ArrayList<>();
   private int steps;
   private long bytesInFlight;
 
-  Proposals(ReplicatedLog<ShardRole.Batch> log, Clock clock) {
+  Proposals(ReplicatedLog<ShardRole.Batch> log, Heads heads, Clock clock) {
     this.clock = clock;
     this.log = log;
+    this.heads = heads;
   }
 
   boolean isFull() {
@@ -82,6 +84,11 @@ final class Proposals {
   }
 
   private void append() {
+    List<KnownHeads.Use> uses = new ArrayList<>();
+    gathered.forEach(proposal -> KnownHeads.addUses(proposal.step, uses));
+    if (!uses.isEmpty()) {
+      Messages.put(entry, KnownHeads.tell(heads, uses));
+    }
     ShardRole.Batch batch = new ShardRole.Batch(gathered, entry.readableBytes(), clock.nanos());
     gathered = new ArrayList<>();
     bytesInFlight += batch.bytes;

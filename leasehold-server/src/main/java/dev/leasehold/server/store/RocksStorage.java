@@ -182,6 +182,7 @@ public final class RocksStorage implements Storage {
   @Override
   public void deleteRange(byte[] from, byte[] to) {
     expire(from, to);
+    prefetcher.outdateAll();
     freeze(false);
   }
 
@@ -217,7 +218,7 @@ public final class RocksStorage implements Storage {
       lastDrain.join();
     }
     freed.removeIf(CompletableFuture::isDone);
-    prefetcher.outdate();
+    prefetcher.outdate(buffer);
     RecordTable full = buffer;
     List<Database.Range> ranges = List.copyOf(expired);
     count();

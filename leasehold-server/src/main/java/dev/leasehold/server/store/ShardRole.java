@@ -113,7 +113,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   }
 
   private ShardState takeUpStorage() {
-    ShardState stored = new ShardState(storage, founding, env, audit, TABLE_BYTES);
+    ShardState stored = new ShardState(storage, founding, env, audit, storage.headBytes());
     stored.digest.onFound = this::report;
     return stored;
   }
@@ -199,6 +199,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
 
   @Override
   public void apply(long index, byte[] entry, @Nullable Batch attachment) {
+    state.heads.beginEntry(index);
     if (leader != null && attachment != null) {
       state.summary.pieces.clear();
       Leader applying = leader;
@@ -210,7 +211,12 @@ public final class ShardRole implements Role<ShardRole.Batch> {
     while (in.isReadable()) {
       steps.add(Messages.get(in, Steps.READER));
     }
+    if (!steps.isEmpty() && steps.get(steps.size() - 1) instanceof Steps.HeadsWere heads) {
+      steps.remove(steps.size() - 1);
+      state.heads.told = new KnownHeads(heads, steps);
+    }
     state.lookahead.forEach(steps, step -> step, step -> state.apply(index, step));
+    state.heads.told = null;
   }
 
   @Override

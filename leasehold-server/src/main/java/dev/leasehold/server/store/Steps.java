@@ -149,6 +149,13 @@ final class Steps {
   @Tag(226)
   record LowerHorizon(long horizonMillis) implements Message {}
 
+  /**
+   * Ends a batch, and changes nothing. It holds the {@link KnownHeads} of the batch's keys, as they
+   * were at some point after the entry with this index, and before the batch.
+   */
+  @Tag(660)
+  record HeadsWere(long index, byte[] heads) implements Message {}
+
   /** Removes a key, if it is still idle and at this version. */
   record Purge(Key key, long version) implements Message {
     @Override

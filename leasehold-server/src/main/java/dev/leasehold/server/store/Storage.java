@@ -52,6 +52,11 @@ public interface Storage extends AutoCloseable {
    */
   default void keep(Entry record) {}
 
+  /** Returns the memory for one generation of the {@link Heads} that stand before it. */
+  default long headBytes() {
+    return ShardRole.TABLE_BYTES;
+  }
+
   void put(byte[] key, byte[] value);
 
   void delete(byte[] key);

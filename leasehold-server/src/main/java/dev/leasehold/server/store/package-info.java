@@ -5,7 +5,8 @@
  * to a {@code ShardState}: {@code Rows} checks epochs and versions against {@code Heads}, which are
  * in memory so that a commit reads nothing, and writes {@code Records} to a {@code Storage}. That
  * storage need not survive a crash, since the log and the snapshots do. {@code Lookahead} overlaps
- * the cache misses of an entry's steps.
+ * the cache misses of an entry's steps. Only the leader reads a head that is not in memory, and its
+ * entries bring the others their {@code KnownHeads}.
  *
  * <p>The {@code Leader} turns requests into steps. Reads wait in {@code Queries} until it knows
  * that it leads, and {@code RowReads} and {@code Scans} keep them from holding commits up. {@code

@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -434,6 +436,30 @@ class ReplicaGroupTest {
             .build();
     assertThat(((RequestVoteResponse) group.call(follower, request)).getGranted()).isFalse();
     assertThat(group.client.status(follower).orElseThrow().term()).isEqualTo(term);
+  }
+
+  @Test
+  void aLeaderWaitsForFollowersThatAreSlowToApply() throws Exception {
+    group = new TestGroup(root, 3);
+    NumbersRole leader = group.role(group.leader());
+    AtomicInteger applied = new AtomicInteger();
+    for (Address follower : group.followers()) {
+      group.role(follower).onApply =
+          () -> {
+            LockSupport.parkNanos(5_000_000);
+            applied.incrementAndGet();
+          };
+    }
+    for (int round = 0; round < 50; round++) {
+      List<CompletableFuture<Boolean>> writes = new ArrayList<>();
+      while (writes.size() < 20) {
+        writes.add(leader.add(++added, 4096));
+      }
+      assertThat(writes).allMatch(CompletableFuture::join);
+    }
+    // Half a second's worth is 100 entries at most, at the follower that is further on.
+    assertThat(applied).hasValueGreaterThan(800);
+    assertNothingLost();
   }
 
   @Test

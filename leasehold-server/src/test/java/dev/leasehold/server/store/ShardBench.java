@@ -59,6 +59,7 @@ final class ShardBench implements Env, ReplicatedLog<ShardRole.Batch> {
   private final ShardRole follower;
   private final int[] versions;
   private long index;
+  private long followed;
   private long calls;
   private int waiting;
 
@@ -150,7 +151,7 @@ final class ShardBench implements Env, ReplicatedLog<ShardRole.Batch> {
       lead();
       onLeader.stop();
       onFollower.start();
-      entries.forEach(entry -> follower.apply(0, entry, null));
+      entries.forEach(entry -> follower.apply(++followed, entry, null));
       entries.clear();
       onFollower.stop();
     }

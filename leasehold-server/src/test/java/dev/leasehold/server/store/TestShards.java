@@ -52,6 +52,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -86,6 +87,7 @@ final class TestShards implements AutoCloseable {
   private final Rpc rpc = new Rpc(new TestEnv(new Address("member", 1)));
   private final List<ReplicaGroup> groups;
   private Predicate<Message> stop = body -> false;
+  private final UnaryOperator<Storage> wrap;
   private long nanos;
   private long sequence;
 
@@ -94,6 +96,11 @@ final class TestShards implements AutoCloseable {
   }
 
   TestShards(int count, long wallSkewMillis) {
+    this(count, wallSkewMillis, storage -> storage);
+  }
+
+  TestShards(int count, long wallSkewMillis, UnaryOperator<Storage> wrap) {
+    this.wrap = wrap;
     this.wallSkewMillis = wallSkewMillis;
     for (int i = 0; i < count; i++) {
       addresses.add(List.of(new Address("shard" + i, 1), new Address("shard" + i, 2)));
@@ -229,6 +236,11 @@ final class TestShards implements AutoCloseable {
         });
   }
 
+  /** Lets time pass within a turn. */
+  void spend(long moreNanos) {
+    nanos += moreNanos;
+  }
+
   void pass(long millis) {
     for (long left = millis; left > 0; left -= 10) {
       nanos += Math.min(left, 10) * Timing.MILLISECOND_NANOS;
@@ -300,7 +312,7 @@ final class TestShards implements AutoCloseable {
     Shard(int number) {
       this.number = number;
       for (Address address : replicas()) {
-        Storage storage = new MemoryStorage();
+        Storage storage = wrap.apply(new MemoryStorage());
         ShardRole role =
             new ShardRole(
                 new TestEnv(address), this, addresses, number, RETENTION, storage, Audit.NONE);
