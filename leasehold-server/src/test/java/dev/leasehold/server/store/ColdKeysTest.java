@@ -47,8 +47,7 @@ class ColdKeysTest {
               } else if (method.getName().equals("prefetch") && disk.hung != null) {
                 disk.hung.add((Runnable) arguments[2]);
                 return null;
-              } else if (method.getName().equals("get")
-                  && Records.isClaim((byte[]) arguments[0])) {
+              } else if (method.getName().equals("get") && Records.isClaim((byte[]) arguments[0])) {
                 disk.reads++;
                 if (disk.nanosPerRead > 0) {
                   cluster.spend(disk.nanosPerRead);
