@@ -46,12 +46,6 @@ BEGIN
            WHERE oid = 'leasehold.rows'::regclass)), '');
 END $$;
 
--- A deleted key keeps its row for the retention, and a scan must not step over those. The expression keeps
--- the planner from taking the primary key for it. Alterations builds it in a database that is migrated.
-IF is_new THEN
-  CREATE INDEX rows_with_values ON leasehold.rows ((key || '')) WHERE empty_since_millis IS NULL;
-END IF;
-
 -- Answers the last key looked at, unless the range has ended, and then the rows that have a value.
 --
 -- While a snapshot stays open, a scan steps over every version since. So a page also ends once that has

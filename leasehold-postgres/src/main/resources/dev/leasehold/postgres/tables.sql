@@ -47,6 +47,9 @@ CREATE TABLE leasehold.rows (
   PRIMARY KEY (key, era)
 ) WITH (fillfactor = 70);
 CREATE INDEX rows_empty ON leasehold.rows (empty_since_millis) WHERE empty_since_millis IS NOT NULL;
+-- A deleted key keeps its row for the retention, and a scan must not step over those. The expression keeps
+-- the planner from taking the primary key for it. Alterations builds it in a database that is migrated.
+CREATE INDEX rows_with_values ON leasehold.rows ((key || '')) WHERE empty_since_millis IS NULL;
 
 CREATE TABLE leasehold.receipts (
   issued_millis bigint,

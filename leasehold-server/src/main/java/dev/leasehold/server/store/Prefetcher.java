@@ -37,11 +37,15 @@ final class Prefetcher implements AutoCloseable {
   private Map<ByteBuffer, byte[]> ready = Map.of();
 
   /**
-   * A batch whose task has not begun.
+   * A batch whose task has not ended.
    *
    * @param written those of its keys that have been written since it was asked for
    */
-  private record Fetch(List<byte[]> keys, List<byte[]> written) {}
+  private record Fetch(List<byte[]> keys, List<byte[]> written) {
+    void forgetWritten(Map<ByteBuffer, byte[]> records) {
+      written.forEach(key -> records.remove(ByteBuffer.wrap(key)));
+    }
+  }
 
   Prefetcher(DiskThreads threads) {
     readers = threads.newPool(THREADS, "leasehold-rows");
@@ -51,9 +55,9 @@ final class Prefetcher implements AutoCloseable {
   void outdate(RecordTable buffer) {
     for (Fetch fetch : open) {
       fetch.keys.stream().filter(key -> buffer.get(key) != null).forEach(fetch.written::add);
-    }
-    if (!ready.isEmpty()) {
-      ready.keySet().removeIf(key -> buffer.get(key.array()) != null);
+      if (!ready.isEmpty()) {
+        fetch.forgetWritten(ready);
+      }
     }
   }
 
@@ -88,12 +92,12 @@ final class Prefetcher implements AutoCloseable {
         CompletableFuture.supplyAsync(() -> read(database, keys, asked), readers),
         role,
         records -> {
-          open.remove(fetch);
-          fetch.written.forEach(key -> records.remove(ByteBuffer.wrap(key)));
+          fetch.forgetWritten(records);
           ready = generation == asked ? records : Map.of();
           try {
             task.run();
           } finally {
+            open.remove(fetch);
             ready = Map.of();
           }
         });
