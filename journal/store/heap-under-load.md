@@ -1,0 +1,39 @@
+# A bulk load and the server's heap
+
+## The problem
+
+On 0.11.1, one of four loads of 10 million rows of 512 B killed both followers of a shard with `OutOfMemoryError`, at the same moment and with the archive's options. In
+another, an array of 64 MiB could not be allocated while 1.8 of 3 GiB were in use.
+
+**We did not get the error again.** One more such load on four cores, and two of a single storage with its disk slowed, had at most 2.1 GiB live and no failed allocation. So the cause
+below is shown in a model, and fits what was seen, but no dying server was caught with it.
+
+## What we suspected
+
+| Suspect | Finding |
+|---|---|
+| Entries that a follower has stored but not applied. Only followers died, so this was our first guess | Wrong. With a role that was paced, slow, or fast in bursts, JRaft held at most 10 MiB under a leader that wrote as fast as it could |
+| The budget adds up to more than the heap | No. Five tables and the rows are three quarters of it, and their overshoot adds about 5% |
+| The directory's tables | They are small segments, under a budget of their own |
+| **The heap has room, but not in one piece** | Shown in a model, below |
+
+Shenandoah divides 3 GiB into regions of 1 MiB. A larger array needs neighbouring free regions, and is moved only by a full collection, which stops the process. A `RecordTable` was made of
+slabs of 4 MiB and an index of up to 64 MiB, each living for a different time. Both followers apply the same entries, so both ask for the same 64 MiB at the same entry.
+
+The model keeps so much alive in arrays of random lifetimes, beside ordinary garbage, under the archive's options on JDK 17 (`journal/programs/Fragmentation.java`).
+
+| Arrays | Live | Failed allocations | Full collections |
+|---|---|---|---|
+| 4 MiB, and three of 64 MiB | 2.4 GiB | From the fourth second on, also of 4 MiB. The longest free stretch fell to 24 MiB, with 490 MiB free | 23 in 40 s, of 0.6 s each, and it did not finish |
+| 1 MiB, beside short-lived ones of 1.2 and 24 MiB | 2.4 GiB | None | None |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| **Slabs of one region, and an index in pages of 32 KiB** | Chosen. Any free region will do. The end of the heap, which allocation reaches last, then stays free for large messages |
+| A pool of slabs that are used again | Not built. Readers on other threads use a buffer after it has been drained, so each would need a count |
+| Tables outside the heap | Not built. It needs the same counts, and changes what `-Xmx` means |
+| One record to a slab, for values that outgrow a region | Built and taken back. A value of 1 MiB then takes two regions, and the buffers held half as many. Such records still share slabs of 4 MiB |
+
+A load of nothing but values of about 1 MiB therefore still makes arrays of several regions. It keeps no rows in memory, so the heap is then less than half full.
