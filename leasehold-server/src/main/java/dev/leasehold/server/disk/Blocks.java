@@ -25,6 +25,7 @@ public final class Blocks implements Closeable {
 
   private final Path path;
   private final FileChannel file;
+  private int version;
 
   private Blocks(Path path, FileChannel file) {
     this.path = path;
@@ -92,11 +93,17 @@ public final class Blocks implements Closeable {
   private void checkFormat(String format, int newest) throws IOException {
     Buffer head = next();
     if (head != null) {
-      checkVersion(path.toString(), head.readUnsignedByte(), newest);
+      version = head.readUnsignedByte();
+      checkVersion(path.toString(), version, newest);
     }
     if (head == null || !Wire.getString(head).equals(format)) {
       throw new IOException(path + " is not a " + format);
     }
+  }
+
+  /** Returns the version of a file that has been opened for reading. */
+  public int version() {
+    return version;
   }
 
   /** Writes all that is readable as one block. */

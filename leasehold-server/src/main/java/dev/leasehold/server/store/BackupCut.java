@@ -1,17 +1,16 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.store.BackupMessages.Cut;
 import dev.leasehold.server.store.BackupMessages.Held;
 import dev.leasehold.server.store.BackupMessages.Hold;
-import dev.leasehold.server.store.BackupMessages.Page;
+import dev.leasehold.server.store.BackupMessages.Outline;
+import dev.leasehold.server.store.BackupMessages.Outlined;
 import dev.leasehold.server.store.BackupMessages.Release;
-import dev.leasehold.server.store.BackupMessages.Scan;
-import dev.leasehold.server.store.Storage.Entry;
+import dev.leasehold.server.store.BackupMessages.Stretch;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,21 +24,18 @@ import java.util.stream.IntStream;
 /** The command's hold on a view of each of the live shards, all of the same moment. */
 final class BackupCut {
   private static final int TRIES = 5;
-  private static final long KEEP_NANOS = BackupSource.IDLE_VIEW_NANOS / 12;
 
   private final Backups.Shards shards;
-  private final Clock clock;
   private final SortedMap<Integer, Long> tickets = new TreeMap<>();
   private final Map<Integer, Summary> summaries = new HashMap<>();
+  private final Map<Integer, List<Stretch>> stretches = new HashMap<>();
   private final RangeMap listed;
   private RangeMap map;
-  private long keptNanos;
 
   /** Takes the cluster file's map. */
-  BackupCut(RangeMap listed, Backups.Shards shards, Clock clock) {
+  BackupCut(RangeMap listed, Backups.Shards shards) {
     this.listed = listed;
     this.shards = shards;
-    this.clock = clock;
     this.map = listed;
   }
 
@@ -110,7 +106,6 @@ final class BackupCut {
     // Finds every leader first, so that no shard is held while another is being looked for.
     shards.callEach(held, shard -> new Release(0));
     tickets.clear();
-    keptNanos = clock.nanos();
     shards
         .callEach(held, shard -> hold)
         .forEach(
@@ -123,8 +118,17 @@ final class BackupCut {
 
   private void readSummaries() throws IOException {
     summaries.clear();
-    scan(tickets.keySet(), Records.SUMMARY)
-        .forEach((shard, page) -> summaries.put(shard, Summary.of(page.get(0).value())));
+    for (var answer : shards.callEach(tickets.keySet(), s -> new Outline(ticket(s))).entrySet()) {
+      int shard = answer.getKey();
+      Outlined outline = require(shard, answer.getValue(), Outlined.class);
+      if (outline.shard() != shard) {
+        throw new IOException(
+            "The servers that the cluster file lists as shard.%d hold another shard. Use the servers' own file"
+                .formatted(shard));
+      }
+      summaries.put(shard, Summary.of(outline.summary()));
+      stretches.put(shard, outline.stretches());
+    }
     map =
         tickets.keySet().stream()
             .map(shard -> holdings(shard).map())
@@ -141,37 +145,25 @@ final class BackupCut {
     return Objects.requireNonNull(summaries.get(shard));
   }
 
-  Holdings holdings(int shard) {
+  private Holdings holdings(int shard) {
     return new Holdings(shard, listed).restored(summary(shard).holdings);
   }
 
-  /**
-   * Returns a page of a shard's view. The shards are copied in the order of their numbers, and
-   * those that are left are reminded to keep their views, however long the earlier ones take.
-   */
-  List<Entry> page(int shard, byte[] from) throws IOException {
-    if (clock.nanos() - keptNanos >= KEEP_NANOS) {
-      keptNanos = clock.nanos();
-      scan(map.owners().stream().filter(left -> left >= shard).toList(), Records.END);
-    }
-    return Objects.requireNonNull(scan(List.of(shard), from).get(shard));
+  List<Stretch> stretches(int shard) {
+    return Objects.requireNonNull(stretches.get(shard));
   }
 
-  private Map<Integer, List<Entry>> scan(Collection<Integer> which, byte[] from)
-      throws IOException {
-    Map<Integer, List<Entry>> pages = new HashMap<>();
-    for (var answer : shards.callEach(which, shard -> new Scan(ticket(shard), from)).entrySet()) {
-      if (!(answer.getValue() instanceof Page page)) {
-        throw new IOException(
-            "Shard %d changed leader, began another backup, or heard nothing from this command for a minute. No file was written; try again"
-                .formatted(answer.getKey()));
-      }
-      pages.put(answer.getKey(), page.entries());
+  /** Returns a shard's answer about its view, unless it no longer has that. */
+  static <T> T require(int shard, Message answer, Class<T> type) throws IOException {
+    if (!type.isInstance(answer)) {
+      throw new IOException(
+          "Shard %d restarted, began another backup, or heard nothing from this command for a minute. No file was written; try again"
+              .formatted(shard));
     }
-    return pages;
+    return type.cast(answer);
   }
 
-  private long ticket(int shard) {
+  long ticket(int shard) {
     return Objects.requireNonNull(tickets.get(shard));
   }
 }

@@ -4,23 +4,29 @@ import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
-import dev.leasehold.server.store.BackupMessages.Page;
 import dev.leasehold.server.store.Storage.Entry;
+import io.airlift.compress.MalformedInputException;
+import io.airlift.compress.zstd.ZstdCompressor;
+import io.airlift.compress.zstd.ZstdDecompressor;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A backup's file: its origin, pages of records, an empty page and the floors. */
+/** A backup's file: its origin, pages of records in any order, an empty page and the floors. */
 final class BackupFile implements Closeable {
   private static final String FORMAT = "Leasehold store backup";
 
   /**
-   * Both are laid out alike. A value of either may have an expiry header, but the releases that
-   * would take that for a part of the value read version 1 alone.
+   * From version 3 on, each page is its length and a Zstandard frame. The first two are laid out
+   * alike; a value of either may have an expiry header.
    */
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+
+  private static final int FIRST_PACKED = 3;
 
   private final Blocks file;
 
@@ -47,16 +53,41 @@ final class BackupFile implements Closeable {
         });
   }
 
-  /** Returns how many rows it added. */
-  long add(List<Entry> page) throws IOException {
-    if (!page.isEmpty()) {
-      put(new Page(page)::write);
+  /** Returns a page as the file holds it. Any thread may call it. */
+  static byte[] pack(List<Entry> page) {
+    Buffer plain =
+        new Buffer(page.stream().mapToInt(e -> 8 + e.key().length + e.value().length).sum() + 8);
+    Wire.putList(plain, page, Entry::put);
+    int length = plain.readableBytes();
+    ZstdCompressor compressor = new ZstdCompressor();
+    byte[] packed = new byte[Integer.BYTES + compressor.maxCompressedLength(length)];
+    ByteBuffer.wrap(packed).putInt(length);
+    int room = packed.length - Integer.BYTES;
+    int used = compressor.compress(plain.array(), 0, length, packed, Integer.BYTES, room);
+    return Arrays.copyOf(packed, Integer.BYTES + used);
+  }
+
+  private static Buffer unpack(Buffer block) {
+    byte[] plain = new byte[block.readInt()];
+    byte[] frame = block.toArray();
+    try {
+      if (new ZstdDecompressor().decompress(frame, 0, frame.length, plain, 0, plain.length)
+          != plain.length) {
+        throw new MalformedException("a page that is shorter than it says");
+      }
+    } catch (MalformedInputException e) {
+      throw new MalformedException("a page that does not unpack: " + e.getMessage());
     }
-    return rowsIn(page);
+    return new Buffer(plain);
+  }
+
+  /** Adds a page of some records, which has been {@link #pack packed}. */
+  void add(byte[] page) throws IOException {
+    file.write(ByteBuffer.wrap(page));
   }
 
   void end(Summary floors) throws IOException {
-    put(new Page(List.of())::write);
+    add(pack(List.of()));
     put(out -> out.writeBytes(floors.toBytes()));
     file.sync();
   }
@@ -77,7 +108,8 @@ final class BackupFile implements Closeable {
       long rows = 0;
       List<Entry> page;
       do {
-        page = Wire.getList(file.require(), Entry::get);
+        Buffer block = file.require();
+        page = Wire.getList(file.version() < FIRST_PACKED ? block : unpack(block), Entry::get);
         pages.accept(page);
         rows += rowsIn(page);
       } while (!page.isEmpty());
@@ -87,7 +119,7 @@ final class BackupFile implements Closeable {
     }
   }
 
-  private static long rowsIn(List<Entry> page) {
+  static long rowsIn(List<Entry> page) {
     return page.stream().filter(entry -> Records.isRow(entry.key())).count();
   }
 }

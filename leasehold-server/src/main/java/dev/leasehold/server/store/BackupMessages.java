@@ -25,7 +25,7 @@ final class BackupMessages {
   @Fixed
   record Held(long ticket) implements Message {}
 
-  /** Asks a held shard to keep a view of its records. */
+  /** Asks a held shard to keep a view of its records. It is logged, so every replica does. */
   @Tag(93)
   @Fixed
   record Cut(long ticket) implements Message {}
@@ -35,14 +35,43 @@ final class BackupMessages {
   @Fixed
   record Release(long ticket) implements Message {}
 
-  /** Asks for the view's next page. */
-  @Tag(95)
+  /** Has all replicas keep their views for another minute. */
+  @Tag(661)
   @Fixed
-  record Scan(long ticket, byte[] from) implements Message {}
+  record Keep(long ticket) implements Message {}
 
-  /** Answers a {@link Scan}. An empty page is the last. */
-  @Tag(96)
-  record Page(List<Entry> entries) implements Message {}
+  /** A request that any replica answers if it has the view. */
+  sealed interface Reading extends Message {
+    long ticket();
+  }
+
+  /** Asks what there is to copy. */
+  @Tag(662)
+  @Fixed
+  record Outline(long ticket) implements Reading {}
+
+  /** Answers an {@link Outline} with the shard's own number, its summary, and all its records. */
+  @Tag(663)
+  record Outlined(int shard, byte[] summary, List<Stretch> stretches) implements Message {}
+
+  /** The records from one key up to, and not including, another. */
+  record Stretch(byte[] from, byte[] to) {}
+
+  /** Asks for the start of each of these stretches. */
+  @Tag(664)
+  record Copy(@Fixed long ticket, List<Stretch> stretches) implements Reading {}
+
+  /** Answers a {@link Copy} for the first stretches, and at least for one. */
+  @Tag(665)
+  record Copied(List<Part> parts) implements Message {}
+
+  /**
+   * The start of a stretch.
+   *
+   * @param next where the stretch goes on
+   * @param page the records that a backup keeps of it, packed for the file; empty if there are none
+   */
+  record Part(byte[] next, long rows, byte[] page) {}
 
   /**
    * Adds records to an unused shard, which serves no member from the first load to the last.

@@ -2,18 +2,16 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.store.BackupMessages.Cut;
 import dev.leasehold.server.store.BackupMessages.Held;
 import dev.leasehold.server.store.BackupMessages.Hold;
-import dev.leasehold.server.store.BackupMessages.Page;
+import dev.leasehold.server.store.BackupMessages.Keep;
+import dev.leasehold.server.store.BackupMessages.Reading;
 import dev.leasehold.server.store.BackupMessages.Release;
-import dev.leasehold.server.store.BackupMessages.Scan;
 import dev.leasehold.server.store.Steps.Tick;
-import dev.leasehold.server.store.Storage.Entry;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's part in a backup. Every shard is held, then every shard is cut, then every shard is
@@ -24,8 +22,7 @@ final class BackupSource {
   /** The longest that commits are refused, if the backup command dies or is slow. */
   private static final long HOLD_NANOS = 1000 * Timing.MILLISECOND_NANOS;
 
-  /** The command asks for an empty page of each view that it has not come to yet. */
-  static final long IDLE_VIEW_NANOS = 60_000 * Timing.MILLISECOND_NANOS;
+  final BackupRelay relay;
 
   private final ShardState state;
   private final Proposals proposals;
@@ -35,13 +32,10 @@ final class BackupSource {
   private long ticket;
   private long heldUntilNanos;
   private boolean released;
-  private Storage.@Nullable View view;
-  private Screens viewScreens = new Screens(Map.of());
-  private long viewMapVersion;
-  private long viewUsedNanos;
-  private boolean scanning;
 
-  BackupSource(ShardState state, Proposals proposals, Attempts attempts, Env env) {
+  BackupSource(
+      ShardState state, Proposals proposals, Attempts attempts, Env env, ReplicatedLog<?> log) {
+    this.relay = new BackupRelay(env, GroupId.shard(state.holdings.group()), log);
     this.state = state;
     this.proposals = proposals;
     this.attempts = attempts;
@@ -56,19 +50,22 @@ final class BackupSource {
     if (request instanceof Hold hold) {
       hold(caller, hold.backup());
     } else if (request instanceof Cut cut) {
-      caller.verdict(cut.ticket() == ticket && cut());
+      cut(caller, cut);
     } else if (request instanceof Release release) {
       release(caller, release.ticket());
-    } else if (request instanceof Scan scan) {
-      scan(caller, scan);
+    } else if (request instanceof Keep) {
+      proposals.propose(request, outcome -> caller.verdict(true));
+    } else if (request instanceof Reading reading && state.backup.mayHaveMissedCut()) {
+      relay.ask(caller, reading);
+    } else if (request instanceof Reading) {
+      caller.verdict(false);
     }
   }
 
   private void hold(Caller caller, long asked) {
     if (asked != backup) {
-      closeView();
       backup = asked;
-      ticket = env.random().nextLong();
+      ticket = env.random().nextLong() | 1;
       heldUntilNanos = env.clock().nanos() + HOLD_NANOS;
       released = false;
     }
@@ -82,15 +79,12 @@ final class BackupSource {
     }
   }
 
-  private boolean cut() {
-    if (view == null && holdsCommits()) {
-      state.saveSummary();
-      view = state.storage.view();
-      viewScreens = state.keepers.screens();
-      viewMapVersion = state.holdings.map().version();
-      viewUsedNanos = env.clock().nanos();
+  private void cut(Caller caller, Cut cut) {
+    if (cut.ticket() == ticket && holdsCommits()) {
+      proposals.propose(cut, outcome -> caller.verdict(true));
+    } else {
+      caller.verdict(false);
     }
-    return view != null;
   }
 
   private void release(Caller caller, long given) {
@@ -98,55 +92,10 @@ final class BackupSource {
       heldUntilNanos = 0;
       // The command holds the shards of the view's map. A later one may have another, which
       // commits.
-      released = viewMapVersion == state.holdings.map().version();
+      released = state.backup.isAtPresentMap(ticket);
     }
     boolean unbroken = given == ticket && released;
     // The barrier shows that no other replica led, and took commits, during the hold.
     proposals.propose(Tick.BARRIER, outcome -> caller.verdict(unbroken));
-  }
-
-  private void scan(Caller caller, Scan scan) {
-    if (scan.ticket() != ticket || view == null) {
-      caller.verdict(false);
-    } else if (scanning) {
-      caller.busy();
-    } else {
-      scanning = true;
-      viewUsedNanos = env.clock().nanos();
-      Storage.View scanned = view;
-      Tasks.then(
-          scanned.scan(scan.from(), Records.endFrom(scan.from())),
-          env,
-          page -> answer(caller, scanned, page));
-    }
-  }
-
-  private void answer(Caller caller, Storage.View scanned, List<Entry> page) {
-    if (!scanned.equals(view)) {
-      scanning = false;
-      caller.verdict(false);
-      return;
-    }
-    Screens screens = viewScreens;
-    Tasks.then(
-        scanned.get(screens.marksFor(page)).thenApply(marks -> screens.shown(page, marks)),
-        env,
-        shown -> {
-          scanning = false;
-          caller.reply(new Page(shown));
-        });
-  }
-
-  void closeIdleView(long now) {
-    if (now - viewUsedNanos >= IDLE_VIEW_NANOS) {
-      closeView();
-    }
-  }
-
-  void closeView() {
-    if (view != null) {
-      view.close();
-      view = null;
-    }
   }
 }

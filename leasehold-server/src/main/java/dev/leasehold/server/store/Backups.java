@@ -5,14 +5,11 @@ import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.disk.Folders;
-import dev.leasehold.server.reshape.Holdings;
-import dev.leasehold.server.store.Storage.Entry;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -84,10 +81,10 @@ public final class Backups {
   public long fill(Path empty) throws IOException {
     try (BackupFile file = new BackupFile(empty)) {
       file.begin(new BackupFile.Origin(newId(), clusterId, clock.wallMillis()));
-      BackupCut cut = new BackupCut(listed, shards, clock);
+      BackupCut cut = new BackupCut(listed, shards);
       cut.take(this::newId);
       Summary floors = new Summary();
-      long rows = 0;
+      long rows = new BackupCopy(cut, shards, clock).to(file);
       for (int shard : cut.map().owners()) {
         floors.versionFloor = Math.max(floors.versionFloor, cut.summary(shard).versionFloor);
         floors.horizonMillis = Math.max(floors.horizonMillis, cut.summary(shard).horizonMillis);
@@ -95,10 +92,6 @@ public final class Backups {
             Math.max(floors.purgedRequestMillis, cut.summary(shard).purgedRequestMillis);
         floors.history.merge(cut.summary(shard).history);
         floors.hasTimers |= cut.summary(shard).hasTimers;
-        rows += copy(cut, shard, Records.KEYS, file);
-        if (cut.summary(shard).hasAttached()) {
-          copy(cut, shard, Records.ATTACHED, file);
-        }
       }
       cut.map().owners().forEach(shard -> cut.summary(shard).history.joining(floors.history));
       floors.history.setArrivals(
@@ -106,41 +99,6 @@ public final class Backups {
       file.end(floors);
       return rows;
     }
-  }
-
-  private static long copy(BackupCut cut, int shard, byte[] from, BackupFile file)
-      throws IOException {
-    Holdings holdings = cut.holdings(shard);
-    WholeRows wholeRows = new WholeRows();
-    long rows = 0;
-    List<Entry> page = cut.page(shard, from);
-    while (!page.isEmpty()) {
-      rows += file.add(wholeRows.of(own(holdings, page)));
-      page = cut.page(shard, page.get(page.size() - 1).nextKey());
-    }
-    return rows + file.add(wholeRows.of(page));
-  }
-
-  /**
-   * Leaves out the records that a move has brought early or left behind. A shard knows when it has
-   * such records, so a row of another's at any other time shows that it is that other.
-   */
-  private static List<Entry> own(Holdings holdings, List<Entry> page) throws IOException {
-    List<Entry> own = new ArrayList<>();
-    for (Entry entry : page) {
-      if (entry.value().length == 0) {
-        // The record has been erased, and comes only so that the next page can start after it.
-        continue;
-      }
-      if (holdings.has(Records.keyOf(entry.key()))) {
-        own.add(entry);
-      } else if (Records.isRow(entry.key()) && !holdings.holdsOthers()) {
-        throw new IOException(
-            "The servers that the cluster file lists as shard.%d hold another shard. Use the servers' own file"
-                .formatted(holdings.group()));
-      }
-    }
-    return own;
   }
 
   /**

@@ -29,6 +29,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileMetaData;
 import org.rocksdb.Status;
 
 /**
@@ -230,6 +231,28 @@ final class Database implements AutoCloseable {
       }
       throw failure(e);
     }
+  }
+
+  Storage.Frozen frozen(Pin pinned) {
+    return new Storage.Frozen() {
+      @Override
+      public List<Entry> scan(byte[] from, byte[] to) {
+        return Database.this.scan(new Range(from, to), pinned);
+      }
+
+      @Override
+      public List<Entry> get(List<byte[]> keys) {
+        return Database.this.get(keys, pinned);
+      }
+
+      @Override
+      public List<byte[]> borders() {
+        return rocks.getLiveFilesMetaData().stream()
+            .map(SstFileMetaData::smallestKey)
+            .sorted(Arrays::compareUnsigned)
+            .toList();
+      }
+    };
   }
 
   long bytesIn(Range range) {

@@ -60,7 +60,7 @@ final class Leader implements Leadership {
   private final LockWaits lockWaits;
   private final Attempts attempts;
   private final Upkeep upkeep;
-  private final BackupSource backups;
+  final BackupSource backups;
 
   /** A large commit is slow enough to be sent again, and its copies would make it slower still. */
   private final Set<Caller> largeInLog = new HashSet<>();
@@ -128,7 +128,7 @@ final class Leader implements Leadership {
     state.keepers.forEach(keeper -> keeper.lead(kinds));
     this.comparison = new ReplicaComparison(state.summary, log, proposals);
     this.upkeep = new Upkeep(state, proposals, env, () -> leading);
-    this.backups = new BackupSource(state, proposals, attempts, env);
+    this.backups = new BackupSource(state, proposals, attempts, env, log);
     long now = env.clock().nanos();
     this.choresNanos = now + CHORES_NANOS;
     time.run(now);
@@ -402,7 +402,6 @@ final class Leader implements Leadership {
       choresNanos = now + CHORES_NANOS;
       attempts.abortOverdue(now);
       lockWaits.resolveOverdue(now);
-      backups.closeIdleView(now);
       time.run(now);
       comparison.run(now);
       // No key of a young shard has been idle for long enough.
@@ -431,6 +430,5 @@ final class Leader implements Leadership {
     leading = false;
     rowReads.close();
     handovers.close();
-    backups.closeView();
   }
 }

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -134,15 +135,30 @@ public final class MemoryStorage implements Storage {
   @Override
   public View view() {
     TreeMap<byte[], byte[]> copy = new TreeMap<>(records);
+    Frozen frozen =
+        new Frozen() {
+          @Override
+          public List<Entry> scan(byte[] from, byte[] to) {
+            return page(copy.subMap(from, to)).join();
+          }
+
+          @Override
+          public List<Entry> get(List<byte[]> keys) {
+            return Entry.found(keys, copy::get);
+          }
+
+          @Override
+          public List<byte[]> borders() {
+            List<byte[]> keys = List.copyOf(copy.keySet());
+            return IntStream.iterate(0, at -> at < keys.size(), at -> at + 1 + keys.size() / 6)
+                .mapToObj(keys::get)
+                .toList();
+          }
+        };
     return new View() {
       @Override
-      public CompletableFuture<List<Entry>> scan(byte[] from, byte[] to) {
-        return page(copy.subMap(from, to));
-      }
-
-      @Override
-      public CompletableFuture<List<Entry>> get(List<byte[]> keys) {
-        return CompletableFuture.completedFuture(Entry.found(keys, copy::get));
+      public <T> CompletableFuture<T> read(Function<Frozen, T> reader) {
+        return CompletableFuture.completedFuture(reader.apply(frozen));
       }
 
       @Override

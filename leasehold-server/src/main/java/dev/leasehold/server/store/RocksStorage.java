@@ -54,6 +54,7 @@ public final class RocksStorage implements Storage {
   private final Prefetcher prefetcher = new Prefetcher(threads);
   private final ExecutorService worker = threads.newPool(1, "leasehold-store-writer");
   private final ExecutorService searcher = threads.newPool(1, "leasehold-store-search");
+  private final ExecutorService copiers = threads.newPool(View.READERS, "leasehold-store-copy");
 
   /** Completes when the searcher no longer uses the database. */
   private CompletableFuture<?> lastSearch = CompletableFuture.completedFuture(null);
@@ -352,23 +353,14 @@ public final class RocksStorage implements Storage {
   public View view() {
     CompletableFuture<Families.Pin> pinned = whenDrained(true, () -> database.pin());
     return new View() {
+      /** Completes when all readers so far have returned. */
       private CompletableFuture<?> lastUse = pinned;
 
       @Override
-      public CompletableFuture<List<Entry>> scan(byte[] from, byte[] to) {
-        Database.Range range = new Database.Range(from, to);
-        return use(() -> database.scan(range, pinned.join()));
-      }
-
-      @Override
-      public CompletableFuture<List<Entry>> get(List<byte[]> keys) {
-        return use(() -> database.get(keys, pinned.join()));
-      }
-
-      private CompletableFuture<List<Entry>> use(Supplier<List<Entry>> reader) {
-        CompletableFuture<List<Entry>> read =
-            lastUse.thenApplyAsync(unused -> reader.get(), worker);
-        lastUse = read;
+      public <T> CompletableFuture<T> read(Function<Frozen, T> reader) {
+        CompletableFuture<T> read =
+            pinned.thenApplyAsync(pin -> reader.apply(database.frozen(pin)), copiers);
+        lastUse = CompletableFuture.allOf(lastUse, read);
         return read;
       }
 
@@ -444,6 +436,7 @@ public final class RocksStorage implements Storage {
           .thenAccept(Database::close)
           .join();
       worker.shutdown();
+      copiers.shutdown();
       deleter.close();
     }
   }

@@ -4,7 +4,6 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.server.reshape.Cargo;
 import dev.leasehold.server.reshape.Item;
-import dev.leasehold.server.store.BackupMessages.Scan;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Key;
 import java.util.List;

@@ -131,6 +131,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
     state.heads.stopWarming();
 
     state.digest.stop();
+    state.backup.close();
     state.keepers.forEach(Keeper::stop);
   }
 
@@ -158,6 +159,10 @@ public final class ShardRole implements Role<ShardRole.Batch> {
       return;
     }
     if (message instanceof Request request) {
+      if (request.body() instanceof BackupMessages.Reading reading
+          && state.backup.serve(new Caller(env, from, request.call()), reading, false)) {
+        return;
+      }
       if (leader == null) {
         env.send(from, new NotLeader(request.call(), log.leader()));
       } else {
@@ -177,7 +182,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
       leader.comparison.heard(from, digest);
     } else if (leader != null && message instanceof MapIs heard) {
       leader.handovers.heard(from, heard);
-    } else if (leader != null) {
+    } else if (leader != null && !leader.backups.relay.heard(from, message)) {
       leader.rpc.receive(from, message);
     }
   }
@@ -193,7 +198,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   public long endTurn() {
     audit.flush();
     times.endTurn();
-    long ownNanos = state.keepers.endTurn();
+    long ownNanos = Math.min(state.keepers.endTurn(), state.backup.endTurn());
     return leader == null ? ownNanos : Math.min(ownNanos, leader.endTurn());
   }
 

@@ -56,6 +56,7 @@ final class ShardState {
   final Audit audit;
   final ShardCargo cargo;
   final OwnDigest digest;
+  final BackupView backup;
   final Lookahead lookahead = new Lookahead(this);
   private final Map<Key, Attempt> locks = new HashMap<>();
 
@@ -85,6 +86,7 @@ final class ShardState {
     this.rows = new Rows(storage, summary, heads, env.clock(), audit);
     this.cargo = new ShardCargo(this, storage, env);
     this.digest = new OwnDigest(this, env);
+    this.backup = new BackupView(this, env);
     summary.prepared.forEach(this::lock);
   }
 
@@ -169,6 +171,10 @@ final class ShardState {
       if (lockOn(purge.key()) == null && !summary.loading && holdings.serves(purge.key())) {
         rows.purge(purge.key(), purge.version());
       }
+    } else if (step instanceof BackupMessages.Cut cut) {
+      backup.cut(cut.ticket());
+    } else if (step instanceof BackupMessages.Keep keep) {
+      backup.keep(keep.ticket());
     } else if (step instanceof Fence fence) {
       summary.fence.raise(fence);
     } else if (step instanceof Resume order) {

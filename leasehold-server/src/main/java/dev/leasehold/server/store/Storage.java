@@ -146,14 +146,34 @@ public interface Storage extends AutoCloseable {
 
   /** The records as they were at one moment. */
   interface View extends AutoCloseable {
-    /** Reads the first page of a range, which excludes {@code to}. */
-    CompletableFuture<List<Entry>> scan(byte[] from, byte[] to);
+    /** So many readers run side by side, of all views together. */
+    int READERS = 4;
 
-    /** Reads those of these records that exist. */
-    CompletableFuture<List<Entry>> get(List<byte[]> keys);
+    /** Runs {@code reader} in the background. */
+    <T> CompletableFuture<T> read(Function<Frozen, T> reader);
+
+    default CompletableFuture<List<Entry>> scan(byte[] from, byte[] to) {
+      return read(records -> records.scan(from, to));
+    }
+
+    default CompletableFuture<List<Entry>> get(List<byte[]> keys) {
+      return read(records -> records.get(keys));
+    }
 
     @Override
     void close();
+  }
+
+  /** What a {@link View}'s reader sees, until it returns. */
+  interface Frozen {
+    /** Reads the first page of a range, which excludes {@code to}. */
+    List<Entry> scan(byte[] from, byte[] to);
+
+    /** Reads those of these records that exist. */
+    List<Entry> get(List<byte[]> keys);
+
+    /** Returns some keys, in order, that have tens of megabytes between them. None need exist. */
+    List<byte[]> borders();
   }
 
   /** Tests a key where it lies, since there may be millions. */

@@ -15,6 +15,14 @@ final class WholeRows {
   /** A row whose patch may be the next record, which may be on the next page. */
   private @Nullable Entry held;
 
+  /** Folds records of which the last is no row whose patch is missing. */
+  static List<Entry> allOf(List<Entry> records) {
+    WholeRows rows = new WholeRows();
+    List<Entry> whole = rows.of(records);
+    rows.releaseTo(whole);
+    return whole;
+  }
+
   /** Takes the pages in order, the last of them empty, and returns the records that are final. */
   List<Entry> of(List<Entry> page) {
     List<Entry> whole = new ArrayList<>(page.size());

@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +11,6 @@ import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -92,7 +90,7 @@ class ErasureTest {
 
   private String backUp() throws IOException {
     cluster.backups("old").write(folder.resolve("backup"));
-    return Files.readString(folder.resolve("backup"), ISO_8859_1);
+    return TestShards.textOf(folder.resolve("backup"));
   }
 
   private static Row row(long version, String value) {

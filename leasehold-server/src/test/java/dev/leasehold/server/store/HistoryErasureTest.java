@@ -1,7 +1,6 @@
 package dev.leasehold.server.store;
 
 import static dev.leasehold.server.store.HistoryCluster.setting;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.History;
@@ -9,7 +8,6 @@ import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.Key;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -127,6 +125,6 @@ class HistoryErasureTest extends ThreeShards {
 
   private String backUp() throws IOException {
     cluster.backups("old").write(folder.resolve("backup"));
-    return Files.readString(folder.resolve("backup"), ISO_8859_1);
+    return TestShards.textOf(folder.resolve("backup"));
   }
 }

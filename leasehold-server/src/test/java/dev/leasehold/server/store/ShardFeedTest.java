@@ -14,7 +14,6 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Row;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -370,7 +369,7 @@ class ShardFeedTest extends ThreeShards {
     assertThat(new Reader(a).drain(cluster).wordsOf(a)).containsExactly("erased");
     cluster.backups("old").write(folder.resolve("backup"));
     assertThat(stored(home)).isEqualTo(5);
-    assertThat(new String(Files.readAllBytes(folder.resolve("backup")), UTF_8))
+    assertThat(TestShards.textOf(folder.resolve("backup")))
         .contains("erased")
         .doesNotContain("secret");
     cluster.pass(1000);

@@ -328,11 +328,17 @@ class StoredFormatTest {
     String format = "Leasehold store backup";
     backups().write(folder.resolve("new"));
     assertThatThrownBy(() -> Blocks.read(folder.resolve("new"), format))
-        .hasMessageContaining("of version 2");
-    Blocks.append(folder.resolve("later"), format, 3).close();
+        .hasMessageContaining("of version 3");
+    Blocks.append(folder.resolve("later"), format, 4).close();
     assertThatThrownBy(() -> restore(folder.resolve("later")))
         .isInstanceOf(IOException.class)
-        .hasMessageContaining("of version 3");
+        .hasMessageContaining("of version 4");
+  }
+
+  @Test
+  void aCompressedBackup() throws IOException {
+    restore(Path.of("src/test/resources/backups/version-3"));
+    assertThat(cluster.value(ADA)).isEqualTo("v-1");
   }
 
   @Test

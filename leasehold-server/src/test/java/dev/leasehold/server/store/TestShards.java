@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.RequestId;
@@ -37,6 +38,7 @@ import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.AbstractMap.SimpleEntry;
@@ -192,6 +194,21 @@ final class TestShards implements AutoCloseable {
           return answers;
         };
     return new Backups(id, map(), leaders, env().clock(), env().random());
+  }
+
+  /**
+   * Returns all the bytes of a backup, and then those of its records, which are compressed there.
+   */
+  static String textOf(Path backup) throws IOException {
+    StringBuilder text = new StringBuilder(Files.readString(backup, ISO_8859_1));
+    BackupFile.read(
+        backup,
+        page ->
+            page.forEach(
+                record ->
+                    text.append(new String(record.key(), ISO_8859_1))
+                        .append(new String(record.value(), ISO_8859_1))));
+    return text.toString();
   }
 
   /** Orders a move of a shard's founding keys, as the coordinator. */
