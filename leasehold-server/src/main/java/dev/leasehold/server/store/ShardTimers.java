@@ -21,6 +21,7 @@ final class ShardTimers implements Keeper {
 
   final TimerGaps gaps = new TimerGaps();
   private final TimerSweep sweep;
+  private final TimerScout scout;
   private final ShardState state;
 
   private final Storage storage;
@@ -39,6 +40,7 @@ final class ShardTimers implements Keeper {
     this.storage = state.storage;
     this.summary = state.summary;
     this.sweep = new TimerSweep(storage, summary.erasedTimers, this::remove);
+    this.scout = new TimerScout(state, gaps);
   }
 
   @Override
@@ -136,6 +138,7 @@ final class ShardTimers implements Keeper {
     if (old != null) {
       storage.delete(old.queueKey(key, name));
       removals++;
+      scout.removed();
     }
     return old != null;
   }
@@ -171,7 +174,13 @@ final class ShardTimers implements Keeper {
   }
 
   @Override
+  public void restored() {
+    scout.restored();
+  }
+
+  @Override
   public long endTurn() {
+    scout.endTurn();
     return sweep.endTurn(state.env);
   }
 

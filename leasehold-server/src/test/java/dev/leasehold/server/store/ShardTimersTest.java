@@ -183,6 +183,22 @@ class ShardTimersTest extends ThreeShards {
   }
 
   @Test
+  void aReplicaThatNobodyPollsFindsTheGapThatRemovedTimersLeave() {
+    ShardState state = new ShardState(new MemoryStorage(), cluster.env(), Audit.NONE, 1 << 20);
+    ShardTimers timers = state.keepers.get(ShardTimers.class);
+    state.summary.timeMillis = 1_000_000;
+    for (int due = 0; due <= TimerScout.MOST_UNSEEN; due++) {
+      timers.write(putting(a, 1, timer(a, "recurring", 900_000 + due)));
+      timers.endTurn();
+    }
+    cluster.settle();
+
+    byte[] first = TimerLayout.queueFrom(false, 0);
+    byte[] end = timers.gaps.beginSearch().get(first);
+    assertThat(TimerLayout.dueMillisOf(end)).isEqualTo(900_000 + TimerScout.MOST_UNSEEN);
+  }
+
+  @Test
   void aTimerPutDuringASearchIsInNoGapThatTheSearchFound() {
     TimerGaps gaps = new TimerGaps();
     byte[] put = TimerLayout.Named.of(timer(a, "t", 1000)).queueKey(a, "t");
