@@ -10,8 +10,16 @@ import java.util.function.LongSupplier;
  * writes are slowed so that the memory which is left lasts. Any thread may call it.
  */
 final class Backlog {
-  /** Flushes and compactions trickle out if they can, since a burst would stall the log's syncs. */
-  static final long LEAST_DISK_BYTES_PER_SECOND = 150 << 20;
+  /**
+   * Compactions trickle out if they can, since a burst would stall the log's syncs. They read as
+   * much as they write, and the two together leave a third of a disk of 125 MiB/s free.
+   */
+  static final long LEAST_DISK_BYTES_PER_SECOND = 40 << 20;
+
+  /** About how much the database writes, over time, for each byte of its buffers. */
+  private static final int DISK_BYTES_PER_BYTE = 3;
+
+  private static final double RECENT_SECONDS = 30;
 
   private static final long LEAST_WRITE_BYTES_PER_SECOND = 1 << 20;
   private static final int BUFFERS = 3;
@@ -20,6 +28,11 @@ final class Backlog {
   private final long mostBytes;
   private final LongSupplier nanos;
   private long bytes;
+
+  /** The bytes that have been added, each counting less the longer ago that was. */
+  private double recentBytes;
+
+  private long recentNanos;
   private boolean working;
   private long taskBytes;
   private long beganNanos;
@@ -30,10 +43,18 @@ final class Backlog {
   Backlog(long bufferBytes, LongSupplier nanos) {
     this.mostBytes = BUFFERS * bufferBytes;
     this.nanos = nanos;
+    this.recentNanos = nanos.getAsLong();
   }
 
   synchronized void add(long moreBytes) {
     bytes += moreBytes;
+    recentBytes = recentBytes() + moreBytes;
+    recentNanos = nanos.getAsLong();
+  }
+
+  private double recentBytes() {
+    double seconds = (double) (nanos.getAsLong() - recentNanos) / Timing.SECOND_NANOS;
+    return recentBytes * Math.exp(-seconds / RECENT_SECONDS);
   }
 
   /** Hears that the worker has begun a task, at whose end so many bytes are free. */
@@ -64,9 +85,18 @@ final class Backlog {
         && nanos.getAsLong() - beganNanos >= STALLED_NANOS;
   }
 
-  /** Returns a rate at which the database would take what waits for it in half a second. */
+  /**
+   * Returns a rate at which compactions keep up with the recent writes, and at which the database
+   * would take what waits for it in half a second. A flush reads nothing, so it gets twice the
+   * least.
+   */
   synchronized long diskBytesPerSecond() {
-    return Math.max(LEAST_DISK_BYTES_PER_SECOND, working ? 2 * (bytes - taskBytes) : 0);
+    long steady = (long) (DISK_BYTES_PER_BYTE * recentBytes() / RECENT_SECONDS);
+    return Math.max(
+        steady,
+        working
+            ? 2 * Math.max(LEAST_DISK_BYTES_PER_SECOND, bytes - taskBytes)
+            : LEAST_DISK_BYTES_PER_SECOND);
   }
 
   /**

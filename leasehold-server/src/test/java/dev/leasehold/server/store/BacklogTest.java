@@ -69,7 +69,21 @@ class BacklogTest {
     assertThat(backlog.writeBytesPerSecond()).isEqualTo(Role.ANY_RATE);
     assertThat(backlog.diskBytesPerSecond()).isEqualTo(Backlog.LEAST_DISK_BYTES_PER_SECOND);
     backlog.began(BUFFER);
-    assertThat(backlog.diskBytesPerSecond()).isEqualTo(Backlog.LEAST_DISK_BYTES_PER_SECOND);
+    assertThat(backlog.diskBytesPerSecond()).isLessThan(150 * MIB);
+  }
+
+  @Test
+  void compactionsFitASmallDiskUnlessTheWritesNeedMore() {
+    for (long mib : new long[] {10, 60, 10}) {
+      for (int second = 0; second < 300; second++) {
+        nanos += Timing.SECOND_NANOS;
+        backlog.add(mib * MIB);
+        backlog.began(mib * MIB);
+        backlog.ended();
+      }
+      long readAndWritten = 2 * backlog.diskBytesPerSecond();
+      assertThat(readAndWritten).isBetween(5 * mib * MIB, Math.max(100, 7 * mib) * MIB);
+    }
   }
 
   @Test
