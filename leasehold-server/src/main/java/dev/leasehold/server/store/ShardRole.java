@@ -294,7 +294,12 @@ public final class ShardRole implements Role<ShardRole.Batch> {
 
   @Override
   public void checkSnapshot(Path directory) throws IOException {
-    CheckpointCheck.run(directory);
+    CheckpointSeal.check(directory);
+  }
+
+  @Override
+  public void checkFile(Path file) throws IOException {
+    CheckpointCheck.table(file);
   }
 
   @Override

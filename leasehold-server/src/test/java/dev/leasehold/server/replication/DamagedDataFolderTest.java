@@ -127,8 +127,7 @@ class DamagedDataFolderTest {
       // A start does not read the tables whole.
       Role<?> shard = roleOf(peer);
       assertThat(shard.checksItself(file)).isTrue();
-      assertThatThrownBy(() -> shard.checkSnapshot(file.getParent()))
-          .hasMessageContaining(file + " is damaged");
+      assertThatThrownBy(() -> shard.checkFile(file)).hasMessageContaining(file + " is damaged");
     } else {
       String name = file.getFileName().toString();
       assertThatThrownBy(() -> start(victim), "%s of %s", damage, file)

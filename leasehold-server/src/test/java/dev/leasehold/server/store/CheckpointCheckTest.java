@@ -45,7 +45,7 @@ class CheckpointCheckTest {
     int found = 0;
     for (int at = 0; at < Files.size(table); at++) {
       Damage.flip(table, 8 * at + at % 8);
-      Throwable refusal = catchThrowable(() -> CheckpointCheck.run(checkpoint));
+      Throwable refusal = catchThrowable(() -> checkAll(checkpoint));
       if (refusal == null) {
         assertWhole();
       } else {
@@ -55,7 +55,7 @@ class CheckpointCheckTest {
       Damage.flip(table, 8 * at + at % 8);
     }
     assertThat(found).isGreaterThan(100 * RECORDS);
-    CheckpointCheck.run(checkpoint);
+    checkAll(checkpoint);
   }
 
   private void assertWhole() throws IOException {
@@ -72,8 +72,17 @@ class CheckpointCheckTest {
     for (Path file : Folders.list(checkpoint)) {
       if (!Database.isImmutable(file) && Files.size(file) > 0) {
         Damage.FLIPPED_BIT.to(file);
-        assertThatThrownBy(() -> CheckpointCheck.run(checkpoint)).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> checkAll(checkpoint)).isInstanceOf(IOException.class);
         Damage.FLIPPED_BIT.to(file);
+      }
+    }
+  }
+
+  private static void checkAll(Path checkpoint) throws IOException {
+    CheckpointSeal.check(checkpoint);
+    for (Path file : Folders.list(checkpoint)) {
+      if (Database.isImmutable(file)) {
+        CheckpointCheck.table(file);
       }
     }
   }

@@ -9,19 +9,20 @@ import com.google.protobuf.Message;
 import dev.leasehold.server.disk.DiskFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * The snapshots that a leader has told followers to copy. Each is checked whole when its follower
- * first asks for a piece, and not before, since one that is down is told again and again.
+ * The snapshots that a leader has told followers to copy. Nothing is checked before a follower
+ * asks, since one that is down is told again and again. A large file is checked just before it is
+ * sent, so the disk reads it once, and at the copy's pace.
  */
 final class Offers {
   private final Map<Long, Offer> byId = new ConcurrentHashMap<>();
@@ -33,7 +34,8 @@ final class Offers {
   private final Executor background;
   private final Consumer<Throwable> onDamage;
 
-  private record Offer(Shelf.Kept kept, AtomicBoolean asked, CompletableFuture<Boolean> sound) {}
+  /** The checks that have begun are listed by file. That of {@link FileList#FILE} is the first. */
+  private record Offer(Shelf.Kept kept, Map<String, CompletableFuture<Boolean>> sound) {}
 
   Offers(Supplier<SnapshotCheck> role, Executor background, Consumer<Throwable> onDamage) {
     this.role = role;
@@ -43,7 +45,7 @@ final class Offers {
 
   long add(Shelf.Kept kept) {
     long id = lastId.incrementAndGet();
-    byId.put(id, new Offer(kept, new AtomicBoolean(), new CompletableFuture<>()));
+    byId.put(id, new Offer(kept, new ConcurrentHashMap<>()));
     return id;
   }
 
@@ -52,7 +54,7 @@ final class Offers {
    * as its snapshot does. An offer never keeps a snapshot on the disk.
    */
   void release(long id) {
-    byId.computeIfPresent(id, (same, offer) -> offer.asked.get() ? offer : null);
+    byId.computeIfPresent(id, (same, offer) -> offer.sound.isEmpty() ? null : offer);
     byId.values().removeIf(offer -> offer.kept.isGone());
   }
 
@@ -63,13 +65,18 @@ final class Offers {
       return error(RaftError.ECANCELED, "the leader no longer offers this snapshot");
     }
     try (Shelf.Kept kept = offer.kept) {
-      if (!offer.asked.getAndSet(true) && kept.use()) {
-        background.execute(() -> check(offer));
+      String name = request.getFilename();
+      CompletableFuture<Boolean> sound = check(offer, FileList.FILE, kept.snapshot::check);
+      if (sound.getNow(false) && kept.snapshot.list.sizes().containsKey(name)) {
+        Path file = kept.snapshot.root.resolve(name);
+        if (role.get().checksItself(file)) {
+          sound = check(offer, name, () -> role.get().checkFile(file));
+        }
       }
-      if (!offer.sound.isDone()) {
+      if (!sound.isDone()) {
         return error(RaftError.EAGAIN, "the leader is checking its snapshot");
       }
-      if (offer.sound.join()) {
+      if (sound.join()) {
         return piece(kept.snapshot, request);
       }
     } catch (IOException e) {
@@ -78,15 +85,29 @@ final class Offers {
     return error(RaftError.ECANCELED, "the leader's snapshot is damaged");
   }
 
-  private void check(Offer offer) {
-    try (Shelf.Kept kept = offer.kept) {
-      kept.snapshot.checkWhole(role.get());
-      offer.sound.complete(true);
+  private CompletableFuture<Boolean> check(Offer offer, String name, Check check) {
+    CompletableFuture<Boolean> sound = new CompletableFuture<>();
+    CompletableFuture<Boolean> begun = offer.sound.putIfAbsent(name, sound);
+    if (begun == null && offer.kept.use()) {
+      background.execute(() -> run(offer, check, sound));
+    }
+    return begun == null ? sound : begun;
+  }
+
+  private void run(Offer offer, Check check, CompletableFuture<Boolean> sound) {
+    try {
+      check.run();
+      sound.complete(true);
     } catch (IOException | RuntimeException e) {
       onDamage.accept(e);
     } finally {
-      offer.sound.complete(false);
+      offer.kept.close();
+      sound.complete(false);
     }
+  }
+
+  private interface Check {
+    void run() throws IOException;
   }
 
   private static Message piece(SnapshotFolder snapshot, GetFileRequest request) throws IOException {

@@ -7,12 +7,15 @@ import java.nio.file.Path;
 public interface SnapshotCheck {
   /**
    * Whether a file has checksums of its own, which are checked whenever a part of it is read. It is
-   * then not read whole at each snapshot and each start, and {@link #checkSnapshot} must cover it.
+   * then not read whole at each snapshot and each start, and {@link #checkFile} must cover it.
    */
   default boolean checksItself(Path file) {
     return false;
   }
 
-  /** Checks all that the role's own checksums cover, without loading the snapshot. */
+  /** Reads and checks all of a file that checks itself. */
+  default void checkFile(Path file) throws IOException {}
+
+  /** Checks all else that the role's own checksums cover, without loading the snapshot. */
   default void checkSnapshot(Path directory) throws IOException {}
 }

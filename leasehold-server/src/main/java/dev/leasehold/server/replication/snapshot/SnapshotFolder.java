@@ -74,6 +74,11 @@ public final class SnapshotFolder {
   void checkWhole(SnapshotCheck role) throws IOException {
     check();
     role.checkSnapshot(root.resolve(STATE));
+    for (String name : list.sizes().keySet()) {
+      if (role.checksItself(root.resolve(name))) {
+        role.checkFile(root.resolve(name));
+      }
+    }
   }
 
   /** Returns the size of each file in a snapshot's folder, but for its list of them. */

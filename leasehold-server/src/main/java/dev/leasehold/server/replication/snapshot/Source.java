@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Source {
   private static final int TRIES = 3;
   private static final long PAUSE_MILLIS = 1000;
-  private static final long CHECKING_PAUSE_MILLIS = 20;
+  private static final long CHECKING_PAUSE_MILLIS = 5;
 
   private final Endpoint leader;
   private final long offer;

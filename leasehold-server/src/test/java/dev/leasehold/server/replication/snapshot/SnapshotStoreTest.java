@@ -55,6 +55,7 @@ class SnapshotStoreTest {
     final List<Throwable> failures = new ArrayList<>();
     final List<Throwable> damage = new ArrayList<>();
     final SnapshotStore store;
+    int tablesChecked;
 
     Disk(String name) throws IOException {
       folder = Folders.create(root.resolve(name));
@@ -69,9 +70,10 @@ class SnapshotStoreTest {
     }
 
     @Override
-    public void checkSnapshot(Path directory) throws IOException {
-      if (!Arrays.equals(Files.readAllBytes(directory.resolve("table")), TABLE)) {
-        throw new DamagedDiskException("The table in " + directory + " is damaged");
+    public void checkFile(Path file) throws IOException {
+      tablesChecked++;
+      if (!Arrays.equals(Files.readAllBytes(file), TABLE)) {
+        throw new DamagedDiskException("The table " + file + " is damaged");
       }
     }
 
@@ -155,17 +157,21 @@ class SnapshotStoreTest {
 
   @ParameterizedTest
   @EnumSource
-  void aLeaderSendsNoPieceOfADamagedSnapshot(Damage damage) throws Exception {
+  void aLeaderSendsNoPieceOfADamagedFile(Damage damage) throws Exception {
     damage.to(leader.take(9).resolve("state/table"));
     List<Message> answers = new ArrayList<>();
     SnapshotCopy copy =
         follower.copy(
             request -> {
-              answers.add(leader.store.answer(request));
-              return answers.get(answers.size() - 1);
+              Message answer = leader.store.answer(request);
+              if (request.getFilename().equals("state/table") || answer instanceof ErrorResponse) {
+                answers.add(answer);
+              }
+              return answer;
             });
 
     assertThat(answers)
+        .isNotEmpty()
         .allSatisfy(
             answer ->
                 assertThat(((ErrorResponse) answer).getErrorCode())
@@ -307,6 +313,20 @@ class SnapshotStoreTest {
         });
     assertThat(offsets).startsWith(same ? SnapshotStore.PIECE_BYTES : 0L);
     follower.assertStillHolds(same ? 9 : 12);
+  }
+
+  @Test
+  void aLeaderReadsNoTableThatItIsNotAskedFor() throws Exception {
+    leader.take(9);
+    Message calledOff = Offers.error(RaftError.ECANCELED.getNumber(), "called off");
+    for (int tries = 0; tries < 3; tries++) {
+      follower.copy(
+          request ->
+              request.getFilename().endsWith("table") ? calledOff : leader.store.answer(request));
+    }
+    assertThat(leader.tablesChecked).isZero();
+    assertThat(follower.copy(leader.store::answer).isOk()).isTrue();
+    assertThat(leader.tablesChecked).isEqualTo(1);
   }
 
   @Test
