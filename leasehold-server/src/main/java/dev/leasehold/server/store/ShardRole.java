@@ -159,15 +159,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
       return;
     }
     if (message instanceof Request request) {
-      if (request.body() instanceof BackupMessages.Reading reading
-          && state.backup.serve(new Caller(env, from, request.call()), reading, false)) {
-        return;
-      }
-      if (leader == null) {
-        env.send(from, new NotLeader(request.call(), log.leader()));
-      } else {
-        leader.handle(new Caller(env, from, request, times), request.body());
-      }
+      take(new Caller(env, from, request, times), request.body());
     } else if (message instanceof Probe probe) {
       env.send(from, probe.answer(leader != null, log.leader()));
     } else if (message instanceof ServersAre news) {
@@ -184,6 +176,18 @@ public final class ShardRole implements Role<ShardRole.Batch> {
       leader.handovers.heard(from, heard);
     } else if (leader != null && !leader.backups.relay.heard(from, message)) {
       leader.rpc.receive(from, message);
+    }
+  }
+
+  private void take(Caller caller, Message request) {
+    if (request instanceof BackupMessages.Reading reading
+        && state.backup.serve(caller, reading, leader != null && times.areCommitsSlow())) {
+      return;
+    }
+    if (leader == null) {
+      env.send(caller.address(), new NotLeader(caller.call(), log.leader()));
+    } else {
+      leader.handle(caller, request);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.leasehold.server.store;
 import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Spent;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.shard.ScanMessages.ScanKeys;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
 import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
@@ -36,6 +37,8 @@ final class ShardTimes {
 
   private static final long UNKNOWN = Long.MIN_VALUE;
 
+  private static final long SLOW_REPLICATION_NANOS = 15 * Timing.MILLISECOND_NANOS;
+
   private final Env env;
   private final Durations commitQueue = new Durations();
   private final Durations readQueue = new Durations();
@@ -45,6 +48,8 @@ final class ShardTimes {
 
   /** While an entry of this leader's is applied, how long it took to replicate; otherwise 0. */
   private long replicatedNanos;
+
+  private long usualReplicatedNanos;
 
   ShardTimes(Env env) {
     this.env = env;
@@ -66,8 +71,14 @@ final class ShardTimes {
   void apply(long appendedNanos, Runnable applying) {
     replicatedNanos = Math.max(0, arrivedNanos() - appendedNanos);
     replication.add(replicatedNanos);
+    usualReplicatedNanos += (replicatedNanos - usualReplicatedNanos) / 8;
     applying.run();
     replicatedNanos = 0;
+  }
+
+  /** Whether entries have lately been so slow that background work should make way. */
+  boolean areCommitsSlow() {
+    return usualReplicatedNanos > SLOW_REPLICATION_NANOS;
   }
 
   /** Counts a request that is answered now, and returns what its answer says of its time. */

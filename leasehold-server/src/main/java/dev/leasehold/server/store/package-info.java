@@ -12,7 +12,7 @@
  * that it leads, and {@code RowReads} and {@code Scans} keep them from holding commits up. {@code
  * Attempts} and {@code LockWaits} are the two sides of a commit that spans shards. {@code Upkeep}
  * moves the horizon and purges idle keys. {@code Backups}, {@code BackupCut} and {@code Restore}
- * are the command's side of a backup, and {@code BackupSource} the shard's.
+ * are the command's side of a backup, and {@code BackupSource} and {@code BackupView} the shard's.
  *
  * <p>Commits attach records to their keys: receipts, history, entries of feeds and timers. Each
  * {@code Kind} of them has a layout, which says what its records' keys mean, and a {@code Keeper},

@@ -112,6 +112,29 @@ class WholeBackupTest {
   }
 
   @Test
+  void aShardWhoseCommitsAreSlowReadsOneStretchAtATime() throws IOException {
+    TestShards.Shard slow = cluster.shards.get(0);
+    Runnable slowRound =
+        () -> {
+          slow.pause();
+          cluster.commit(2, a);
+          cluster.pass(900);
+          slow.resume();
+        };
+    cluster.commit(1, a, b, c).join();
+    assertThat(backUp(cluster.map(), once(WholeBackupTest::copies, slowRound))).isEqualTo(3);
+
+    Map<Boolean, Integer> mostParts = new HashMap<>();
+    for (TestShards.Packet packet : cluster.delivered) {
+      if (packet.body() instanceof BackupMessages.Copied copied) {
+        mostParts.merge(slow.replicas().contains(packet.from()), copied.parts().size(), Math::max);
+      }
+    }
+    assertThat(mostParts.get(true)).isEqualTo(1);
+    assertThat(mostParts.get(false)).isGreaterThan(1);
+  }
+
+  @Test
   void aViewGoesAMinuteAfterItsCommandWasLastHeard() {
     assertThatThrownBy(
             () -> backUp(cluster.map(), once(WholeBackupTest::copies, () -> cluster.pass(61_000))))
