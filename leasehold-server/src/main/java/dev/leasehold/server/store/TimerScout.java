@@ -57,7 +57,8 @@ final class TimerScout {
     Map<byte[], byte[]> found = new TreeMap<>(known.comparator());
     for (boolean failing : new boolean[] {false, true}) {
       TimerSearch search = new TimerSearch(records, new ErasedTimers(), 1);
-      TimerQuery.Due all = new TimerQuery.Due(failing, 0, RangeMap.SPACE, untilMillis, null, 1);
+      TimerQuery.Due all =
+          new TimerQuery.Due(failing, 0, RangeMap.SPACE, untilMillis, new byte[0], 1);
       search.due(all, position -> false, known);
       found.putAll(search.gaps);
     }
