@@ -174,7 +174,8 @@ public final class LeaseholdBuilder {
                 executor,
                 SideThread.newThreads(),
                 hooks.observer(),
-                MemberSettings.READS_BEFORE_COPIES),
+                MemberSettings.READS_BEFORE_COPIES,
+                MemberSettings.WAITS_AT_DIRECTORY),
             hooks));
   }
 

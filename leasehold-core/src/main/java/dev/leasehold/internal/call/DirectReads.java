@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,7 @@ final class DirectReads {
       if (Budgets.isLarge(value.size())) {
         largeCameNanos = nowNanos;
       }
+      rows.accept(key, reading);
       boolean awaited = false;
       for (ReadCall each : calls) {
         awaited |= !each.hasEnded();
@@ -97,12 +99,15 @@ final class DirectReads {
   private final Context context;
   private final FlowControl flow;
   private final Budgets budgets;
+  private final BiConsumer<Key, Store.Reading> rows;
   private final Map<Key, Flight> flights = new HashMap<>();
 
   /** While large values keep coming, any shard's answer may be behind them on the link. */
   private long largeCameNanos = Long.MIN_VALUE;
 
-  DirectReads(Context context, FlowControl flow) {
+  /** {@code rows} hears of each row before its calls do. */
+  DirectReads(Context context, FlowControl flow, BiConsumer<Key, Store.Reading> rows) {
+    this.rows = rows;
     this.flow = flow;
     this.context = context;
     budgets = new Budgets(context);

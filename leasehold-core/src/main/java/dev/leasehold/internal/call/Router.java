@@ -29,11 +29,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The calling half of a member. It sends each call to the key's owner, which may be this member,
- * follows redirects, and waits at the directory for an owner that does not answer.
+ * follows redirects, and waits out the lease of an owner that does not answer.
  */
 public final class Router {
   /** A timer may run a tick late, and a call must end by its deadline. */
@@ -78,7 +79,6 @@ public final class Router {
     turnGuard = new TurnGuard(context, sideThread);
     order = new WriteOrder(context);
     flow = new FlowControl(this, callers);
-    directReads = new DirectReads(context, flow);
     expiry = new Expiry(this);
     fleet = new FleetList(context);
     isolation = new Isolation(context, peers, fleet);
@@ -97,6 +97,7 @@ public final class Router {
             turnGuard,
             this::borrow,
             ExpireCall.removals(this));
+    directReads = new DirectReads(context, flow, host.coldKeys::read);
     runnerChoice = new RunnerChoice(context, keys, hints, key -> host.take(key, null));
   }
 
@@ -188,11 +189,10 @@ public final class Router {
         waitForLease(call);
       }
       send(call, self, true);
-    } else if (peers.isSilent(peer, owner.id(), context.now())) {
+    } else if (peers.isSilent(peer, owner.id(), context.now())
+        || context.roster().hasEnded(owner.id())) {
       waitForLease(call);
       host.take(call.key, owner);
-      send(call, self, true);
-    } else if (!confirmed && peers.mayHaveLeft(peer, context.now())) {
       send(call, self, true);
     } else {
       send(call, owner, confirmed);
@@ -356,14 +356,26 @@ public final class Router {
     }
   }
 
+  /** Stops waiting for the answers of members whose leases have ended. */
+  public void rosterChanged() {
+    waitOutAll(
+        call ->
+            call.peer() != null
+                && context.roster().hasEnded(Objects.requireNonNull(call.callee()).id()));
+  }
+
   private void waitOutAll(Peer peer) {
+    waitOutAll(call -> call.peer() == peer);
+  }
+
+  private void waitOutAll(Predicate<PendingCall> stuck) {
     List<PendingCall> calls =
         out.values().stream()
-            .filter(call -> call.peer() == peer)
+            .filter(stuck)
             .sorted(Comparator.comparingLong(PendingCall::number))
             .toList();
     for (PendingCall call : calls) {
-      if (call.step() == Step.SENT && call.peer() == peer) {
+      if (call.step() == Step.SENT && stuck.test(call)) {
         waitOut(call);
       }
     }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,9 @@ public final class Hints {
   /** Each is a fingerprint of the key, an index into {@link #owners} and a count of uses; or 0. */
   private final int[] hints;
 
-  private final List<Member> owners = new ArrayList<>();
+  /** The place of a member that has ended is null, which voids all hints that name it. */
+  private final List<@Nullable Member> owners = new ArrayList<>();
+
   private final Map<Long, Integer> ownerIndexes = new HashMap<>();
   private int nextOwner;
 
@@ -83,6 +86,17 @@ public final class Hints {
     }
   }
 
+  /** Forgets every hint that names one of some members. */
+  public void forgetOwners(LongPredicate gone) {
+    for (int index = 0; index < owners.size(); index++) {
+      Member owner = owners.get(index);
+      if (owner != null && gone.test(owner.id())) {
+        owners.set(index, null);
+        ownerIndexes.remove(owner.id());
+      }
+    }
+  }
+
   /** Remembers that a key was read from the store, unless its owner is known. */
   public void markRead(Key key, boolean sampled) {
     if (findOwner(key) < 0) {
@@ -109,7 +123,7 @@ public final class Hints {
 
   private int findOwner(Key key) {
     int slot = find(mix(key));
-    return slot >= 0 && indexAt(slot) < READ ? slot : -1;
+    return slot >= 0 && indexAt(slot) < READ && owners.get(indexAt(slot)) != null ? slot : -1;
   }
 
   private int indexAt(int slot) {
@@ -158,7 +172,10 @@ public final class Hints {
     if (index == owners.size()) {
       owners.add(owner);
     } else {
-      ownerIndexes.remove(owners.set(index, owner).id());
+      Member former = owners.set(index, owner);
+      if (former != null) {
+        ownerIndexes.remove(former.id());
+      }
     }
     ownerIndexes.put(owner.id(), index);
     return index;

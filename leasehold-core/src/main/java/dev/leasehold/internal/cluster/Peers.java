@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class Peers {
   private static final long FORGET_NANOS = TimeUnit.HOURS.toNanos(1);
 
-  /** An idle connection stays open for at least this long. */
-  private static final long CONNECTED_NANOS = TimeUnit.MINUTES.toNanos(1);
-
   /** Quick peers are never pinged, so the estimate halves this often to end a slow spell. */
   private static final long HALF_LIFE_NANOS = 5 * Timing.SECOND_NANOS;
 
@@ -137,16 +134,6 @@ public final class Peers {
     }
     markSilent(peer, member, nowNanos);
     return true;
-  }
-
-  /**
-   * Whether a hint that names this peer is worth a question to the directory. With no connection it
-   * may have left, and a dial to an address that nobody has any more is never refused.
-   */
-  public boolean mayHaveLeft(Peer peer, long nowNanos) {
-    return (peer.hungUp || peer.heardNanos == 0 || nowNanos - peer.heardNanos > CONNECTED_NANOS)
-        && !peer.isAwaited()
-        && context.hearsCoordinator(nowNanos);
   }
 
   /** Notes that a member does not answer, and that a call is waiting for it to. */

@@ -40,6 +40,7 @@ public final class Alarms {
   }
 
   private final Context context;
+  private final Releases releases;
   private final Map<Long, Alarm> byCall = new LinkedHashMap<>();
   private final Map<Key, Set<Long>> byKey = new HashMap<>();
 
@@ -50,6 +51,7 @@ public final class Alarms {
 
   public Alarms(Context context) {
     this.context = context;
+    releases = new Releases(context);
   }
 
   /** Sets an alarm, if a forward that has just been shown its key's value asks for one. */
@@ -120,7 +122,7 @@ public final class Alarms {
         all.remove();
         Long epoch = isWatched(key) ? null : parked.remove(key);
         if (epoch != null) {
-          context.incarnation().directory().release(key, epoch);
+          releases.release(key, epoch, true);
         }
       }
     }

@@ -226,7 +226,6 @@ public final class Committer {
     for (int i = 0; i < batch.owned.size(); i++) {
       KeyState state = batch.owned.get(i);
       state.batchLanded();
-      ownership.unowned.landed(state);
       agenda.wake(state);
       state.draft().ledger.committed();
       keys.publish(state, sent.get(i).row().version(), values.get(i));

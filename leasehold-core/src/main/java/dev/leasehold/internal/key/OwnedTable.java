@@ -36,6 +36,9 @@ public final class OwnedTable {
   /** Whether keys that this member asks for tend to be free. */
   public final Tendency vacant = new Tendency();
 
+  /** Whether the rows that it reads tend to say who has the key. */
+  public final Tendency named = Tendency.inDoubt();
+
   /** Whether this process has made a view that gives keys a time to live. Any thread may set it. */
   public volatile boolean expires;
 

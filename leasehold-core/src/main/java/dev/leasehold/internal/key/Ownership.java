@@ -48,11 +48,13 @@ public final class Ownership {
   private final Budgets budgets;
   private final Alarms alarms;
   private final SilentOwners silentOwners;
+  private final Releases releases;
 
   /** The keys that have just been handed over for a stuck store, and to whom. */
   private final Map<Key, Member> rescuers = new HashMap<>();
 
   private int takes;
+  private int endings;
 
   public Ownership(
       Context context,
@@ -71,9 +73,10 @@ public final class Ownership {
     this.hints = hints;
     this.budgets = budgets;
     departures = new Departures(context);
-    unowned = new UnownedWrites(context, this);
     storePace = new StorePace(context);
     silentOwners = new SilentOwners(context, peers);
+    unowned = new UnownedWrites(context, this, silentOwners);
+    releases = new Releases(context);
   }
 
   /** Returns how many keys are being acquired or claimed. */
@@ -81,22 +84,48 @@ public final class Ownership {
     return takes;
   }
 
-  /** Starts to take a key that has no entry. With a silent owner, it waits at the directory. */
+  /** Starts to take a key that has no entry. With a silent owner, it waits for that first. */
   public KeyState take(Key key, @Nullable Member silentOwner) {
     KeyState state = begin(key);
     state.entry.addCredit(1);
-    if (silentOwner != null) {
-      silentOwners.add(silentOwner, state);
+    if (silentOwner == null) {
+      acquire(state, Directory.Terms.PLAIN);
+    } else {
+      taking(state).wantsGrant = false;
+      unowned.await(state, silentOwner, hints.uses(key));
     }
-    acquire(state, new Directory.Terms(0, 0, silentOwner == null ? 0 : silentOwner.id()));
     return state;
   }
 
   /** Asks for the grant of a key that was only being written, unless it is lent. */
   public void wantGrant(KeyState state) {
-    if (state.isOnlyWritten() && state.lent() == null) {
-      acquire(state, Directory.Terms.PLAIN);
+    if (!state.isOnlyWritten() || state.lent() != null) {
+      return;
     }
+    Member silent = taking(state).silentOwner;
+    if (silent != null) {
+      silentOwners.movedToDirectory();
+    }
+    acquire(state, silent == null ? Directory.Terms.PLAIN : new Directory.Terms(0, 0, silent.id()));
+  }
+
+  /** Ends a key that is not loaded, and sends its calls to the member that has it, if one has. */
+  void sendTo(KeyState state, @Nullable Member owner) {
+    drop(state.key, state.entry, owner, owner != null);
+  }
+
+  /** Turns away the calls that are queued on a key, which stays. */
+  void redirectCalls(KeyState state, Member owner) {
+    state.queue.all().forEach(job -> jobs.answer(job, new Result.Redirect(owner, true, false)));
+    state.queue.prune();
+  }
+
+  /** Hears that the {@link dev.leasehold.internal.lease.Roster} has news. */
+  public void rosterChanged() {
+    boolean someEnded = context.roster().endings() > endings;
+    endings = context.roster().endings();
+    hints.forgetOwners(context.roster()::hasEnded);
+    unowned.rosterChanged(someEnded);
   }
 
   /**
@@ -144,7 +173,7 @@ public final class Ownership {
 
   private void acquire(KeyState state, Directory.Terms terms) {
     Taking taking = taking(state);
-    cancel(taking.acquire);
+    taking.cancelQuestion();
     stopOnlyWriting(taking);
     asked(
         state,
@@ -160,25 +189,32 @@ public final class Ownership {
 
   /** Notes a question to the directory. */
   void asked(KeyState state, Call question) {
-    Taking taking = taking(state);
     context.count(Counters.Counter.LOOKUPS);
+    taking(state).acquire = question;
     long nowNanos = context.now();
-    taking.acquiredNanos = nowNanos;
-    taking.acquire = question;
-    long patienceNanos = context.reach.patienceNanos(state.shard, nowNanos);
-    agenda.lookBy(state, nowNanos + (context.hearsCoordinator(nowNanos) ? patienceNanos : 0));
+    awaits(
+        state,
+        context.hearsCoordinator(nowNanos)
+            ? context.reach.patienceNanos(state.shard, nowNanos)
+            : 0);
+  }
+
+  /** Notes that a key begins to wait, for an answer or for the roster. */
+  void awaits(KeyState state, long patienceNanos) {
+    long nowNanos = context.now();
+    taking(state).acquiredNanos = nowNanos;
+    agenda.lookBy(state, nowNanos + patienceNanos);
   }
 
   void placed(KeyState state, Directory.Placement placement) {
     taking(state).acquire = null;
-    stopOnlyWriting(taking(state));
     silentOwners.remove(state);
-    state.table.vacant.tried();
+    stopOnlyWriting(taking(state));
+    state.table.vacant.tried(placement.granted());
     if (!placement.granted()) {
       drop(state.key, state.entry, placement.owner(), true);
       return;
     }
-    state.table.vacant.succeeded();
     KeyState granted = state;
     if (state.entry.standsIn()) {
       drop(state.key, state.entry, context.self(), false);
@@ -254,6 +290,8 @@ public final class Ownership {
     if (taking.awaitsOnlyRow() && context.reach.isLost(state.shard, nowNanos)) {
       // Only an owner can serve the write. The directory names one, or the next caller becomes it.
       wantGrant(state);
+    } else if (taking.awaitsOnlyRow() && !taking.looked && !taking.waitsHere()) {
+      unowned.rowIsLate(state);
     }
     boolean acquiring = state.phase() == Phase.ACQUIRING;
     boolean cutOff = !context.hearsCoordinator(nowNanos);
@@ -265,11 +303,12 @@ public final class Ownership {
     if (unanswered) {
       unowned.giveUpLapsedEpoch(state);
     }
-    if (unanswered && taking.formerEpoch == 0 && taking.silentOwner == null) {
-      taking.formerEpoch = unowned.takeVacantEpoch(state.key);
-      if (taking.formerEpoch != 0) {
-        wantGrant(state);
-      }
+    if (unanswered
+        && taking.formerEpoch == 0
+        && taking.silentOwner == null
+        && state.queue.all().stream()
+            .anyMatch(job -> context.isSelf(job.from) && job.ask().writes())) {
+      unowned.read(state);
     }
     if (unanswered && taking.wantsGrant && taking.formerEpoch != 0) {
       state.standIn(taking.formerEpoch);
@@ -397,7 +436,7 @@ public final class Ownership {
     departures.note(key, entry.epoch, reason, 0);
     drop(key, entry, null, false);
     if (entry.epoch != 0) {
-      context.incarnation().directory().release(key, entry.epoch);
+      releases.release(key, entry.epoch, entry.loaded());
     }
   }
 
@@ -456,7 +495,7 @@ public final class Ownership {
       }
     }
     alarms.ringAll();
-    unowned.forgetAll();
+    endings = 0;
   }
 
   /** Ends an entry for good, and sends whoever waits for it to {@code next}. */

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests with which a member is taking a key. */
 public final class Taking {
-  /** The owner whose lease the acquire is waiting out. */
+  /**
+   * The owner whose lease is being waited out, at the directory or {@linkplain #waitsHere here}.
+   */
   @Nullable Member silentOwner;
 
   /** An epoch that nobody serves any more, at which this member could stand in; or 0. */
@@ -39,6 +41,15 @@ public final class Taking {
 
   Store.@Nullable Reading reading;
 
+  /** When no owner can still be showing the row before that one. */
+  long trustedNanos;
+
+  /** Whether the directory has been asked whether the key is vacant. */
+  boolean looked;
+
+  /** About how many calls it has had, if it waits here. */
+  int calls;
+
   /** What the claim has taken of the budget for loads. */
   long claimBytes;
 
@@ -46,9 +57,21 @@ public final class Taking {
     return silentOwner;
   }
 
-  /** Whether the directory has said that the key is vacant, and only its row has yet to come. */
+  /** Whether it waits for a silent owner with no request at the directory. */
+  boolean waitsHere() {
+    return silentOwner != null && !wantsGrant;
+  }
+
+  /** Whether no question to the directory is out, and only the key's row has yet to come. */
   public boolean awaitsOnlyRow() {
-    return acquire == null && read != null;
+    return acquire == null && read != null && reading == null;
+  }
+
+  void cancelQuestion() {
+    if (acquire != null) {
+      acquire.cancel();
+      acquire = null;
+    }
   }
 
   /** Returns for how long the store has owed an answer to the claim; 0 if it owes none. */

@@ -2,24 +2,32 @@ package dev.leasehold.internal.key;
 
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.protocol.Until;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a key that nobody owns without taking it, in one synced round. The directory is asked
- * whether the key is vacant, and the store for its row, both at once and with no sync. The member
- * then {@linkplain Ownership stands in} at the epoch that the directory named, and its commit
- * claims that epoch.
+ * Writes a key that nobody owns without taking it, in one synced round. The member reads the row,
+ * finds an epoch that has ended, and {@linkplain Ownership stands in} at it. It has that epoch on
+ * the word of either of these:
  *
- * <p>That is safe however old the two answers are. Nobody shows the key under that epoch or an
- * earlier one any more. A later owner claims a higher epoch before it shows anything, so the commit
- * either lands before that claim or is rejected. Other writers like this one are told apart by the
- * row's version.
+ * <ul>
+ *   <li>The row, if its owner has released the key, or is one that the roster says has ended. A
+ *       silent owner's key waits here for the roster, with its row already read.
+ *   <li>The directory, which says up to which epoch the key is vacant. The commit then claims it.
+ * </ul>
+ *
+ * <p>That is safe however old the answers are. Nobody shows the key under that epoch or an earlier
+ * one any more. A later owner claims a higher epoch before it shows anything, so the commit either
+ * lands before that claim or is rejected. Other writers like this one are told apart by the row's
+ * version.
  *
  * <p>One exception: coordinators that come back empty, with their clock set back, grant lower
  * epochs. The store makes an owner outbid only one that has been claimed. So an epoch that has not
@@ -31,20 +39,24 @@ public final class UnownedWrites {
   /** A key that is still busy after so many commits is taken at once. */
   private static final int MOST_COMMITS = 2;
 
-  private static final int REMEMBERED_KEYS = 4096;
-
-  /** The epochs at which keys were lately written while vacant, the oldest first. */
-  private final Map<Key, Long> vacantEpochs = new LinkedHashMap<>();
-
   private final Context context;
   private final Ownership ownership;
+  private final SilentOwners silentOwners;
+  private long lostOwnerNanos = Long.MIN_VALUE;
+  private long wokeKeysNanos = Long.MIN_VALUE;
+  private long lateRowNanos = Long.MIN_VALUE;
 
-  UnownedWrites(Context context, Ownership ownership) {
+  UnownedWrites(Context context, Ownership ownership, SilentOwners silentOwners) {
     this.context = context;
     this.ownership = ownership;
+    this.silentOwners = silentOwners;
   }
 
-  /** Starts to load a key that has no entry, for a write. */
+  /**
+   * Starts to load a key that has no entry, for a write. The row is read if the key is likely to be
+   * free, since the write will need it. The directory, whose answer costs less, is asked otherwise,
+   * and also if the row is unlikely to name an owner, or to come soon.
+   */
   public void start(Key key, OwnedTable table) {
     // A read has no share of the budget for loads.
     if (Budgets.isLarge(table.likelyBytes())) {
@@ -52,8 +64,94 @@ public final class UnownedWrites {
       return;
     }
     KeyState state = ownership.begin(key);
+    Ownership.taking(state).wantsGrant = false;
+    long nowNanos = context.now();
+    boolean reads =
+        table.vacant.isLikely() || expectsOrphans(nowNanos) || !context.hearsCoordinator(nowNanos);
+    if (!reads || !table.named.isLikely()) {
+      look(state);
+    } else if (isRecovering(nowNanos)) {
+      ownership.awaits(state, Tuning.SLOW_SERVER_NANOS);
+    } else if (lateRowNanos < nowNanos - Tuning.UNHEALTHY_NANOS) {
+      ownership.awaits(state, Tuning.DIRECT_READ_NANOS);
+    } else {
+      look(state);
+    }
+    if (reads) {
+      read(state);
+    }
+  }
+
+  /** Whether another member has lately ended or fallen silent. */
+  private boolean expectsOrphans(long nowNanos) {
+    return lostOwnerNanos > nowNanos - Tuning.ORPHANS_NANOS;
+  }
+
+  /** Whether so many keys have lost their owners that some have waited here, until just now. */
+  public boolean isRecovering(long nowNanos) {
+    return wokeKeysNanos > nowNanos - Tuning.RECOVERING_NANOS;
+  }
+
+  /** Makes a key that is only written wait for a silent owner, here or at the directory. */
+  void await(KeyState state, Member owner, int calls) {
+    lostOwnerNanos = context.now();
+    Ownership.taking(state).calls = calls;
+    silentOwners.add(owner, state);
+    if (silentOwners.belongsAtDirectory(owner, calls)
+        || Budgets.isLarge(state.table.likelyBytes())) {
+      ownership.wantGrant(state);
+    } else {
+      ownership.awaits(state, Tuning.SLOW_SERVER_NANOS);
+    }
+  }
+
+  /**
+   * Hears of a call for a key that has an entry. Returns its answer if it need not queue: a read
+   * does not wait here for a silent owner, since the store can answer it.
+   */
+  public @Nullable Result called(Entry entry, Ask ask, boolean local) {
+    KeyState state = entry.state;
+    Taking taking = state == null ? null : state.taking();
+    if (state == null || taking == null || !taking.waitsHere()) {
+      return null;
+    }
+    Member owner = Objects.requireNonNull(taking.silentOwner);
+    // Another member's call gets this far only if it was told that the key is this member's.
+    if (!local || silentOwners.belongsAtDirectory(owner, ++taking.calls)) {
+      ownership.wantGrant(state);
+    } else if (ask.writes() || ask.borrows()) {
+      read(state);
+    } else if (ask == Ask.Plain.READ && !context.roster().hasEnded(owner.id())) {
+      return Result.Plain.NO_LEASE;
+    }
+    return null;
+  }
+
+  /** Hears that leases have ended, or that silent owners still renew theirs. */
+  void rosterChanged(boolean someEnded) {
+    lostOwnerNanos = someEnded ? context.now() : lostOwnerNanos;
+    for (KeyState state : silentOwners.doneWaitingHere()) {
+      Taking taking = Ownership.taking(state);
+      if (!context.roster().hasEnded(Objects.requireNonNull(taking.silentOwner).id())) {
+        ownership.wantGrant(state);
+      } else if (state.queue.isIdle()) {
+        ownership.sendTo(state, null);
+      } else {
+        wokeKeysNanos = context.now();
+        goOn(state);
+      }
+    }
+  }
+
+  /** A slow store must not delay the writes that have an owner to go to. */
+  void rowIsLate(KeyState state) {
+    lateRowNanos = context.now();
+    look(state);
+  }
+
+  private void look(KeyState state) {
     Taking taking = Ownership.taking(state);
-    taking.wantsGrant = false;
+    taking.looked = true;
     taking.vacantUntil =
         Until.after(
             context.now(),
@@ -64,10 +162,8 @@ public final class UnownedWrites {
         context
             .incarnation()
             .directory()
-            .look(key, found -> ownership.placed(state, found), epoch -> vacant(state, epoch)));
-    if (table.vacant.isLikely()) {
-      read(state, taking);
-    }
+            .look(
+                state.key, found -> ownership.placed(state, found), epoch -> vacant(state, epoch)));
   }
 
   private void vacant(KeyState state, long epoch) {
@@ -75,33 +171,9 @@ public final class UnownedWrites {
     taking.acquire = null;
     taking.formerEpoch = epoch;
     taking.vacantEpoch = epoch;
-    state.table.vacant.tried();
-    state.table.vacant.succeeded();
-    if (taking.read == null) {
-      read(state, taking);
-    }
-    standInIfReady(state, taking);
-  }
-
-  /** Hears that a commit of a key has landed, and so that its epoch is claimed. */
-  public void landed(KeyState state) {
-    Taking taking = state.taking();
-    if (taking == null || taking.vacantEpoch != state.entry.epoch) {
-      return;
-    }
-    vacantEpochs.remove(state.key);
-    vacantEpochs.put(state.key, taking.vacantEpoch);
-    if (vacantEpochs.size() > REMEMBERED_KEYS) {
-      vacantEpochs.remove(vacantEpochs.keySet().iterator().next());
-    }
-  }
-
-  /**
-   * Returns, once, an epoch at which a key was lately written while vacant; or 0. It is safe at any
-   * age, so the key can be written again while the directory is away.
-   */
-  long takeVacantEpoch(Key key) {
-    return Objects.requireNonNullElse(vacantEpochs.remove(key), 0L);
+    state.table.vacant.tried(true);
+    read(state);
+    goOn(state);
   }
 
   /** Gives up a vacant epoch that is yet to be used, if it is too old. Returns whether it did. */
@@ -118,37 +190,87 @@ public final class UnownedWrites {
     return true;
   }
 
-  void forgetAll() {
-    vacantEpochs.clear();
-  }
-
-  private void read(KeyState state, Taking taking) {
+  /** Reads the row, once. If a grant is wanted but does not come, that may show an ended epoch. */
+  void read(KeyState state) {
+    Taking taking = Ownership.taking(state);
+    if (taking.read != null) {
+      return;
+    }
     taking.read =
         context
             .store()
             .read(
                 state.key,
                 reading -> {
-                  taking.reading = reading;
-                  standInIfReady(state, taking);
+                  if (!context.isAbandoned()) {
+                    taking.reading = reading;
+                    taking.trustedNanos = context.now() + Timing.surelyAfter(reading.waitNanos());
+                    state.table.named.tried(reading.owner() != Store.Reading.UNKNOWN);
+                    goOn(state);
+                  }
                 });
   }
 
-  private void standInIfReady(KeyState state, Taking taking) {
+  /** Takes the next step that the row, the roster and the directory's answer allow. */
+  private void goOn(KeyState state) {
+    Taking taking = Ownership.taking(state);
     Store.Reading reading = taking.reading;
-    if (reading == null || taking.formerEpoch == 0 || context.isAbandoned()) {
+    if (reading == null) {
       return;
     }
+    Member silent = taking.silentOwner;
+    if (taking.wantsGrant) {
+      taking.reading = null;
+      if (taking.formerEpoch == 0 && context.roster().isOver(reading)) {
+        taking.formerEpoch = reading.epoch();
+        ownership.timeOut(state, context.now());
+      }
+    } else if (taking.formerEpoch != 0) {
+      if (!giveUpLapsedEpoch(state)) {
+        standIn(state, reading, true);
+      }
+    } else if (context.roster().isOver(reading)) {
+      taking.formerEpoch = reading.epoch();
+      state.table.vacant.tried(true);
+      standIn(state, reading, false);
+    } else if (silent != null) {
+      // The row may be behind the directory, so two members could send a call back and forth.
+      if (silent.id() != reading.owner() || context.roster().hasEnded(silent.id())) {
+        ownership.wantGrant(state);
+      }
+    } else if (!taking.looked) {
+      follow(state, reading);
+    }
+  }
+
+  /** Goes to the member that a row names. If that does not have the key, it asks the directory. */
+  private void follow(KeyState state, Store.Reading reading) {
+    Member owner = context.roster().find(reading.owner());
+    if (owner == null || context.isSelf(owner.address())) {
+      look(state);
+    } else if (silentOwners.isSilent(owner)) {
+      // The row is kept. The calls come back as ones that wait for a lease, and hold up no others.
+      await(state, owner, 0);
+      ownership.redirectCalls(state, owner);
+    } else {
+      state.table.vacant.tried(false);
+      ownership.sendTo(state, owner);
+    }
+  }
+
+  private void standIn(KeyState state, Store.Reading reading, boolean unclaimed) {
+    Taking taking = Ownership.taking(state);
     taking.reading = null;
-    if (giveUpLapsedEpoch(state)) {
-      return;
-    }
+    silentOwners.remove(state);
     // A receipt in the row answers a retry, which must not be while an owner shows the row before.
-    if (!reading.claimable() || reading.waitNanos() > 0 || state.queue.borrowers() > 1) {
+    if (!reading.claimable()
+        || (reading.waitNanos() > 0 && context.now() < taking.trustedNanos)
+        || state.queue.borrowers() > 1) {
       ownership.wantGrant(state);
       return;
     }
-    taking.unclaimed = true;
+    taking.cancelQuestion();
+    taking.unclaimed = unclaimed;
     state.standIn(taking.formerEpoch);
     ownership.load(state, reading.row(), reading.horizonMillis());
   }

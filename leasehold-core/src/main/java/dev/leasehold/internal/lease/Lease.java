@@ -9,6 +9,7 @@ import dev.leasehold.internal.protocol.Until;
 public final class Lease {
   private final Member member;
   private final Runnable renewEarly;
+  private final Roster roster = new Roster();
   private volatile Until until = Until.PAST;
   private volatile boolean renewsEarly;
   private volatile boolean ended;
@@ -24,6 +25,11 @@ public final class Lease {
 
   public Member member() {
     return member;
+  }
+
+  /** Returns what the coordinator has said of the other members during this lease. */
+  public Roster roster() {
+    return roster;
   }
 
   /** Whether the lease holds at a clock reading taken during the current call. */

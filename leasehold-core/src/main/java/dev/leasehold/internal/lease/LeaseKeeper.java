@@ -11,6 +11,7 @@ import dev.leasehold.internal.lease.LeaseMessages.Joined;
 import dev.leasehold.internal.lease.LeaseMessages.Leave;
 import dev.leasehold.internal.lease.LeaseMessages.Renew;
 import dev.leasehold.internal.lease.LeaseMessages.RetentionIs;
+import dev.leasehold.internal.lease.LeaseMessages.RosterNews;
 import dev.leasehold.internal.lease.LeaseMessages.Standing;
 import dev.leasehold.internal.lease.LeaseMessages.TimeBetween;
 import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
@@ -146,7 +147,8 @@ public final class LeaseKeeper implements Actor {
         held.lease.allowTimers();
         membership.allowedTimers();
       }
-
+    } else if (message instanceof RosterNews news) {
+      told(news);
     } else if (message instanceof RetentionIs retention) {
       followed.onceAccepted(from, () -> told(retention));
     } else if (message instanceof CoordinatorIs coordinator) {
@@ -174,6 +176,14 @@ public final class LeaseKeeper implements Actor {
 
   private static boolean isAdmission(Message message) {
     return message instanceof Reply reply && reply.body() instanceof Joined;
+  }
+
+  private void told(RosterNews news) {
+    if (held != null
+        && held.identity.nonce() == news.nonce()
+        && held.lease.roster().take(news, askedNanos)) {
+      membership.rosterChanged();
+    }
   }
 
   private void told(RetentionIs retention) {
@@ -261,7 +271,7 @@ public final class LeaseKeeper implements Actor {
         coordinators.call(
             renewing == null
                 ? new Join(clusterId, nonce, memberAddress)
-                : new Renew(renewing.identity),
+                : new Renew(renewing.identity, renewing.lease.roster().known()),
             reply -> {
               if (request != requests) {
                 // Its sending threw, so it could not be cancelled.

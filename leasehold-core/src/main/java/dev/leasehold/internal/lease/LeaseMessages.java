@@ -2,6 +2,7 @@ package dev.leasehold.internal.lease;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.ServerMessages.Sighting;
@@ -76,8 +77,39 @@ public final class LeaseMessages {
   public record Identity(String clusterId, long member, long nonce) {}
 
   /** Renews a lease, and with it all of the member's keys. It is answered with {@link Standing}. */
-  @Tag(50)
-  public record Renew(Identity identity) implements Message {}
+  @Tag(546)
+  public record Renew(Identity identity, Known known) implements Message {
+    /** A renewal that wants no news of the other members. */
+    public Renew(Identity identity) {
+      this(identity, new Known(Long.MAX_VALUE, Long.MAX_VALUE, List.of()));
+    }
+  }
+
+  /**
+   * What a member has of the {@link Roster}.
+   *
+   * @param listedBelow it has the address of each living member with a lower id
+   * @param silent the members whose leases it is waiting out
+   */
+  public record Known(long version, long listedBelow, List<Long> silent) {
+    public static final Known NOTHING = new Known(0, 0, List.of());
+  }
+
+  /**
+   * Tells a member who has a lease. It comes after an admission, with a renewal if the member lacks
+   * something, and unasked when a lease has ended. No envelope.
+   *
+   * @param nonce that of the member's join, so that no other coordinator's news is taken
+   * @param newcomers the living members whose ids are {@code since} or higher
+   * @param renewals what the leader knows of the members that the renewal called silent
+   */
+  @Tag(545)
+  public record RosterNews(
+      @Fixed long nonce, Living living, long since, List<Member> newcomers, List<Renewal> renewals)
+      implements Message {}
+
+  /** A member's last renewal came this long ago. */
+  public record Renewal(long member, long ageMillis) {}
 
   /** Gives up a lease that the member has ended. It is answered with {@link Standing}. */
   @Tag(51)

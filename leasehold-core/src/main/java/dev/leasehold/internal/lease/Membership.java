@@ -22,6 +22,9 @@ public interface Membership {
   /** The present lease has come to {@linkplain Lease#allowsTimers allow timers}. */
   default void allowedTimers() {}
 
+  /** The present lease's {@link Roster} has learnt of ended leases, or of silent members. */
+  default void rosterChanged() {}
+
   /** The coordinator has expired the lease, which has been ended. The keeper joins again. */
   void expired(Lease lease);
 

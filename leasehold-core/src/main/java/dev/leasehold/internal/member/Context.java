@@ -6,6 +6,7 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.Directory;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.Locator;
+import dev.leasehold.internal.lease.Roster;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
@@ -164,6 +165,10 @@ public final class Context {
 
   public Incarnation incarnation() {
     return Objects.requireNonNull(incarnation, "not joined");
+  }
+
+  public Roster roster() {
+    return incarnation().lease.roster();
   }
 
   public Member self() {

@@ -16,12 +16,19 @@ public record MemberSettings(
     Executor callbacks,
     Executor sideThreads,
     Observer observer,
-    int readsBeforeCopies) {
+    int readsBeforeCopies,
+    int waitsAtDirectory) {
   /**
    * A key gets read copies once others have read it this often, less 16 for each write. The
    * simulation asks for fewer, so that its short runs have copies too.
    */
   public static final int READS_BEFORE_COPIES = 128;
+
+  /**
+   * This many keys may wait at the directory for silent owners, before others wait in the member.
+   * The simulation allows fewer, since it has few keys.
+   */
+  public static final int WAITS_AT_DIRECTORY = 16;
 
   /** A call counts against {@link #maxInFlight} once, and once more for each of these. */
   public static final int BYTES_PER_CALL = 4096;

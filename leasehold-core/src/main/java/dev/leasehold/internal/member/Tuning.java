@@ -119,6 +119,12 @@ public final class Tuning {
   /** How long a key that nobody is waiting for is still pursued. It outlasts a recall. */
   public static final long ABANDON_NANOS = 10_000 * MS;
 
+  /** For how long after a member has ended or fallen silent its keys are expected to be used. */
+  public static final long ORPHANS_NANOS = 5000 * MS;
+
+  /** For how long after many orphans have been woken their writes come before any grant. */
+  public static final long RECOVERING_NANOS = 1000 * MS;
+
   // Placement.
 
   /**

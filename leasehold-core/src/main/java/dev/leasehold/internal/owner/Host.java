@@ -193,6 +193,9 @@ public final class Host implements Directory.Listener {
       result = Result.Plain.EXPIRED;
     }
     if (result == null && entry != null) {
+      result = ownership.unowned.called(entry, ask, local);
+    }
+    if (result == null && entry != null) {
       account(from, forward, entry, local, nowNanos);
     }
     if (result == Result.Plain.NO_PROCEDURE && entry != null && !local) {

@@ -6,7 +6,9 @@ import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.key.Ownership;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,6 +16,9 @@ import java.util.List;
  * Decides which keys that were read or written at the store are worth taking. A key is taken,
  * behind the call, on its second use; or on its first if the table's keys tend to be used again. So
  * a key that is used once, or has no value, costs no grant and no claim.
+ *
+ * <p>While many orphans are being written, none is taken on its first use, and few on their second.
+ * The rest follow as they are used again, so their grants are spread as their calls are.
  */
 public final class ColdKeys {
   /** One key in this many always waits for its second use, to show how often that comes. */
@@ -24,6 +29,8 @@ public final class ColdKeys {
 
   /** Taking is optional, so it yields while this many keys are being taken. */
   private static final int MOST_UNDER_WAY = 1024;
+
+  private static final int MOST_WHILE_RECOVERING = 64;
 
   private final Context context;
   private final OwnedKeys keys;
@@ -45,10 +52,28 @@ public final class ColdKeys {
     rounds = new Rounds(context, Tuning.TAKING_ROUND_MILLIS, this::takeWanted);
   }
 
+  /** Hears whom a row names. If that is another living member, the directory need not be asked. */
+  public void read(Key key, Store.Reading reading) {
+    keys.table(key.table()).named.tried(reading.owner() != Store.Reading.UNKNOWN);
+    Member owner = context.joined() ? context.roster().find(reading.owner()) : null;
+    if (owner != null
+        && !context.isSelf(owner.address())
+        && hints.uses(key) < 0
+        && keys.get(key) == null) {
+      hints.put(key, owner);
+    }
+  }
+
   /** Hears that a key with no known owner was read or written at the store. */
   public void used(Key key, OwnedTable table, boolean present) {
-    if (usedAgain(key, table)) {
+    if (hints.uses(key) >= 0) {
+      // Its row has just named an owner.
+      return;
+    } else if (usedAgain(key, table)) {
       want(key);
+      return;
+    } else if (ownership.unowned.isRecovering(context.now())) {
+      hints.markRead(key, false);
       return;
     }
     boolean sampled = present && ++firstReads > UNSAMPLED_READS && isSample(key);
@@ -104,8 +129,10 @@ public final class ColdKeys {
       rounds.joinAfter(Tuning.SLOW_SERVER_NANOS);
       return;
     }
+    int most =
+        ownership.unowned.isRecovering(context.now()) ? MOST_WHILE_RECOVERING : MOST_UNDER_WAY;
     for (Key key : wanted) {
-      if (ownership.takes() < MOST_UNDER_WAY && keys.get(key) == null && hints.uses(key) < 0) {
+      if (ownership.takes() < most && keys.get(key) == null && hints.uses(key) < 0) {
         ownership.take(key, null);
       }
     }

@@ -293,6 +293,11 @@ public final class Assembly {
     }
 
     @Override
+    public void rosterChanged() {
+      env.execute(() -> supervisor.engine().rosterChanged());
+    }
+
+    @Override
     public void expired(Lease lost) {
       LOG.warn(
           "Member {} has lost its lease; dropping its keys and joining again", lost.member().id());

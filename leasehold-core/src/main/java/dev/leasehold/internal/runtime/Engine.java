@@ -263,6 +263,13 @@ public final class Engine implements Actor {
     timers.joined();
   }
 
+  void rosterChanged() {
+    if (context.joined()) {
+      host.ownership.rosterChanged();
+      router.rosterChanged();
+    }
+  }
+
   /** Drops everything that was held under the last lease. */
   void left() {
     if (directory != null) {

@@ -40,7 +40,8 @@ public final class TestEnv implements Env, Clock {
             Runnable::run,
             Runnable::run,
             observer,
-            MemberSettings.READS_BEFORE_COPIES);
+            MemberSettings.READS_BEFORE_COPIES,
+            MemberSettings.WAITS_AT_DIRECTORY);
     return new Context(this, settings, new Counters());
   }
 

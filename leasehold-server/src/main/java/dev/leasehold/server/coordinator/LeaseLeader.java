@@ -7,6 +7,8 @@ import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;
+import dev.leasehold.internal.lease.LeaseMessages.Known;
+import dev.leasehold.internal.lease.LeaseMessages.Renew;
 import dev.leasehold.internal.lease.LeaseMessages.RetentionIs;
 import dev.leasehold.internal.lease.LeaseMessages.Standing;
 import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
@@ -72,6 +74,7 @@ final class LeaseLeader {
   private final Runnable countRenewal;
   private final ListeningClock clock;
   private final GroupClock groupClock;
+  private final RosterNotices notices;
   private final Map<Long, Count> counts = new HashMap<>();
 
   private List<Change> changes = new ArrayList<>();
@@ -114,6 +117,7 @@ final class LeaseLeader {
     this.countRenewal = countRenewal;
     this.clock = new ListeningClock(env.clock());
     this.groupClock = groupClock;
+    this.notices = new RosterNotices(env, table);
     table.holders().forEach(this::count);
   }
 
@@ -154,6 +158,8 @@ final class LeaseLeader {
             welcome.run();
             caller.reply(env, new Joined(holder.member.id(), layout.get()));
             remind.run();
+            notices.heard(holder, caller.address());
+            notices.tell(holder, caller.address(), Known.NOTHING);
           }
         });
   }
@@ -164,7 +170,8 @@ final class LeaseLeader {
   }
 
   /** Runs {@code remind} just before the lease is renewed, and not if it has ended. */
-  void renew(Caller caller, Identity identity, Runnable remind) {
+  void renew(Caller caller, Renew renew, Runnable remind) {
+    Identity identity = renew.identity();
     Holder holder = table.find(identity);
     if (holder == null) {
       // A deposed leader might only have missed the join.
@@ -182,8 +189,14 @@ final class LeaseLeader {
       return;
     }
     count.heardNanos = clock.nanos();
+    notices.heard(holder, caller.address());
+    Runnable tell =
+        () -> {
+          remind.run();
+          notices.tell(holder, caller.address(), renew.known());
+        };
     if (count.proposedSilenceNanos == 0 && count.silencesBeingTakenBack == 0) {
-      afterConfirm.add(() -> grant(caller, count, remind));
+      afterConfirm.add(() -> grant(caller, count, tell));
       return;
     }
     count.proposedSilenceNanos = 0;
@@ -192,7 +205,7 @@ final class LeaseLeader {
         new Silence(identity.member(), 0),
         () -> {
           count.silencesBeingTakenBack--;
-          grant(caller, count, remind);
+          grant(caller, count, tell);
         });
   }
 
@@ -346,7 +359,8 @@ final class LeaseLeader {
       nextRoundNanos = now + ROUND_GAP_NANOS;
       confirm();
     }
-    long next = table.holders().isEmpty() ? Long.MAX_VALUE : nextScanNanos;
+    long next =
+        Math.min(notices.endTurn(now), table.holders().isEmpty() ? Long.MAX_VALUE : nextScanNanos);
     return confirming || afterConfirm.isEmpty() ? next : Math.min(next, nextRoundNanos);
   }
 

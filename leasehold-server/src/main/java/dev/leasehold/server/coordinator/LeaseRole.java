@@ -256,7 +256,7 @@ public final class LeaseRole implements Role<Runnable> {
     } else if (leader.full() || (body instanceof Join early && mustWait(early))) {
       caller.busy(env);
     } else if (body instanceof Renew renew && ours(renew.identity().clusterId())) {
-      leader.renew(caller, renew.identity(), () -> remind(caller));
+      leader.renew(caller, renew, () -> remind(caller));
     } else if (body instanceof Join join
         && (join.clusterId().isEmpty() || ours(join.clusterId()))) {
       leader.join(

@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ final class LeaseTable {
   private static final String MARK_FILE = "store-mark";
   private static final String MARK_FORMAT = "Leasehold store mark";
 
-  private final Map<Long, Holder> holders = new TreeMap<>();
+  private final NavigableMap<Long, Holder> holders = new TreeMap<>();
   private final Map<Long, Holder> byNonce = new HashMap<>();
   private long nextMember = 1;
   private long rosterVersion;
@@ -114,6 +115,11 @@ final class LeaseTable {
   /** Returns the members in order of id. */
   Collection<Holder> holders() {
     return holders.values();
+  }
+
+  /** Returns those whose ids are this or higher. */
+  Collection<Holder> holdersFrom(long member) {
+    return holders.tailMap(member, true).values();
   }
 
   /** Whether nobody has ever been admitted. */

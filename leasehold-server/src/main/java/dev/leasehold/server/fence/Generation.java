@@ -36,4 +36,8 @@ public record Generation(int number) {
   public long firstEpoch() {
     return ((long) (number - FIRST) << EPOCH_BITS) + 1;
   }
+
+  public long lastEpoch() {
+    return ((long) number << EPOCH_BITS) - 1;
+  }
 }

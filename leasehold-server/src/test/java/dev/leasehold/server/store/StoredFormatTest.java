@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.value.ExpiryHeader;
+import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.store.FeedQuery;
@@ -94,6 +96,17 @@ class StoredFormatTest {
           assertThat(rows.head(CY)).extracting(Head::epoch, Head::version).containsExactly(4L, 1L);
           assertThat(rows.fences(null, new ClaimKey(new Key("any", "key"), 3))).isTrue();
         });
+  }
+
+  @Test
+  void aClaimHasNoOwnerUnlessItsRecordEndsWithOne(@TempDir Path folder) throws IOException {
+    open(SAMPLES, folder, rows -> assertThat(rows.read(ADA).owner()).isZero());
+    assertThat(Records.ClaimRecord.of(new byte[] {4, 1, 9}).owner()).isZero();
+    assertThat(Records.ClaimRecord.of(new byte[] {4, 1, 9, 8}).owner()).isEqualTo(7);
+    assertThat(Records.ClaimRecord.of(new byte[] {4, 1, 9, 0}).owner()).isEqualTo(-1);
+    assertThat(Wire.toBytes(out -> Messages.put(out, new ClaimKey(new Key("t", "k"), 4, 7))))
+        .asHexString()
+        .isEqualTo("FF02850174016B0408");
   }
 
   @Test

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
+import dev.leasehold.store.Store;
+import dev.leasehold.testkit.StoreClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -45,6 +48,24 @@ class MigrationTest {
     assertThat(member.client().findReceipt(TestMember.key("ada"), ORDER).receipt().result())
         .containsExactly(9);
     assertThat(member.commit(write("ada", 7, 2, "shield")).get()).isTrue();
+  }
+
+  @Test
+  void itsRowsNameOwnersOnceNoReportHoldsTheTable() throws Exception {
+    Key ada = TestMember.key("ada");
+    StoreClient store;
+    try (Connection report = SERVER.transaction("select from leasehold.rows limit 1")) {
+      store = SERVER.member("member").client();
+      assertThat(store.claimFor(5, ada, 8).row()).isNotNull();
+      assertThat(store.read(ada).owner()).isEqualTo(Store.Reading.UNKNOWN);
+      report.rollback();
+    }
+    SERVER.awaitAlterations();
+    assertThat(store.read(ada).owner()).isEqualTo(Store.Reading.UNKNOWN);
+
+    store.claimFor(6, ada, 9);
+
+    assertThat(store.read(ada).owner()).isEqualTo(6);
   }
 
   @Test

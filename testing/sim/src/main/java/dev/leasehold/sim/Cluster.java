@@ -74,6 +74,9 @@ final class Cluster implements AutoCloseable {
   /** A random run is too short for the usual number, so half of them ask for few. */
   final int readsBeforeCopies;
 
+  /** The same for the keys that wait at the directory, of the members that start from now on. */
+  int waitsAtDirectory = MemberSettings.WAITS_AT_DIRECTORY;
+
   private int requests;
   private int requestsBeforeHang;
 
@@ -92,6 +95,9 @@ final class Cluster implements AutoCloseable {
         !mix.calls().isEmpty() && world.chance(0.5)
             ? world.random().nextInt(1, 4)
             : MemberSettings.READS_BEFORE_COPIES;
+    if (!mix.calls().isEmpty() && world.chance(0.7)) {
+      waitsAtDirectory = world.random().nextInt(2);
+    }
     network = new Network(world, READER);
     servers = new Servers(world, network, mix, gateways);
     stalls = new Stalls(world);

@@ -94,7 +94,8 @@ final class Service implements Observer {
             Mishaps::spare,
             run -> world.after(world.between(1, 30 * MILLISECOND) + sideDelayNanos, run),
             this,
-            cluster.readsBeforeCopies);
+            cluster.readsBeforeCopies,
+            cluster.waitsAtDirectory);
     assembly =
         new Assembly(
             engine,

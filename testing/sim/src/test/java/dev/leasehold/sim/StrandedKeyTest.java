@@ -9,6 +9,7 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.lease.DirectoryMessages;
+import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Answer.Outcome;
 import dev.leasehold.sim.game.Request;
@@ -127,6 +128,8 @@ class StrandedKeyTest extends Stage {
     delay(a, DirectoryMessages.Release.class, 60 * SECOND, 60 * SECOND);
     delay(a, DirectoryMessages.Acquire.class, 60 * SECOND, 60 * SECOND);
     world.runFor(20 * SECOND);
+    // If the row came first, B would write the key at once, and leave the lost grant alone.
+    delay(b, ShardMessages.ReadKey.class, 20 * MILLISECOND, MILLISECOND);
 
     Answer answer = cluster.await(b, cluster.request(kind, Temper.WILLING, 0), null);
 

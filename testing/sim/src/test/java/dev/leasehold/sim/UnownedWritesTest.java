@@ -112,6 +112,7 @@ class UnownedWritesTest extends Stage {
   @ParameterizedTest
   @ValueSource(ints = {3500, 6000})
   void anEpochThatWasNeverClaimedIsNotUsedALeaseLater(int readMillis) {
+    claimWithNoName();
     delay(b, ShardMessages.ReadKey.class, readMillis * MILLISECOND, readMillis * MILLISECOND);
     List<Answer> timedOut = start(b, purchase(), null);
     world.runFor(2 * SECOND);
@@ -123,6 +124,37 @@ class UnownedWritesTest extends Stage {
 
     assertThat(stored()).containsExactly(first);
     assertThat(sent).doesNotContain(ShardMessages.ClaimKey.class, ShardMessages.CommitWrites.class);
+  }
+
+  /** Leaves the row as a release before 0.12.0 would have, so only the directory can answer. */
+  private void claimWithNoName() {
+    cluster.await(c, cluster.request(Kind.PREFER, Temper.WILLING, 1), null);
+    long epoch = cluster.servers.ownership.epochOf(Request.key(1));
+    c.withStore(store -> store.claim(Request.key(0), epoch, claim -> {}));
+    world.runFor(100 * MILLISECOND);
+  }
+
+  @Test
+  void aReleasedKeyIsWrittenWithNoAnswerFromTheDirectory() {
+    delay(b, DirectoryMessages.Look.class, 10 * SECOND, 10 * SECOND);
+    long beganNanos = world.now();
+
+    int written = write(b);
+
+    assertThat(world.now() - beganNanos).isLessThan(50 * MILLISECOND);
+    assertThat(stored()).containsExactly(first, written);
+  }
+
+  @Test
+  void aRowThatNamesNoOwnerIsNotTakenToBeFree() {
+    claimWithNoName();
+    delay(b, DirectoryMessages.Look.class, 300 * MILLISECOND, SECOND);
+    List<Answer> answers = start(b, purchase(), null);
+
+    world.runFor(250 * MILLISECOND);
+    assertThat(sent).doesNotContain(ShardMessages.CommitWrites.class);
+    world.runFor(250 * MILLISECOND);
+    assertThat(answers).singleElement().matches(it -> it.outcome() == Answer.Outcome.APPLIED);
   }
 
   @Test

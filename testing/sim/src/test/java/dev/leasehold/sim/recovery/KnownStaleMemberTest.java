@@ -93,7 +93,8 @@ class KnownStaleMemberTest {
             Runnable::run,
             run -> site.world.after(MILLISECOND, run),
             Observer.NONE,
-            MemberSettings.READS_BEFORE_COPIES);
+            MemberSettings.READS_BEFORE_COPIES,
+            MemberSettings.WAITS_AT_DIRECTORY);
     Assembly member =
         new Assembly(
             engine,

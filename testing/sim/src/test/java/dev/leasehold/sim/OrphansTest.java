@@ -1,0 +1,205 @@
+package dev.leasehold.sim;
+
+import static dev.leasehold.sim.world.World.MILLISECOND;
+import static dev.leasehold.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.MovePolicy;
+import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
+import dev.leasehold.internal.lease.DirectoryMessages.Look;
+import dev.leasehold.internal.lease.LeaseMessages.RosterNews;
+import dev.leasehold.internal.member.MemberSettings;
+import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
+import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
+import dev.leasehold.internal.shard.ShardMessages.ReadKey;
+import dev.leasehold.sim.game.Answer;
+import dev.leasehold.sim.game.Request;
+import dev.leasehold.sim.game.Request.Kind;
+import dev.leasehold.sim.game.Rules.Temper;
+import dev.leasehold.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Member A owns far more keys than may wait for it at the directory, and B comes to use them. */
+class OrphansTest {
+  private static final int KEYS = 200;
+
+  /** The first keys are one of each table. */
+  private static final int SEEN = 3;
+
+  private static final int AT_DIRECTORY = MemberSettings.WAITS_AT_DIRECTORY;
+
+  private final World world = new World(1, null);
+  private final Cluster cluster =
+      new Cluster(world, Mix.plain(3, KEYS, MovePolicy.NEVER_MOVE, true));
+  private final Service a = cluster.services.get(0);
+  private final Service b = cluster.services.get(1);
+  private final Service c = cluster.services.get(2);
+  private final List<Class<?>> sentByB = new ArrayList<>();
+
+  @BeforeEach
+  void giveEveryKeyToA() {
+    for (int key = 0; key < KEYS; key++) {
+      cluster.await(a, request(Kind.PUT, key), null);
+      cluster.await(a, request(Kind.PREFER, key), null);
+    }
+    // A member that has seen no value of a table takes them to be large, and loads none unasked.
+    for (int key = 0; key < SEEN; key++) {
+      cluster.await(b, request(Kind.GET, key), null);
+      cluster.await(c, request(Kind.GET, key), null);
+    }
+    world.runFor(6 * SECOND);
+    cluster.network.watch(
+        packet -> {
+          if (packet.from().equals(b.machine())) {
+            sentByB.add(packet.body().getClass());
+          }
+        },
+        60 * SECOND);
+  }
+
+  @AfterEach
+  void theHistoryIsSerializable() {
+    cluster.history.check(KEYS);
+    cluster.close();
+  }
+
+  @Test
+  void writesWaitInTheirMemberAndThenNeedOneCommitEach() {
+    a.crash();
+    world.runFor(SECOND);
+    List<Answer> answers = callAll(b, Kind.COMMAND);
+
+    world.runFor(SECOND);
+    assertThat(answers).isEmpty();
+    assertThat(world.runUntil(() -> answers.size() == KEYS, 1200 * MILLISECOND)).isTrue();
+
+    assertThat(answers).allMatch(answer -> answer.outcome() == Answer.Outcome.APPLIED);
+    assertThat(sent(CommitWrites.class)).isEqualTo(KEYS);
+    assertThat(sent(ReadKey.class)).isLessThan(KEYS * 5 / 4);
+    // The first writes ask the directory beside the row, until rows have proved to name owners.
+    assertThat(b.leasehold().stats().lookups()).isLessThan(KEYS / 4);
+    assertThat(b.leasehold().stats().claims()).isEqualTo(AT_DIRECTORY);
+  }
+
+  @Test
+  void theirGrantsFollowOnlyAsTheyAreUsedAgain() {
+    a.crash();
+    world.runFor(SECOND);
+    callAll(b, Kind.COMMAND);
+    world.runFor(5 * SECOND);
+    assertThat(keysOf(b)).isEqualTo(AT_DIRECTORY);
+
+    callAll(b, Kind.GET);
+    world.runFor(SECOND);
+
+    assertThat(keysOf(b)).isEqualTo(KEYS);
+    assertThat(b.leasehold().stats().claims()).isEqualTo(KEYS);
+  }
+
+  @Test
+  void aLostNoticeIsMadeUpForByTheNextRenewal() {
+    cluster.network.delay(
+        packet -> packet.body() instanceof RosterNews, 60 * SECOND, 3100 * MILLISECOND);
+    a.crash();
+    world.runFor(2 * SECOND);
+    List<Answer> answers = callAll(b, Kind.COMMAND);
+
+    assertThat(world.runUntil(() -> answers.size() == KEYS, 1700 * MILLISECOND)).isTrue();
+    assertThat(answers).allMatch(answer -> answer.outcome() == Answer.Outcome.APPLIED);
+  }
+
+  @Test
+  void anOwnerThatStillRenewsHasAllOfThemRecalled() {
+    cluster.network.separate(List.of(a.machine()), List.of(b.machine()), 60 * SECOND);
+    callAll(b, Kind.COMMAND);
+
+    assertThat(world.runUntil(() -> keysOf(b) == KEYS, 4 * SECOND)).isTrue();
+    assertThat(cluster.servers.ownership.expiries()).isZero();
+  }
+
+  @Test
+  void anOwnerThatWasOnlyPausedKeepsThem() {
+    a.machine().pause(1500 * MILLISECOND);
+    List<Answer> answers = callAll(b, Kind.COMMAND);
+
+    assertThat(world.runUntil(() -> answers.size() == KEYS, 2500 * MILLISECOND)).isTrue();
+    assertThat(answers).allMatch(answer -> answer.outcome() == Answer.Outcome.APPLIED);
+    assertThat(keysOf(a)).isEqualTo(KEYS);
+  }
+
+  @Test
+  void twoMembersThatStandInForTheSameKeysBothApplyOnce() {
+    a.crash();
+    world.runFor(SECOND);
+    List<Answer> atB = callAll(b, Kind.COMMAND);
+    List<Answer> atC = callAll(c, Kind.COMMAND);
+    world.runFor(3 * SECOND);
+
+    assertThat(List.of(atB, atC))
+        .allSatisfy(
+            answers ->
+                assertThat(answers)
+                    .hasSize(KEYS)
+                    .allMatch(answer -> answer.outcome() == Answer.Outcome.APPLIED));
+    assertThat(IntStream.range(0, KEYS))
+        .allMatch(key -> cluster.servers.durable.trail(key).length == 3);
+  }
+
+  @Test
+  void aRowThatNamesALivingOwnerSparesTheDirectory() {
+    callAll(b, Kind.GET);
+    world.runFor(SECOND);
+    callAll(b, Kind.GET);
+    world.runFor(SECOND);
+    callAll(b, Kind.COMMAND);
+    world.runFor(SECOND);
+
+    assertThat(sent(ReadKey.class)).isEqualTo(KEYS - SEEN);
+    assertThat(sentByB).doesNotContain(Look.class, Acquire.class, ClaimKey.class);
+  }
+
+  /** B has heard nothing of the new owner, whose id is missing from B's roster as A's is. */
+  @Test
+  void aMemberThatJoinedAfterTheLastNewsIsNotTakenForEnded() {
+    a.crash();
+    world.runFor(4 * SECOND);
+    cluster.network.delay(
+        packet -> packet.to().equals(b.machine()) && packet.body() instanceof RosterNews,
+        60 * SECOND,
+        60 * SECOND);
+    Service newcomer = cluster.replace(a, false);
+    assertThat(world.runUntil(newcomer::up, SECOND)).isTrue();
+    cluster.await(newcomer, request(Kind.PREFER, SEEN), null);
+
+    cluster.await(b, request(Kind.COMMAND, SEEN), null);
+    cluster.await(newcomer, request(Kind.GET, SEEN), null);
+
+    assertThat(sentByB).contains(Look.class).doesNotContain(CommitWrites.class);
+  }
+
+  private Request request(Kind kind, int key) {
+    return cluster.request(kind, Temper.WILLING, key);
+  }
+
+  private List<Answer> callAll(Service through, Kind kind) {
+    List<Answer> answers = new ArrayList<>();
+    for (int key = 0; key < KEYS; key++) {
+      // Each comes from a thread of its own.
+      through.onThread(key + 1).call(request(kind, key), null, answers::add);
+    }
+    return answers;
+  }
+
+  private long sent(Class<?> kind) {
+    return sentByB.stream().filter(kind::equals).count();
+  }
+
+  private long keysOf(Service member) {
+    return IntStream.range(0, KEYS).filter(key -> member.equals(cluster.ownerOf(key))).count();
+  }
+}
