@@ -133,12 +133,13 @@ final class TimerWrites {
 
   /**
    * Whether a run has waited for its owner to give the key up. The next owner may do better at
-   * once. If it does not, a pause lets the key's other writes by.
+   * once. If it does not, a pause lets the key's other writes by. The owner counts from its first
+   * stuck commit, which may be older than this run.
    */
   private boolean wasGivenUp(RuntimeException failure, long startNanos) {
     long tookNanos = context.now() - startNanos;
     return failure instanceof OutcomeUnknownException
-        && tookNanos > Tuning.TIMER_RUN_NANOS / 2
+        && tookNanos > Tuning.STUCK_STORE_NANOS / 2
         && tookNanos < Tuning.TIMER_RUN_NANOS;
   }
 
