@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.leasehold.server.disk.Durations;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.server.disk.Folders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,6 +14,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,11 @@ import org.jspecify.annotations.Nullable;
 public final class FileLog implements LogStorage {
   private static final int SCRATCH_BYTES = 1 << 20;
 
+  /**
+   * A quiet log ends its segment at this age, so that the entries which were cut leave the disk.
+   */
+  static final long LONGEST_SEGMENT_NANOS = Duration.ofMinutes(30).toNanos();
+
   public final Writes writes = new Writes();
 
   /** How long each batch of entries took to be written and synced. */
@@ -47,10 +55,12 @@ public final class FileLog implements LogStorage {
   private final RandomGenerator salts = new SecureRandom();
   private final SpareFiles spares;
   private final int segmentBytes;
+  private final LongSupplier nanos;
   private final Consumer<Throwable> onFailure;
   private volatile long firstIndex = 1;
   private volatile long lastIndex;
   private long sequence;
+  private long segmentNanos;
 
   /**
    * Opens a log, or creates it. A torn last batch is dropped.
@@ -60,15 +70,28 @@ public final class FileLog implements LogStorage {
    */
   public FileLog(Path folder, int segmentBytes, Executor background, Consumer<Throwable> onFailure)
       throws IOException {
+    this(folder, segmentBytes, background, onFailure, Clock.SYSTEM::nanos);
+  }
+
+  FileLog(
+      Path folder,
+      int segmentBytes,
+      Executor background,
+      Consumer<Throwable> onFailure,
+      LongSupplier nanos)
+      throws IOException {
+    this.nanos = nanos;
     this.segmentBytes = segmentBytes;
     this.onFailure = onFailure;
-    this.spares = new SpareFiles(Folders.create(folder), segmentBytes, background);
+    this.spares = new SpareFiles(Folders.create(folder), segmentBytes, background, nanos);
     List<Segment> found = new ArrayList<>();
     try {
       try (DirectoryStream<Path> paths =
           Files.newDirectoryStream(folder, "*" + SpareFiles.SUFFIX)) {
         for (Path path : paths) {
           Segment segment = Segment.open(path);
+          // A crash may have cut its wiping short.
+          spares.used(path);
           if (segment == null) {
             spares.add(path);
           } else {
@@ -187,15 +210,18 @@ public final class FileLog implements LogStorage {
       throw new IOException("Entry " + index + " cannot follow entry " + lastIndex);
     }
     long bytesUsed = newest().bytesUsed();
-    if (bytesUsed >= segmentBytes / 4) {
+    boolean isOld = nanos.getAsLong() - segmentNanos >= LONGEST_SEGMENT_NANOS;
+    if (isOld || bytesUsed >= segmentBytes / 4) {
       freeOldSegments();
       spares.prepare();
     }
     // Without a spare the file grows, which is slower to sync but faster than waiting.
-    if (bytesUsed >= segmentBytes - segmentBytes / 16
+    if ((isOld || bytesUsed >= segmentBytes - segmentBytes / 16)
         && (spares.hasReady() || bytesUsed >= 4L * segmentBytes)) {
       beginSegment(firstIndex, index);
+      spares.findStale();
     }
+    spares.wipeNext();
     newest().append(entries, scratch);
     recent.addAll(entries);
     lastIndex = index + entries.size() - 1;
@@ -228,6 +254,7 @@ public final class FileLog implements LogStorage {
 
   private void beginSegment(long logStart, long nextIndex) throws IOException {
     Segment next = Segment.begin(spares.take(), ++sequence, logStart, nextIndex, salts.nextLong());
+    segmentNanos = nanos.getAsLong();
     firstIndex = logStart;
     lastIndex = nextIndex - 1;
     Map<Long, Segment> overridden = byFirstIndex.tailMap(nextIndex);

@@ -1,5 +1,6 @@
 package dev.leasehold.server.replication.log;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,10 +33,13 @@ class FileLogTest {
   private final List<Throwable> failures = new ArrayList<>();
   private final List<LogEntry> written = new ArrayList<>();
   private FileLog log;
+  private long nowNanos;
 
   @BeforeEach
   void open() throws IOException {
-    log = new FileLog(root.resolve("log"), SEGMENT_BYTES, Runnable::run, failures::add);
+    log =
+        new FileLog(
+            root.resolve("log"), SEGMENT_BYTES, Runnable::run, failures::add, () -> nowNanos);
   }
 
   @AfterEach
@@ -248,5 +252,39 @@ class FileLogTest {
     Files.write(path, bytes);
     assertThatThrownBy(() -> new VoteFile(path, failures::add))
         .isInstanceOf(DamagedDiskException.class);
+  }
+
+  /** The burst leaves files that a quiet log needs no more, and tails that it would never reach. */
+  @Test
+  void entriesThatWereCutLeaveTheFilesOfAQuietLog() throws IOException {
+    for (int i = 0; i < 100; i++) {
+      appendBatch(i % 10 == 0 ? 12 : 1, 1, 300);
+    }
+    List<LogEntry> burst = List.copyOf(written);
+    assertThat(onDisk(burst)).isEqualTo(burst.size());
+
+    for (int halfHours = 0; halfHours < 8; halfHours++) {
+      log.truncatePrefix(log.getLastLogIndex() + 1);
+      written.clear();
+      for (int i = 0; i < 20; i++) {
+        nowNanos += FileLog.LONGEST_SEGMENT_NANOS / 20;
+        appendBatch(1, 1, 1);
+      }
+    }
+
+    assertThat(onDisk(burst)).isZero();
+    reopen();
+    assertThat(entriesFrom(written.get(0).getId().getIndex())).isEqualTo(written);
+    assertThat(failures).isEmpty();
+  }
+
+  private long onDisk(List<LogEntry> entries) throws IOException {
+    StringBuilder all = new StringBuilder();
+    for (Path file : files()) {
+      all.append(Files.readString(file, ISO_8859_1));
+    }
+    return entries.stream()
+        .filter(entry -> all.indexOf(new String(entry.getData().array(), 280, 20, ISO_8859_1)) >= 0)
+        .count();
   }
 }
