@@ -20,7 +20,8 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
    * @param epoch the stored epoch must be exactly this
    * @param row the new row; the stored version must be exactly one less than its version
    * @param archive receipts to keep beside the row, for {@link Store#findReceipt}. One that is
-   *     there already may be given again.
+   *     there already may be given again. One may replace another of its name that was issued less
+   *     than the retention before it, since a member gives it only once that other has expired.
    * @param margins what is cut off the row's value; none unless the store {@linkplain
    *     Store#takesPatches takes patches}
    * @param erases whether every receipt that was archived for the key before this write becomes

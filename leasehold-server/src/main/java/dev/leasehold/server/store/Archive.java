@@ -1,26 +1,30 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.RequestId;
-import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
-import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
-import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.replication.Figure;
+import dev.leasehold.server.store.ReceiptPeriods.Resize;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
-import dev.leasehold.store.Store;
-import java.util.function.Supplier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's archived receipts. They are sorted by issue time, so one key's cannot be found and
- * rewritten when it is erased. Instead each ends with the version of the row that archived it, the
- * key keeps the version that last erased it, and no older receipt leaves here with its data.
+ * Keeps a shard's archived receipts. A key keeps the version that last erased it, and no older
+ * receipt leaves here with its data. {@link Erasures} then has that data taken out of the records.
  */
 final class Archive implements Keeper {
+  /** Each costs every replica a read of the database, on its role's thread. */
+  private static final int MOST_ERASED = 128;
+
   final NameIndex names;
+  final ReceiptPeriods periods;
 
   private final Storage storage;
   private final Summary summary;
@@ -29,6 +33,12 @@ final class Archive implements Keeper {
     this.storage = state.storage;
     this.summary = state.summary;
     this.names = new NameIndex(state.ownStorage, summary, state.env);
+    this.periods = ReceiptPeriods.of(summary.kept.get(ReceiptLayout.START[0]));
+  }
+
+  @Override
+  public void save() {
+    summary.kept.put(ReceiptLayout.START[0], periods.toBytes());
   }
 
   @Override
@@ -43,30 +53,177 @@ final class Archive implements Keeper {
     if (write.erases()) {
       storage.put(markKey(write.key()), Records.numberValue(version));
     }
-    for (Receipt receipt : write.archive()) {
-      if (receipt.id().issuedAtMillis() > summary.horizonMillis) {
-        storage.put(ReceiptLayout.receiptKey(write.key(), receipt.id()), toBytes(receipt, version));
-        names.add(write.key(), receipt.id());
+    for (int i = 0; i < write.archive().size(); i++) {
+      Receipt receipt = write.archive().get(i);
+      RequestId id = receipt.id();
+      if (id.issuedAtMillis() > summary.horizonMillis) {
+        storage.put(
+            ReceiptLayout.receiptKey(periods.open(id.issuedAtMillis()), write.key(), id),
+            StoredReceipt.nameless(receipt, version).toBytes());
       }
     }
   }
 
   @Override
+  public @Nullable Outcome apply(Message step) {
+    if (step instanceof Resize size) {
+      periods.resize(size);
+      return Outcome.ACCEPTED;
+    }
+    return null;
+  }
+
+  @Override
   public void horizonMoved(long beforeMillis) {
+    if (periods.dropUpTo(summary.horizonMillis)) {
+      storage.deleteRange(ReceiptLayout.START, ReceiptLayout.from(summary.horizonMillis + 1));
+    }
     if (summary.horizonMillis > beforeMillis) {
-      storage.expire(Records.RECEIPTS, ReceiptLayout.receiptsFrom(summary.horizonMillis + 1));
+      storage.expire(
+          Records.RECEIPTS, EarlierReceiptLayout.receiptsFrom(summary.horizonMillis + 1));
       names.expire();
     } else {
-      // The ranges that have expired would otherwise take new records with them.
-      storage.deleteRange(Records.RECEIPTS, ReceiptLayout.receiptsFrom(beforeMillis + 1));
-      storage.deleteRange(Records.NAMES, ReceiptLayout.namesFrom(beforeMillis + 1));
+      // The ranges that have expired would otherwise take the records of a later move with them.
+      storage.deleteRange(Records.RECEIPTS, EarlierReceiptLayout.receiptsFrom(beforeMillis + 1));
+      storage.deleteRange(Records.NAMES, EarlierReceiptLayout.namesFrom(beforeMillis + 1));
     }
   }
 
   @Override
   public void take(Entry record, Storage into) {
-    into.put(record.key(), record.value());
-    names.adopt(record);
+    if (!ReceiptLayout.holds(record.key())) {
+      into.put(record.key(), record.value());
+      names.adopt(record);
+    } else if (ReceiptLayout.periodOf(record.key()) > summary.horizonMillis) {
+      periods.ends().add(ReceiptLayout.periodOf(record.key()));
+      into.put(record.key(), record.value());
+    }
+  }
+
+  /** Returns the keys of records of which one exists if {@link #find} can find anything. */
+  List<byte[]> placesOf(Key key, RequestId id) {
+    List<byte[]> places = placesInPeriods(key, id);
+    if (id.generated() || !summary.namesIndexed) {
+      places.add(EarlierReceiptLayout.receiptKey(key, id));
+    }
+    if (!id.generated()) {
+      summary.namePeriods.forEach(
+          end -> places.add(EarlierReceiptLayout.nameKey(end, key, id.name())));
+    }
+    return places;
+  }
+
+  private List<byte[]> placesInPeriods(Key key, RequestId id) {
+    List<byte[]> places = new ArrayList<>(periods.ends().size() + 1);
+    for (long end : periods.ends()) {
+      places.add(
+          places.isEmpty()
+              ? ReceiptLayout.receiptKey(end, key, id)
+              : ReceiptLayout.inPeriod(end, places.get(0)));
+    }
+    return places;
+  }
+
+  /** Returns the id's receipt, or else the newest under its name, if that is past the horizon. */
+  @Nullable Receipt find(Key key, RequestId id, long horizonMillis) {
+    List<byte[]> places = placesInPeriods(key, id);
+    places.add(EarlierReceiptLayout.receiptKey(key, id));
+    RequestId namesake = id.generated() ? null : names.newest(key, id.name());
+    if (namesake != null) {
+      places.add(EarlierReceiptLayout.receiptKey(key, namesake));
+    }
+    return Entry.found(places, storage::get).stream()
+        .map(record -> StoredReceipt.of(record.value()))
+        // Replicas drop expired receipts at different times, and all give the same answer.
+        .filter(stored -> stored.receipt().id().issuedAtMillis() > horizonMillis)
+        .map(stored -> stored.shown(storage.get(markKey(key)), summary.horizonMillis))
+        .max(
+            Comparator.comparing((Receipt r) -> r.id().issuedAtMillis() == id.issuedAtMillis())
+                .thenComparing(r -> r.id().issuedAtMillis())
+                // One that was archived again after an erasure may be in two places.
+                .thenComparing(r -> r.fingerprint() != Receipt.ERASED))
+        .map(receipt -> StoredReceipt.named(id, receipt))
+        .orElse(null);
+  }
+
+  @Override
+  public boolean mayHold(String table) {
+    return !periods.ends().isEmpty();
+  }
+
+  @Override
+  public ErasedSearch searchErased() {
+    List<Long> ends = List.copyOf(periods.ends());
+    return (cursor, key, version, after, found) -> {
+      for (long end : ends) {
+        byte[] prefix = ReceiptLayout.receiptsOf(end, key);
+        // Those that have been erased are still there, so the search must go on after them.
+        cursor.seek(
+            Arrays.compareUnsigned(after, prefix) < 0
+                ? prefix
+                : Arrays.copyOf(after, after.length + 1));
+        for (byte[] at = cursor.keyIn(prefix); at != null; at = cursor.nextIn(prefix)) {
+          if (StoredReceipt.of(cursor.value()).version() < version) {
+            if (found.size() >= MOST_ERASED) {
+              return false;
+            }
+            found.add(at);
+          }
+        }
+      }
+      return true;
+    };
+  }
+
+  @Override
+  public void erase(byte[] recordKey, Storage in) {
+    // Replicas delete a dropped period at different times, so none may read it.
+    byte[] value =
+        periods.ends().contains(ReceiptLayout.periodOf(recordKey)) ? in.get(recordKey) : null;
+    if (value != null) {
+      // The name may have been given to a new request since the search.
+      StoredReceipt stored = StoredReceipt.of(value);
+      Receipt shown =
+          stored.shown(in.get(markKey(Records.keyOf(recordKey))), summary.horizonMillis);
+      byte[] left = new StoredReceipt(shown, stored.version()).toBytes();
+      if (!Arrays.equals(left, value)) {
+        in.put(recordKey, left);
+      }
+    }
+  }
+
+  @Override
+  public Screen screen() {
+    long horizonMillis = summary.horizonMillis;
+    return new Screen() {
+      @Override
+      public byte[] markOf(byte[] recordKey) {
+        return markKey(Records.keyOf(recordKey));
+      }
+
+      @Override
+      public byte[] shown(Entry record, byte @Nullable [] mark) {
+        Receipt shown = StoredReceipt.of(record.value()).shown(mark, horizonMillis);
+        return shown.id().issuedAtMillis() <= horizonMillis
+            ? new byte[0]
+            : new StoredReceipt(shown, 0).toBytes();
+      }
+    };
+  }
+
+  private static byte[] markKey(Key key) {
+    return Records.erasureKey(Records.claimKey(key));
+  }
+
+  @Override
+  public void lead(Leading leading) {
+    Resize size = Resize.toSuit(leading.time.retention());
+    if (!periods.has(size)) {
+      leading.proposals.propose(size);
+    }
+    ReceiptLookUps lookUps = new ReceiptLookUps(this, storage, leading);
+    leading.onRead(FindReceipt.class, lookUps::add);
+    leading.onTurnEnd(lookUps::endTurn);
   }
 
   @Override
@@ -85,80 +242,12 @@ final class Archive implements Keeper {
   }
 
   @Override
-  public void lead(Leading leading) {
-    leading.onRead(FindReceipt.class, (caller, find) -> lookUp(caller, find, leading));
-  }
-
-  private void lookUp(Caller caller, FindReceipt find, Leading leading) {
-    Supplier<Store.Lookup> lookup =
-        () -> {
-          long toldMillis = leading.time.horizonMillis();
-          return new Store.Lookup(
-              find(find.key(), find.id(), leading.time.hiddenMillis(find.id(), toldMillis)),
-              toldMillis);
-        };
-    // Until the receipts are indexed, one is sure to be found only by its exact time.
-    if (isPreparing() && !find.id().generated() && lookup.get().receipt() == null) {
-      caller.busy();
-    } else {
-      leading.time.asked(find.id());
-      leading.keyQueries.add(caller, find.key(), () -> new ReceiptFound(lookup.get()));
-    }
-  }
-
-  /** Returns the id's receipt, or else the newest under its name, if that is past the horizon. */
-  @Nullable Receipt find(Key key, RequestId id, long horizonMillis) {
-    RequestId namesake = id.generated() ? null : names.newest(key, id.name());
-    if (namesake == null && !id.generated() && summary.namesIndexed) {
-      // Nearly every look-up is of a new name, and this saves it one of two reads of the database.
-      return null;
-    }
-    Receipt own = findExactly(key, id, horizonMillis);
-    return own != null || namesake == null ? own : findExactly(key, namesake, horizonMillis);
-  }
-
-  private @Nullable Receipt findExactly(Key key, RequestId id, long horizonMillis) {
-    byte[] stored =
-        id.issuedAtMillis() > horizonMillis ? storage.get(ReceiptLayout.receiptKey(key, id)) : null;
-    return stored == null ? null : shown(stored, storage.get(markKey(key)), summary.horizonMillis);
-  }
-
-  @Override
-  public Screen screen() {
-    long horizonMillis = summary.horizonMillis;
-    return new Screen() {
-      @Override
-      public byte[] markOf(byte[] recordKey) {
-        return markKey(Records.keyOf(recordKey));
-      }
-
-      @Override
-      public byte[] shown(Entry record, byte @Nullable [] mark) {
-        return toBytes(Archive.shown(record.value(), mark, horizonMillis), 0);
-      }
-    };
-  }
-
-  private static Receipt shown(byte[] stored, byte @Nullable [] mark, long horizonMillis) {
-    Buffer in = new Buffer(stored);
-    Receipt receipt = Encodings.getReceipt(in);
-    long version = in.isReadable() ? Wire.getNumber(in) : 0;
-    boolean erased = mark != null && version < Wire.getNumber(new Buffer(mark));
-    // The mark of an expired receipt may have been purged.
-    boolean expired = receipt.id().issuedAtMillis() <= horizonMillis;
-    return erased || expired ? receipt.erased() : Encodings.withReceiptTail(receipt, in);
-  }
-
-  private static byte[] markKey(Key key) {
-    return Records.erasureKey(Records.claimKey(key));
-  }
-
-  private static byte[] toBytes(Receipt receipt, long version) {
-    return Wire.toBytes(
-        out -> {
-          Encodings.putReceiptHead(out, receipt);
-          Wire.putNumber(out, version);
-          Encodings.putReceiptTail(out, receipt);
-        });
+  public List<Figure> figures() {
+    return List.of(
+        new Figure(
+            "store_receipts_disk_bytes",
+            "About how much of the database's files is receipts",
+            storage.bytesIn(ReceiptLayout.START, ReceiptLayout.END)
+                + storage.bytesIn(Records.RECEIPTS, Records.ATTACHED)));
   }
 }

@@ -140,11 +140,16 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** It asks for one after another, since RocksDB's {@code multiGetAsList} hides failures. */
   List<Entry> get(List<byte[]> keys, Pin pinned) {
+    return withRecords(pinned, records -> Entry.found(keys, records));
+  }
+
+  /**
+   * Lets the reader get one record after another. RocksDB's {@code multiGetAsList} hides failures.
+   */
+  <T> T withRecords(Pin pinned, Function<Function<byte[], byte @Nullable []>, T> reader) {
     try (ReadOptions reading = new ReadOptions().setSnapshot(pinned.snapshot)) {
-      return Entry.found(
-          keys,
+      return reader.apply(
           key -> {
             try {
               return rocks.get(pinned.map.handleOf(key), reading, key);

@@ -79,6 +79,9 @@ interface Keeper {
   /** Takes on this kind's requests and chores, for as long as the replica leads. */
   void lead(Leading leading);
 
+  /** Puts what it knows beside its records into {@link Summary#kept}, for a snapshot. */
+  default void save() {}
+
   /** Begins any background work on a snapshot that has just been loaded. */
   default void restored() {}
 

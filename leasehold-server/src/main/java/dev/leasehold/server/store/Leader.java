@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** All that a replica keeps only while it leads. Callers resend whatever is dropped with it. */
 final class Leader implements Leadership {
@@ -365,23 +366,26 @@ final class Leader implements Leadership {
     }
   }
 
-  private void query(Caller caller, Key key, Supplier<Message> answer) {
+  private void query(Caller caller, Key key, Supplier<@Nullable Message> answer) {
     queries.add(caller, () -> answerUnlocked(caller, key, answer));
   }
 
-  private void answerWithRow(Caller caller, Key key, Supplier<Message> answer) {
+  private void answerWithRow(Caller caller, Key key, Supplier<@Nullable Message> answer) {
     rowReads.add(caller, key, () -> answerUnlocked(caller, key, answer));
   }
 
   /** A prepared write may have been acknowledged already, so its key is not read until it ends. */
-  private void answerUnlocked(Caller caller, Key key, Supplier<Message> answer) {
+  private void answerUnlocked(Caller caller, Key key, Supplier<@Nullable Message> answer) {
     Attempt blocker = state.lockOn(key);
     if (state.summary.loading) {
       caller.busy();
     } else if (!state.holdings.serves(key)) {
       handovers.redirect(caller.address(), caller.call(), 0, () -> query(caller, key, answer));
     } else if (blocker == null) {
-      caller.reply(answer.get(), queries.queuedNanos + rowReads.queuedNanos);
+      Message reply = answer.get();
+      if (reply != null) {
+        caller.reply(reply, queries.queuedNanos + rowReads.queuedNanos);
+      }
     } else if (!lockWaits.park(blocker, () -> answerUnlocked(caller, key, answer))) {
       caller.busy();
     }

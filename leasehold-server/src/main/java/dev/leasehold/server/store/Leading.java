@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link Keeper} may use of its replica's {@link Leader}, and how it takes on work there.
@@ -36,8 +37,11 @@ final class Leading {
   /** Answers requests about one key. */
   @FunctionalInterface
   interface KeyQueries {
-    /** Asks for the answer once the replica is sure that it leads, and has the key unlocked. */
-    void add(Caller caller, Key key, Supplier<Message> answer);
+    /**
+     * Asks for the answer once the replica is sure that it leads, and has the key unlocked. It is
+     * null if the caller is answered in another way.
+     */
+    void add(Caller caller, Key key, Supplier<@Nullable Message> answer);
   }
 
   Leading(

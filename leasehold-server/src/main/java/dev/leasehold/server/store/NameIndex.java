@@ -14,8 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the issue time of a key's receipt from its caller's name for the request. Each replica
- * derives it from the receipts, so it is in snapshots but not in the log, in moves or in backups.
+ * Finds the issue time of a receipt in the {@link EarlierReceiptLayout} from its caller's name for
+ * the request. Each replica derives it from the receipts, so it is in snapshots but not in the log,
+ * in moves or in backups.
  *
  * <p>Its records are grouped in periods of issue time. A period is dropped as one range once all of
  * its receipts have expired, and a search tries each period that is left.
@@ -40,19 +41,18 @@ final class NameIndex {
     this.env = env;
   }
 
-  /** Notes a receipt that has just been archived. */
-  void add(Key key, RequestId id) {
+  private void add(Key key, RequestId id) {
     long issuedMillis = id.issuedAtMillis();
     if (!id.generated() && issuedMillis > summary.horizonMillis) {
       storage.put(
-          ReceiptLayout.nameKey(periodOf(issuedMillis), key, id.name()),
+          EarlierReceiptLayout.nameKey(periodOf(issuedMillis), key, id.name()),
           Wire.toBytes(out -> Wire.putNumber(out, issuedMillis)));
     }
   }
 
   /** Notes a record that came from elsewhere, if it is a receipt and the newest of its name. */
   void adopt(Entry record) {
-    if (ReceiptLayout.isReceipt(record.key())) {
+    if (EarlierReceiptLayout.isReceipt(record.key())) {
       Key key = Records.keyOf(record.key());
       RequestId id = Encodings.getRequestId(new Buffer(record.value()));
       RequestId known = id.generated() ? null : newest(key, id.name());
@@ -66,7 +66,7 @@ final class NameIndex {
   @Nullable RequestId newest(Key key, String name) {
     long newestMillis = 0;
     for (long endMillis : summary.namePeriods) {
-      byte[] stored = storage.get(ReceiptLayout.nameKey(endMillis, key, name));
+      byte[] stored = storage.get(EarlierReceiptLayout.nameKey(endMillis, key, name));
       if (stored != null) {
         newestMillis = Math.max(newestMillis, Wire.getNumber(new Buffer(stored)));
       }
@@ -79,7 +79,7 @@ final class NameIndex {
     NavigableSet<Long> past = summary.namePeriods.headSet(summary.horizonMillis, true);
     if (!past.isEmpty()) {
       past.clear();
-      storage.expire(Records.NAMES, ReceiptLayout.namesFrom(summary.horizonMillis + 1));
+      storage.expire(Records.NAMES, EarlierReceiptLayout.namesFrom(summary.horizonMillis + 1));
     }
   }
 
@@ -100,7 +100,7 @@ final class NameIndex {
     if (!summary.namesIndexed) {
       LOG.info("Indexing the receipts by name");
       building = true;
-      buildFrom(ReceiptLayout.receiptsFrom(summary.horizonMillis + 1));
+      buildFrom(EarlierReceiptLayout.receiptsFrom(summary.horizonMillis + 1));
     }
   }
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -52,6 +53,7 @@ public final class RocksStorage implements Storage {
   private final CompletableFuture<?> failure = new CompletableFuture<>();
   private final DiskThreads threads = new DiskThreads();
   private final Prefetcher prefetcher = new Prefetcher(threads);
+  private final Probes probes = new Probes(threads);
   private final ExecutorService worker = threads.newPool(1, "leasehold-store-writer");
   private final ExecutorService searcher = threads.newPool(1, "leasehold-store-search");
   private final ExecutorService copiers = threads.newPool(View.READERS, "leasehold-store-copy");
@@ -345,6 +347,11 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
+  public CompletableFuture<BitSet> whichMayExist(List<byte[]> keys) {
+    return probes.whichMayExist(keys, buffer, List.copyOf(frozen), database);
+  }
+
+  @Override
   public long bytesIn(byte[] from, byte[] to) {
     return database.bytesIn(new Database.Range(from, to));
   }
@@ -392,6 +399,7 @@ public final class RocksStorage implements Storage {
     prefetcher.leaveDatabase();
     lastSearch.join();
     indexes.forEach(SortedReads::leaveDatabase);
+    probes.leaveDatabase();
     lastDrain.join();
     resident.clear();
     replaceBuffer().run();
@@ -431,6 +439,7 @@ public final class RocksStorage implements Storage {
       lastSearch.join();
       searcher.shutdown();
       indexes.forEach(SortedReads::close);
+      probes.close();
       lastDrain
           .handleAsync((result, failure) -> database, worker)
           .thenAccept(Database::close)

@@ -127,6 +127,10 @@ public final class ShardRole implements Role<ShardRole.Batch> {
     }
   }
 
+  ShardState state() {
+    return state;
+  }
+
   private void leaveStorage() {
     state.heads.stopWarming();
 

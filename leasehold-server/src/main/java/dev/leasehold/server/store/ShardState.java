@@ -92,6 +92,7 @@ final class ShardState {
 
   /** Makes the storage hold the whole state, as a snapshot or a backup needs. */
   void saveSummary() {
+    keepers.forEach(Keeper::save);
     summary.holdings = holdings.toBytes();
     storage.put(Records.SUMMARY, summary.toBytes());
   }

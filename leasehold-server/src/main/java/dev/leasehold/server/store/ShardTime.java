@@ -156,6 +156,10 @@ final class ShardTime {
     return Math.max(state.summary.horizonMillis, freeMillis);
   }
 
+  Duration retention() {
+    return Duration.ofMillis(retentionMillis);
+  }
+
   private void setBack(SetBack step) {
     if (!settingBack) {
       settingBack = true;

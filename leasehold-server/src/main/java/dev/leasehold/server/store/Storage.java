@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -96,6 +97,18 @@ public interface Storage extends AutoCloseable {
    * so if it would have to pass over many that have been deleted.
    */
   @Nullable List<byte[]> fewKeys(byte[] group, int most);
+
+  /**
+   * Finds out in the background which of these records exist now. It may also name one that has
+   * been deleted.
+   */
+  default CompletableFuture<BitSet> whichMayExist(List<byte[]> keys) {
+    BitSet existing = new BitSet();
+    for (int i = 0; i < keys.size(); i++) {
+      existing.set(i, get(keys.get(i)) != null);
+    }
+    return CompletableFuture.completedFuture(existing);
+  }
 
   /** Returns about how much room a range takes, without reading it. It may miss recent changes. */
   long bytesIn(byte[] from, byte[] to);

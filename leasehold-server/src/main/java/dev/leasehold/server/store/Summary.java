@@ -20,13 +20,16 @@ import java.util.function.Function;
 final class Summary {
   /**
    * The version of all of a shard's {@link Records}. 1 has no patches, 2 no erasures, 3 no history,
-   * feeds or timers, and 4 nothing that follows a trust-disk. A shard writes the lowest that will
-   * do, from 2.
+   * feeds or timers, 4 nothing that follows a trust-disk, and 5 no {@link ReceiptLayout} and no
+   * {@link Families}.
    */
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
-  /** Whether a key has been erased. Until then the records are of version 2. */
+  /** Whether a key may have been erased. */
   boolean hasErased;
+
+  /** What each {@link Keeper} has saved, under the first of its kind's {@link Kind#firstBytes}. */
+  final Map<Byte, byte[]> kept = new TreeMap<>();
 
   /** The wall time that leaders have put in the log. It never goes back once a key is written. */
   long timeMillis;
@@ -115,40 +118,18 @@ final class Summary {
     return use != Use.NONE;
   }
 
-  /** Whether there may be records of history, feeds or timers, which only 0.9.0 and later read. */
+  /** Whether there may be records of history, feeds or timers. */
   boolean hasAttached() {
     return history.inUse() || hasTimers;
   }
 
-  /** Whether some keys have floors from a trust-disk, which only 0.10.0 and later read. */
-  boolean hasLosses() {
-    return !leastVersions.isEmpty() || history.hasLosses();
-  }
-
-  private int version() {
-    if (hasLosses() || resumedHistory != 0) {
-      return 5;
-    }
-    if (hasAttached() || prepared.values().stream().anyMatch(Commit::hasAttachments)) {
-      return 4;
-    }
-    return hasErased || holdings.length > 0 || prepared.values().stream().anyMatch(Commit::erases)
-        ? 3
-        : 2;
-  }
-
   byte[] toBytes() {
-    int version = version();
     return Wire.toBytes(
         out -> {
-          out.writeByte(version);
-          if (version >= 4) {
-            HistoryTables.put(out, history);
-            delivered.write(out.writeBoolean(hasTimers));
-          }
-          if (version >= 5) {
-            RangeFloors.put(out.writeLong(resumedHistory), leastVersions);
-          }
+          out.writeByte(VERSION);
+          HistoryTables.put(out, history);
+          delivered.write(out.writeBoolean(hasTimers));
+          RangeFloors.put(out.writeLong(resumedHistory), leastVersions);
           out.writeLong(timeMillis).writeLong(horizonMillis);
           out.writeLong(epochFloor).writeLong(versionFloor);
           out.writeByte(use.ordinal()).writeLong(backup).writeBoolean(loading);
@@ -164,25 +145,15 @@ final class Summary {
                 Wire.putNumber(out, home);
                 Wire.putNumber(out, reign);
               });
-          boolean dates =
-              isCompared || purgedRequestMillis != assumedPurgedMillis() || isWatching();
-          boolean more = dates || !erasedTimers.keys().isEmpty();
-          if (fence.isSet() || more) {
-            fence.write(out);
-          }
-          if (more) {
-            erasedTimers.write(out.writeLong(0));
-          }
-          if (dates) {
-            out.writeLong(purgedRequestMillis)
-                .writeLong(watchedRequestMillis)
-                .writeBoolean(isCompared);
-          }
+          fence.write(out);
+          erasedTimers.write(out.writeLong(0));
+          out.writeLong(purgedRequestMillis).writeLong(watchedRequestMillis);
+          out.writeBoolean(isCompared).writeBoolean(hasErased);
+          Wire.putList(
+              out,
+              kept.entrySet(),
+              (to, part) -> Wire.putBytes(to.writeByte(part.getKey()), part.getValue()));
         });
-  }
-
-  private boolean isWatching() {
-    return watchedRequestMillis != Long.MAX_VALUE;
   }
 
   /** Releases before 0.11.0 kept no such date. A key that was never written has version 0. */
@@ -245,6 +216,12 @@ final class Summary {
       summary.watchedRequestMillis = in.readLong();
     }
     summary.isCompared = in.isReadable() && in.readBoolean();
+    if (version >= 6) {
+      summary.hasErased = in.readBoolean();
+      for (int left = Wire.getCount(in); left > 0; left--) {
+        summary.kept.put((byte) in.readUnsignedByte(), Wire.getBytes(in));
+      }
+    }
     return summary;
   }
 

@@ -6,6 +6,7 @@ import dev.leasehold.server.store.Storage.Entry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -106,6 +107,11 @@ final class WatchedStorage implements Storage {
   @Override
   public @Nullable List<byte[]> fewKeys(byte[] group, int most) {
     return storage.fewKeys(group, most);
+  }
+
+  @Override
+  public CompletableFuture<BitSet> whichMayExist(List<byte[]> keys) {
+    return storage.whichMayExist(keys);
   }
 
   @Override

@@ -73,7 +73,7 @@ class ErasureTest {
         new Commit.Write(a, 1, new Row(1, 0, new byte[0], null), List.of(), Margins.NONE, true);
     cluster.commit(new Commit(8, 1, 0, List.of(write)));
     cluster.pass(TestShards.RETENTION.toMillis() + 10_000);
-    assertThat(cluster.shards.get(0).count(Records.KEYS, Records.END)).isZero();
+    assertThat(cluster.shards.get(0).count(Records.KEYS, Kinds.END)).isZero();
   }
 
   private static Commit erasure(long version, Key... keys) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.IssueTimes;
+import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
@@ -92,13 +93,15 @@ class HorizonRepairTest {
     assertThat(cluster.findReceipt(key, id).join().receipt()).isNotNull();
   }
 
-  /** Restarts the follower on a snapshot whose summary ends where an earlier release's does. */
+  /**
+   * Restarts the follower on a snapshot whose summary says what an earlier release's is read as.
+   */
   private void loadAnEarlierReleasesSnapshot() throws IOException {
     TestShards.Shard shard = cluster.shards.get(0);
     Summary old = shard.summary();
     old.isCompared = false;
     old.purgedRequestMillis = old.versionFloor == 0 ? 0 : old.horizonMillis;
-    assertThat(old.toBytes().length).isLessThan(shard.summary().toBytes().length);
+
     Storage storage = shard.storages.get(1);
     storage.put(Records.SUMMARY, old.toBytes());
     storage.snapshot().writeTo(folder);
@@ -129,7 +132,7 @@ class HorizonRepairTest {
     assertTakesANewRequestOnce(ADA);
     assertTakesANewRequestOnce(NEW);
     cluster.pass(3 * RETENTION_MILLIS);
-    assertThat(cluster.shards.get(0).count(Records.RECEIPTS, Records.END)).isZero();
+    assertThat(cluster.shards.get(0).count(ReceiptLayout.START, ReceiptLayout.END)).isZero();
   }
 
   @ParameterizedTest
@@ -184,10 +187,12 @@ class HorizonRepairTest {
       state.apply(2, new Steps.LowerHorizon(trueMillis()));
       state.keepers.write(commitOf(NEW, id, new byte[1], Margins.NONE));
 
-      byte[] stored = ReceiptLayout.receiptKey(NEW, id);
-      try (Storage.View view = storage.view()) {
-        assertThat(view.get(List.of(stored)).join()).hasSize(1);
-      }
+      Entry moved = NameIndexTest.earlierReceipt(ADA, id);
+      state.keepers.take(moved);
+
+      storage.read(cursor -> true).join();
+      assertThat(storage.get(moved.key())).isNotNull();
+      assertThat(state.keepers.get(Archive.class).find(NEW, id, 0)).isNotNull();
     }
   }
 

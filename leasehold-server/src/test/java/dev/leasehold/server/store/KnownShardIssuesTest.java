@@ -56,11 +56,11 @@ class KnownShardIssuesTest {
       RequestId id = RequestId.of(1, Instant.ofEpochMilli(TestShards.START_MILLIS));
       List<Receipt> receipts = List.of(new Receipt(id, 0, Receipt.Outcome.APPLIED, null));
       shards.commit(shards.commitOf(new Row(1, 0, new byte[0], new byte[1]), receipts, key));
-      assertThat(shard.count(Records.RECEIPTS, Records.END)).isOne();
+      assertThat(shard.count(ReceiptLayout.START, ReceiptLayout.END)).isOne();
 
       shards.pass(5 * TestShards.RETENTION.toMillis());
 
-      return shard.count(Records.RECEIPTS, Records.END) == 0;
+      return shard.count(ReceiptLayout.START, ReceiptLayout.END) == 0;
     }
   }
 }

@@ -118,7 +118,7 @@ class MoveTest {
     cluster.commit(1, moving).join();
     startMove();
     cluster.pass(2000);
-    assertThat(cluster.shards.get(0).count(Records.KEYS, Records.END)).isZero();
+    assertThat(cluster.shards.get(0).count(Records.KEYS, Kinds.END)).isZero();
   }
 
   @Test

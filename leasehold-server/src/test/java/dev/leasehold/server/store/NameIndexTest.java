@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
+import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Finding receipts by name, besides what the store's contract can see. */
+/** Finding an earlier release's receipts by name, besides what the store's contract can see. */
 class NameIndexTest {
   private static final long NOW = TestShards.START_MILLIS;
   private static final long DAY_MILLIS = 86_400_000;
@@ -32,10 +32,17 @@ class NameIndexTest {
     return RequestId.of(name, Instant.ofEpochMilli(millis));
   }
 
+  /** Returns a record as releases before 0.12.0 wrote it. */
+  static Entry earlierReceipt(Key key, RequestId id) {
+    Receipt receipt = new Receipt(id, 0, Receipt.Outcome.APPLIED, null);
+    return new Entry(
+        EarlierReceiptLayout.receiptKey(key, id), new StoredReceipt(receipt, 1).toBytes());
+  }
+
   private void archive(List<RequestId> ids) {
-    List<Receipt> receipts =
-        ids.stream().map(id -> new Receipt(id, 0, Receipt.Outcome.APPLIED, null)).toList();
-    cluster.commit(cluster.commitOf(new Row(1, 0, new byte[0], new byte[1]), receipts, key)).join();
+    for (ShardRole role : shard.roles) {
+      ids.forEach(id -> role.state().keepers.take(earlierReceipt(key, id)));
+    }
   }
 
   private void restoreWithoutTheIndex(Path folder) throws IOException {
@@ -54,9 +61,7 @@ class NameIndexTest {
     archive(List.of(id(1, NOW + 123)));
     restoreWithoutTheIndex(folder);
     ShardRole role = shard.roles.get(1);
-    Field state = ShardRole.class.getDeclaredField("state");
-    state.setAccessible(true);
-    NameIndex names = ((ShardState) state.get(role)).keepers.get(Archive.class).names;
+    NameIndex names = role.state().keepers.get(Archive.class).names;
     names.stopBuilding();
     shard.changeLeader(false);
 
@@ -124,5 +129,15 @@ class NameIndexTest {
           (ReceiptFound) cluster.call(0, new FindReceipt(key, id(1, millis))).join();
       assertThat(found.lookup().receipt()).isNotNull();
     }
+  }
+
+  @Test
+  void aNameThatHasComeAgainIsFoundInItsNewPlaceAndItsOld() {
+    archive(List.of(id(1, NOW)));
+    Receipt later = new Receipt(id(1, NOW + DAY_MILLIS), 0, Receipt.Outcome.APPLIED, null);
+    cluster.commit(cluster.commitOf(new Row(1, 0, new byte[0], new byte[1]), List.of(later), key));
+
+    assertThat(cluster.findReceipt(key, id(1, NOW)).join().receipt().id()).isEqualTo(id(1, NOW));
+    assertThat(cluster.findReceipt(key, id(1, NOW + 1)).join().receipt()).isEqualTo(later);
   }
 }

@@ -225,9 +225,11 @@ class ShardTest {
     Receipt receipt = new Receipt(id, 0, Receipt.Outcome.APPLIED, null);
     cluster.commit(
         cluster.commitOf(new Row(1, 0, new byte[0], new byte[1]), List.of(receipt), key));
-    assertThat(shard.count(Records.RECEIPTS, Records.END)).isEqualTo(1);
+    assertThat(shard.count(ReceiptLayout.START, ReceiptLayout.END)).isEqualTo(1);
     cluster.pass(IDLE_MILLIS);
-    assertThat(shard.count(Records.RECEIPTS, Records.END)).isZero();
+    assertThat(cluster.findReceipt(key, id).join().receipt()).isNull();
+    cluster.pass(TestShards.RETENTION.toMillis() / 2);
+    assertThat(shard.count(ReceiptLayout.START, ReceiptLayout.END)).isZero();
   }
 
   @Test
@@ -285,7 +287,7 @@ class ShardTest {
       assertThat(fresh.findReceipt(early, ahead).join().receipt()).isNotNull();
       assertThat(fresh.findReceipt(early, right).join().receipt()).isNotNull();
       fresh.pass(20_000);
-      assertThat(fresh.shards.get(0).count(Records.RECEIPTS, Records.END)).isOne();
+      assertThat(fresh.shards.get(0).count(ReceiptLayout.START, ReceiptLayout.END)).isOne();
     }
   }
 

@@ -76,7 +76,7 @@ class ShardTimeTest {
 
     assertThat(shard.summary().timeMillis)
         .isLessThan(idIn(yearsAheadAtFirst * YEAR_MILLIS + 1).issuedAtMillis());
-    assertThat(shard.count(Records.RECEIPTS, Records.END)).isLessThan(4);
+    assertThat(shard.count(ReceiptLayout.START, ReceiptLayout.END)).isLessThan(4);
     cluster.ownSkewsMillis.clear();
     cluster.pass(2000);
     assertThat(shard.summary().timeMillis).isLessThan(idIn(1).issuedAtMillis());
@@ -115,7 +115,7 @@ class ShardTimeTest {
     }
 
     assertTakesANewRequestOnce();
-    assertThat(cluster.shards.get(0).count(Records.RECEIPTS, Records.END)).isLessThan(6);
+    assertThat(cluster.shards.get(0).count(ReceiptLayout.START, ReceiptLayout.END)).isLessThan(6);
   }
 
   @Test

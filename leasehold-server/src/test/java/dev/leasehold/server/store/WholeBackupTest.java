@@ -247,7 +247,7 @@ class WholeBackupTest {
     cluster.commit(cluster.commitOf(row(1), List.of(RECEIPT), a)).join();
     erase(a);
     backUp(cluster.map(), once(WholeBackupTest::copies, this::giveAllToShardOne));
-    assertThat(cluster.shards.get(0).count(Records.KEYS, Records.END)).isZero();
+    assertThat(cluster.shards.get(0).count(Records.KEYS, Kinds.END)).isZero();
     assertThat(TestShards.textOf(folder.resolve("backup"))).doesNotContain("secret");
   }
 
