@@ -9,6 +9,7 @@ import dev.leasehold.lab.micro.CodecCommand;
 import dev.leasehold.lab.micro.CoordinatorCommand;
 import dev.leasehold.lab.micro.ExpiryCommand;
 import dev.leasehold.lab.micro.ReadCommand;
+import dev.leasehold.lab.micro.ShardCommand;
 import dev.leasehold.lab.micro.TimersCommand;
 import dev.leasehold.lab.micro.TransportCommand;
 import dev.leasehold.lab.peers.PlotCommand;
@@ -54,6 +55,7 @@ public final class Main {
         ReceiveCommand.class,
         PlotCommand.class,
         CoordinatorCommand.class,
+        ShardCommand.class,
         TransportCommand.class,
         CallsCommand.class,
         CodecCommand.class,
