@@ -46,7 +46,7 @@ class KnownOverloadsTest {
 
     expectedToFail(
         "it completes no fewer",
-        IntStream.of(2000, 4000, 8000).allMatch(rate -> marketDone(rate) >= 3000));
+        IntStream.of(2000, 3000, 4000, 6000, 8000).allMatch(rate -> marketDone(rate) >= 3000));
   }
 
   private static int marketDone(int rate) {
