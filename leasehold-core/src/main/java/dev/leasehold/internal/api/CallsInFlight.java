@@ -44,9 +44,6 @@ public final class CallsInFlight implements Callers {
   private volatile boolean stopped;
   private volatile String whyShut = "This member is closed";
 
-  /** Those that came while room was limited, and that the engine has yet to see. */
-  final AtomicInteger onTheirWay = new AtomicInteger();
-
   /** The sizes of all values that have come after their reads had ended. */
   final AtomicLong lateBytes = new AtomicLong();
 
@@ -237,7 +234,8 @@ public final class CallsInFlight implements Callers {
     return bulks.get() == 0 && unanswered.isEmpty();
   }
 
-  int weight() {
+  @Override
+  public int inFlight() {
     return weight.get();
   }
 

@@ -229,7 +229,7 @@ public final class Client implements Leasehold {
     return new Stats(
         counters.get(Counter.OWNED_KEYS),
         counters.get(Counter.OWNED_BYTES),
-        gate.calls.weight(),
+        gate.calls.inFlight(),
         gate.calls.localReads.sum() + copyReads,
         counters.get(Counter.DIRECT_READS),
         counters.get(Counter.WRITES),

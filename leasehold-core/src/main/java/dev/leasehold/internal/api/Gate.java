@@ -5,6 +5,7 @@ import dev.leasehold.Procedure;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.call.Admission;
 import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.key.OwnedKeys;
@@ -41,11 +42,8 @@ public final class Gate {
     /** Returns the calling half of the engine, on the engine's thread. */
     Router router();
 
-    /** See {@link Router#room}. */
-    int room(Key key, boolean writes);
-
-    /** See {@link Router#holdsCalls}. */
-    boolean holdsCalls(Key key, boolean writes);
+    /** Returns null while the member has no engine. Any thread may ask. */
+    @Nullable Admission admission();
 
     /** Returns the engine's side of the watches, on its thread. */
     Watches watches();
@@ -241,52 +239,56 @@ public final class Gate {
     if (!calls.listeners.isEmpty()) {
       future.onEnd = failure -> calls.report(call, clock.nanos() - startNanos, failure);
     }
-    int room = roomFor(call);
-    boolean limited = room != Router.UNLIMITED;
-    String refusal =
-        limited && calls.onTheirWay.get() >= room ? Router.OVERLOADED : calls.enter(future, inBulk);
+    // A getAll waits for each of its rounds, and the line that would refuse it may be its own.
+    boolean refusable = !call.keys().isEmpty() && !(inBulk && call.stamp() == null);
+    Admission.Pass pass = refusable ? passFor(call) : Admission.Pass.FREE;
+    if (pass == null) {
+      future.refuse(Router.OVERLOADED);
+      return future;
+    }
+    String refusal = calls.enter(future, inBulk);
     if (refusal != null) {
+      pass.cancel();
       future.refuse(refusal);
       return future;
     }
-    if (limited) {
-      calls.onTheirWay.incrementAndGet();
-    }
     handOver(
-        call,
+        pass,
         () -> {
-          if (limited) {
-            calls.onTheirWay.decrementAndGet();
-          }
           Router router = entrance.router();
-          if (!future.isAnswered()) {
+          if (future.isAnswered()) {
+            pass.cancel();
+          } else if (refusable) {
+            router.admit(
+                call.pending().apply(router, future), pass, startNanos, future.deadlineNanos);
+          } else {
             router.admit(call.pending().apply(router, future), startNanos, future.deadlineNanos);
           }
         });
     return future;
   }
 
+  private Admission.@Nullable Pass passFor(PreparedCall<?, ?> call) {
+    Admission admission = entrance.admission();
+    if (admission == null) {
+      return null;
+    }
+    return call.stamp() != null
+        ? admission.admitWrite(call.keys())
+        : admission.admitRead(call.keys().get(0));
+  }
+
   /** A call that would only wait in line is not worth a turn, unless its timeout is short. */
-  private void handOver(PreparedCall<?, ?> call, Runnable admit) {
-    Key key = call.key();
-    boolean writes = call.stamp() != null;
-    if (key == null || timeoutNanos < Tuning.SHEDDING_NANOS || !entrance.holdsCalls(key, writes)) {
+  private void handOver(Admission.Pass pass, Runnable admit) {
+    if (timeoutNanos < Tuning.SHEDDING_NANOS || !pass.onlyJoinsALine()) {
       env.runOrExecute(admit);
       return;
     }
     env.executeWithNextTurn(admit);
-    if (!entrance.holdsCalls(key, writes)) {
+    if (!pass.onlyJoinsALine()) {
       // The line has gone meanwhile, and with it the promise of a turn.
       env.execute(() -> {});
     }
-  }
-
-  private int roomFor(PreparedCall<?, ?> call) {
-    boolean writes = call.stamp() != null;
-    // A getAll waits for each of its rounds, and the line that would refuse it may be its own.
-    return call.key() == null || (inBulk && !writes)
-        ? Router.UNLIMITED
-        : entrance.room(call.key(), writes);
   }
 
   /** Returns how many reads one round of a {@code getAll} makes, leaving room for other calls. */

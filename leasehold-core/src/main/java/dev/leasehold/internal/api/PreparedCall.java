@@ -6,6 +6,7 @@ import dev.leasehold.internal.call.PendingCall;
 import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.store.Key;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param pending makes what the engine keeps of it
  * @param bytes what it carries, counted against the in-flight limit
  * @param stamp null unless it is a write
- * @param key the first key of a read or a write, whose shard may have no room for it; else null
+ * @param keys those of a read or a write, for which the gate may have no room; else none
  */
 record PreparedCall<A, T>(
     String table,
@@ -28,7 +29,7 @@ record PreparedCall<A, T>(
     Function<A, T> decode,
     int bytes,
     @Nullable Stamp stamp,
-    @Nullable Key key)
+    List<Key> keys)
     implements Function<A, T> {
   /** A call that neither writes a key nor reads one's value. */
   PreparedCall(
@@ -36,7 +37,7 @@ record PreparedCall<A, T>(
       String name,
       BiFunction<Router, Completion<A>, PendingCall> pending,
       Function<A, T> decode) {
-    this(table, name, "", pending, decode, 0, null, null);
+    this(table, name, "", pending, decode, 0, null, List.of());
   }
 
   /** Decodes the engine's answer. A write has committed by now, whatever its codec throws. */

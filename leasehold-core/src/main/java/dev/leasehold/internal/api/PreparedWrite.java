@@ -18,6 +18,7 @@ import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -57,9 +58,16 @@ record PreparedWrite<T>(
   }
 
   private PreparedCall<Value, T> call() {
-    Key key = change.keys().get(0);
+    List<Key> keys = change.keys();
     return new PreparedCall<>(
-        key.table(), name, procedure, this, decode, change.argument().size(), change.stamp(), key);
+        keys.get(0).table(),
+        name,
+        procedure,
+        this,
+        decode,
+        change.argument().size(),
+        change.stamp(),
+        keys);
   }
 
   @Override

@@ -147,7 +147,7 @@ final class TableCalls<V> {
         value -> decode(key, value),
         0,
         null,
-        key);
+        List.of(key));
   }
 
   PreparedCall<Value, Void> put(String name, V value, @Nullable RequestId id) {

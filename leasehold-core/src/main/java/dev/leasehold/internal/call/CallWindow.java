@@ -7,9 +7,6 @@ import dev.leasehold.internal.member.Tuning;
  * has said for a while that it queued for long. From then on each answer moves the limit towards
  * the number at which the queue would be as long as is allowed. An answer that was only slow moves
  * nothing, so a slow disk or a distant store holds up no call.
- *
- * <p>The fewer its calls, the longer they may queue. So members that share a queue end up with like
- * shares of it, and one whose calls are not the cause of a delay is not cut down to nothing.
  */
 final class CallWindow {
   /** What a call that has timed out is known to have waited for. */
@@ -36,6 +33,7 @@ final class CallWindow {
   private static final int MOST_CROWDING = 8 * WEIGHT_OF_QUICK;
   private static final double OPEN = Double.POSITIVE_INFINITY;
 
+  private final Patience patience;
   private double limit = OPEN;
 
   // The calls under way are counted in two batches. Those of earlier ones take no room.
@@ -59,6 +57,10 @@ final class CallWindow {
 
   private long clearUntilNanos = Long.MIN_VALUE;
   private long queuedUntilNanos = Long.MIN_VALUE;
+
+  CallWindow(Patience patience) {
+    this.patience = patience;
+  }
 
   /** Whether an answer has lately met no queue. Calls that wait then wait for something else. */
   boolean isClear(long nowNanos) {
@@ -136,7 +138,7 @@ final class CallWindow {
       old = young;
       young = 0;
     }
-    if (queuedNanos <= Tuning.QUEUE_NANOS) {
+    if (queuedNanos <= patience.queueNanos) {
       clearUntilNanos = nowNanos + Tuning.STANDING_NANOS;
       if (isOpen()) {
         move(0, nowNanos);
@@ -145,8 +147,7 @@ final class CallWindow {
     } else {
       queuedUntilNanos = nowNanos + Tuning.STANDING_NANOS + tookNanos;
     }
-    double allowedNanos =
-        Tuning.QUEUE_NANOS + Tuning.LONE_QUEUE_NANOS / Math.sqrt(Math.min(limit, startedAmong));
+    double allowedNanos = patience.allowedNanos(Math.min(limit, startedAmong));
     if (queuedNanos > allowedNanos) {
       // An answer tells of the queue as it was, which a narrower window may have mended since.
       double excess = (queuedNanos - allowedNanos) / tookNanos;
@@ -182,7 +183,7 @@ final class CallWindow {
     }
     crowding = Math.min(MOST_CROWDING, crowding + 1);
     keep(nowNanos);
-    boolean stands = nowNanos - crowdedSinceNanos >= Tuning.STANDING_NANOS;
+    boolean stands = nowNanos - crowdedSinceNanos >= patience.standingNanos;
     double from = stands ? Math.min(limit, Math.min(startedAmong + 1, 2 * least)) : limit;
     limit = Math.min(limit, Math.max(least, from - step));
   }

@@ -8,6 +8,9 @@ public interface Callers {
   /** Whether the calls in flight are at their limit, or nearly. */
   boolean areNearLimit();
 
+  /** Returns how many calls are in flight. A large one counts as several. */
+  int inFlight();
+
   /** Hears that a value of this size has come after its read had ended. */
   default void cameLate(int bytes) {}
 }

@@ -1,8 +1,11 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.internal.call.Lanes.Kind;
+import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.internal.value.TableNames;
 import dev.leasehold.internal.value.Value;
@@ -19,33 +22,17 @@ import org.jspecify.annotations.Nullable;
 final class FlowControl {
   private final class Shard {
     final ShardOutage outage = new ShardOutage(context, router.order);
-    final Lane reads = newLane();
-    final Lane writes = newLane();
-
-    /**
-     * Watches repeat their reads for ever, and their line must not make the gate refuse callers.
-     */
-    final Lane watches = newLane();
-
-    /** A few large calls take all of a lane's bytes, so they have their own. */
-    final Lane largeReads = newLane();
-
-    final Lane largeWrites = newLane();
-
-    Lane laneOf(PendingCall call) {
-      boolean isWrite = call instanceof WriteCall;
-      if (Budgets.isLarge(call.bytes())) {
-        return isWrite ? largeWrites : largeReads;
-      }
-      return isWrite ? writes : isWatch(call) ? watches : reads;
-    }
+    final Lanes lanes = new Lanes(FlowControl.this::newLane);
   }
+
+  final Admission admission;
 
   private final Router router;
   private final Context context;
   private final Callers callers;
   private final BytesUnderWay bytes;
   private final OwnerLanes owners;
+  private final BusyKeys busyKeys;
 
   /** By their numbers. Callers' threads read it. */
   private final List<Shard> shards = new CopyOnWriteArrayList<>();
@@ -59,11 +46,50 @@ final class FlowControl {
     context = router.context;
     bytes = new BytesUnderWay(context.settings.bytesUnderWay());
     owners = new OwnerLanes(router, callers, this::passedOwnersLane);
-    scans = newLane();
+    scans = newLane(Kind.LARGE_READS);
+    busyKeys = new BusyKeys(context, callers);
+    admission = new Admission(this, busyKeys);
   }
 
-  private Lane newLane() {
-    return new Lane(context, router::start, this::causeOfTimeout, callers, bytes);
+  private Lane newLane(Kind kind) {
+    return new Lane(context, kind, router::start, this::causeOfTimeout, callers, bytes);
+  }
+
+  private Kind kindOf(PendingCall call) {
+    boolean isWrite = call instanceof WriteCall;
+    if (Budgets.isLarge(call.bytes())) {
+      return isWrite ? Kind.LARGE_WRITES : Kind.LARGE_READS;
+    } else if (isWatch(call)) {
+      return Kind.WATCHES;
+    } else if (call.pass == null && isWrite) {
+      return Kind.OWN_WRITES;
+    } else if (isBusy(call)) {
+      return Kind.BUSY_WRITES;
+    } else if (call instanceof WriteCall write) {
+      for (int i = 0; i < write.keys.size(); i++) {
+        if (isCold(write.keys.get(i))) {
+          return Kind.COLD_WRITES;
+        }
+      }
+      return Kind.WRITES;
+    }
+    return isCold(call.key) ? Kind.COLD_READS : Kind.READS;
+  }
+
+  /** Whether a call on the key needs the directory or a load, or waits for an owner's lease. */
+  private boolean isCold(Key key) {
+    Entry entry = router.host.keys.get(key);
+    if (entry != null) {
+      return !entry.loaded();
+    }
+    Member owner = router.hints.peek(key);
+    return owner == null || router.peers.isKnownSilent(owner);
+  }
+
+  /** Guesses at the opposite of {@link #isCold}. Any thread may ask. */
+  boolean hasKnownOwner(Key key) {
+    return router.hints.uses(key) >= 0
+        || router.host.keys.table(key.table()).entries.containsKey(key.name());
   }
 
   private CallWindow.Cause causeOfTimeout(PendingCall call) {
@@ -83,24 +109,22 @@ final class FlowControl {
         && store.isOverrun(key);
   }
 
-  /** See {@link Router#room}. */
-  int room(Key key, boolean write) {
-    int number = context.shards.lastKnownOf(key);
-    if (number >= shards.size()) {
-      return Router.UNLIMITED;
-    }
-    Shard shard = shards.get(number);
-    return write && shard.outage.isFull() ? 0 : (write ? shard.writes : shard.reads).room();
+  /** Returns a lane of the key's shard if it holds or refuses calls. Any thread may ask. */
+  @Nullable Lane shortLane(Key key, Kind kind) {
+    Shard shard = lastKnownShardOf(key);
+    Lane lane = shard == null ? null : shard.lanes.existing(kind);
+    return lane != null && lane.isShort() ? lane : null;
   }
 
-  /** See {@link Lane#holdsCalls}. */
-  boolean holdsCalls(Key key, boolean write) {
+  /** See {@link ShardOutage#isFull}. */
+  boolean isOutageFull(Key key) {
+    Shard shard = lastKnownShardOf(key);
+    return shard != null && shard.outage.isFull();
+  }
+
+  private @Nullable Shard lastKnownShardOf(Key key) {
     int number = context.shards.lastKnownOf(key);
-    if (number >= shards.size()) {
-      return false;
-    }
-    Shard shard = shards.get(number);
-    return (write ? shard.writes : shard.reads).holdsCalls();
+    return number < shards.size() ? shards.get(number) : null;
   }
 
   ShardOutage outageOf(Key key) {
@@ -137,9 +161,13 @@ final class FlowControl {
       if (shard.outage.isLate() && !isWatch(call) && keepsRoomForOtherShards()) {
         refuse(call);
       } else {
-        offer(call, shard.laneOf(call));
+        offerNew(call, shard.lanes.of(kindOf(call)));
       }
     }
+  }
+
+  private static boolean isBusy(PendingCall call) {
+    return call.pass != null && call.pass.isBusy;
   }
 
   private static boolean isWatch(PendingCall call) {
@@ -165,6 +193,7 @@ final class FlowControl {
       router.expire(write, Waits.timedOut(write));
       return;
     }
+    boolean isNew = write.outage == null && write.ownersTicket == null;
     leaveOutage(write);
     WriteCall before = router.order.heldBefore(write);
     ShardOutage outage = before != null && before.outage != null ? before.outage : outageFor(write);
@@ -176,12 +205,17 @@ final class FlowControl {
     }
     router.order.reconsiderLater(write);
     context.timers.cancel(write);
+    Kind kind = kindOf(write);
     Lane ofOwner =
         before != null
             ? before.waitsForOwner ? laneOf(before) : null
-            : write.ownersTicket == null ? owners.of(write) : null;
-    if (ofOwner == null) {
-      offer(write, before != null ? laneOf(before) : shardOf(write.key).laneOf(write));
+            : write.ownersTicket == null ? owners.of(write, kind == Kind.BUSY_WRITES) : null;
+    if (ofOwner == null && before != null) {
+      offer(write, laneOf(before));
+    } else if (ofOwner == null && isNew) {
+      offerNew(write, shardOf(write.key).lanes.of(kind));
+    } else if (ofOwner == null) {
+      offer(write, shardOf(write.key).lanes.of(kind));
     } else if (ofOwner.room() <= 0) {
       // The gate cannot refuse it, since only the engine knows the owners.
       router.giveUp(write, Router.OVERLOADED);
@@ -225,6 +259,19 @@ final class FlowControl {
     return null;
   }
 
+  /** Refuses a call that the gate has taken for another kind, such as one on an orphaned key. */
+  @SuppressWarnings("ReferenceEquality")
+  private void offerNew(PendingCall call, Lane lane) {
+    if (lane.room() <= 0
+        && call.pass != null
+        && call.pass.lane != lane
+        && !Budgets.isLarge(call.bytes())) {
+      router.giveUp(call, Router.OVERLOADED);
+    } else {
+      offer(call, lane);
+    }
+  }
+
   private void offer(PendingCall call, Lane lane) {
     if (!lane.offer(call)) {
       router.setTimer(call);
@@ -236,17 +283,17 @@ final class FlowControl {
     for (int i = 0; i < write.keys.size(); i++) {
       outageOf(write.keys.get(i)).answered(write.sentNanos());
     }
+    if (write.pass != null) {
+      busyKeys.answered(write, context.now());
+    }
   }
 
   /**
    * Hears that a call waits out a silent owner's lease. Nothing of it is on its way meanwhile, so
-   * it holds up no call to another owner.
+   * it holds up no call to another owner. It keeps its room in that owner's lane: one that has
+   * reported a queue may only be overrun, and gets all that wait for it with its next pong.
    */
   void waitsForLease(PendingCall call) {
-    // An owner with a line may only be overrun, and would get the whole line with its next pong.
-    if (call.ownersTicket != null && call.ownersTicket.lane().isEmpty()) {
-      leaveOwnersLane(call);
-    }
     if (call.ticket != null) {
       call.ticket.giveBack();
     }
@@ -280,11 +327,14 @@ final class FlowControl {
     if (call.ticket != null) {
       call.ticket.ended();
     }
+    if (call.pass != null) {
+      call.pass.ended();
+    }
     if (call instanceof WriteCall write) {
       if (write.ownersTicket != null) {
         write.ownersTicket.ended();
       }
-      owners.ended(write);
+      owners.ended(write, isBusy(write));
       leaveOutage(write);
     }
   }

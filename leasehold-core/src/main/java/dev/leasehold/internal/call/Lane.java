@@ -8,6 +8,7 @@ import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.rpc.RoundTrip;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -98,7 +99,11 @@ final class Lane implements Lines.Line {
   private final Function<PendingCall, CallWindow.Cause> causeOfTimeout;
   private final Callers callers;
   private final BytesUnderWay.Share bytes;
-  private final CallWindow window = new CallWindow();
+  private final CallWindow window;
+
+  /** The line of busy keys is kept short by {@link BusyKeys}, which refuses the busiest first. */
+  private final boolean refuses;
+
   private final RoundTrip roundTrip = new RoundTrip();
   private final Queue<Ticket> line = new ArrayDeque<>();
   private final Timer recheck = Timer.of(unused -> {});
@@ -116,13 +121,19 @@ final class Lane implements Lines.Line {
   private volatile int room = Router.UNLIMITED;
   private volatile boolean holdsCalls;
 
+  /** The calls that have passed the gate while it was short, and that the engine has yet to see. */
+  private final AtomicInteger coming = new AtomicInteger();
+
   Lane(
       Context context,
+      Lanes.Kind kind,
       Consumer<PendingCall> start,
       Function<PendingCall, CallWindow.Cause> causeOfTimeout,
       Callers callers,
       BytesUnderWay budget) {
     this.context = context;
+    window = new CallWindow(kind.patience);
+    refuses = kind != Lanes.Kind.BUSY_WRITES;
     this.start = start;
     this.causeOfTimeout = causeOfTimeout;
     this.callers = callers;
@@ -132,6 +143,24 @@ final class Lane implements Lines.Line {
   /** Returns how many more calls may come before the rest are refused. Any thread may ask. */
   int room() {
     return room;
+  }
+
+  /** Whether it holds or refuses calls. Any thread may ask. */
+  boolean isShort() {
+    return holdsCalls || room != Router.UNLIMITED;
+  }
+
+  /** Keeps room for a call at the gate until it has {@link #arrived}, or returns false. */
+  boolean expect() {
+    if (coming.get() >= room) {
+      return false;
+    }
+    coming.incrementAndGet();
+    return true;
+  }
+
+  void arrived() {
+    coming.decrementAndGet();
   }
 
   /**
@@ -213,7 +242,10 @@ final class Lane implements Lines.Line {
     }
     boolean paused = isPaused(nowNanos) && !window.isOpen();
     boolean sheds =
-        !paused && nowNanos < shortUntilNanos && nowNanos - shortFromNanos >= Tuning.SHEDDING_NANOS;
+        refuses
+            && !paused
+            && nowNanos < shortUntilNanos
+            && nowNanos - shortFromNanos >= Tuning.SHEDDING_NANOS;
     int left =
         sheds
             ? capacity + Math.max(SHORT_LINE, capacity / 8) - window.underWay() - line.size()
@@ -241,12 +273,15 @@ final class Lane implements Lines.Line {
 
   /**
    * Whether a call makes way for newer ones, which have more time left. One that was made before
-   * the line formed is part of a burst, and is waited out.
+   * the line formed is part of a burst, and is waited out. A busy key's is not: if it expired at
+   * the owner, all that follow it in its thread would have to be sent again.
    */
   private boolean givesWay(PendingCall call, long nowNanos) {
+    long ageNanos = nowNanos - call.startNanos;
     return !window.isOpen()
-        && call.startNanos >= shortFromNanos
-        && nowNanos - call.startNanos > call.timeoutNanos() / 3;
+        && (refuses
+            ? call.startNanos >= shortFromNanos && ageNanos > call.timeoutNanos() / 3
+            : ageNanos > call.timeoutNanos() / 2);
   }
 
   private boolean hasRoom(long nowNanos) {

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.call.Lanes.Kind;
 import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
@@ -22,7 +23,7 @@ final class OwnerLanes extends Timer {
   private final Context context;
   private final Callers callers;
   private final Consumer<PendingCall> passOn;
-  private final Map<Address, Lane> lanes = new HashMap<>();
+  private final Map<Address, Lanes> lanes = new HashMap<>();
 
   /** A write's bytes are counted in its shard's lane. */
   private final BytesUnderWay anyBytes = new BytesUnderWay(Long.MAX_VALUE);
@@ -38,7 +39,7 @@ final class OwnerLanes extends Timer {
    * Hears that a write has ended. One that a later write has passed waited for its keys, and not
    * for their owner.
    */
-  void ended(WriteCall write) {
+  void ended(WriteCall write, boolean busy) {
     Peer owner = write.peer();
     if (owner == null) {
       return;
@@ -50,20 +51,32 @@ final class OwnerLanes extends Timer {
     } else if (!owner.hasServedAtOnceAfter(write.admittedNanos)) {
       // Each turn of an overrun owner is longer than the last, so more news would come too late.
       lanes
-          .computeIfAbsent(
-              owner.address, unused -> new Lane(context, passOn, this::cause, callers, anyBytes))
-          .goSlowlyFrom(owner.awaited() + 1);
+          .computeIfAbsent(owner.address, unused -> new Lanes(this::newLane))
+          .of(kind(busy))
+          .goSlowlyFrom((int) (owner.awaited() * Tuning.QUEUE_NANOS / write.queuedNanos) + 1);
       tidyLater(context.now());
     }
   }
 
-  /** Returns the lane of any of a write's likely owners that has one. */
-  @Nullable Lane of(WriteCall write) {
+  private Lane newLane(Kind kind) {
+    return new Lane(context, kind, passOn, this::cause, callers, anyBytes);
+  }
+
+  private static Kind kind(boolean busy) {
+    return busy ? Kind.BUSY_WRITES : Kind.WRITES;
+  }
+
+  /**
+   * Returns the lane of any of a write's likely owners that has one. It holds while this member
+   * waits to take the key, since an owner that is only overrun falls silent too.
+   */
+  @Nullable Lane of(WriteCall write, boolean busy) {
     for (int i = 0; i < write.keys.size() && !lanes.isEmpty(); i++) {
       Key key = write.keys.get(i);
       Member owner = router.hints.peek(key);
-      Lane lane = owner == null ? null : lanes.get(owner.address());
-      if (lane != null && router.host.keys.get(key) == null) {
+      Lanes ofOwner = owner == null ? null : lanes.get(owner.address());
+      Lane lane = ofOwner == null ? null : ofOwner.existing(kind(busy));
+      if (lane != null && !router.host.keys.serves(key)) {
         return lane;
       }
     }
@@ -83,7 +96,7 @@ final class OwnerLanes extends Timer {
 
   @Override
   protected void due(long nowNanos) {
-    lanes.values().removeIf(Lane::isUnused);
+    lanes.values().removeIf(Lanes::tidy);
     if (!lanes.isEmpty()) {
       tidyLater(nowNanos);
     }

@@ -49,6 +49,9 @@ public abstract class PendingCall extends Timer {
   long startNanos;
   long deadlineNanos;
 
+  /** Null if the gate may not refuse it, as with the calls that the member makes by itself. */
+  Admission.@Nullable Pass pass;
+
   /** What holds it or has let it start. Calls that the engine makes for other calls have none. */
   Lane.@Nullable Ticket ticket;
 
@@ -64,6 +67,9 @@ public abstract class PendingCall extends Timer {
   /** How long it has queued since then, as far as its answer says. */
   long queuedNanos;
 
+  /** How long it waited before it ran, here and at its owner, as far as its answer says. */
+  long waitedNanos;
+
   /** See {@link FlowControl#putsOff}. */
   boolean isPutOff;
 
@@ -72,6 +78,8 @@ public abstract class PendingCall extends Timer {
 
   /** The first forward that was sent again because it was slow; 0 if none was. */
   long slowNumber;
+
+  long slowSentNanos;
 
   /** Until when a late forward is not taken for lost, since something else is known to delay it. */
   long noResendUntilNanos = Long.MIN_VALUE;

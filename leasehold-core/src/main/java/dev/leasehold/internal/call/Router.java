@@ -42,7 +42,7 @@ public final class Router {
 
   public static final String OVERLOADED = "This process or the cluster is overloaded";
 
-  public static final int UNLIMITED = Integer.MAX_VALUE;
+  static final int UNLIMITED = Integer.MAX_VALUE;
 
   private static final int HINTED_REDIRECTS = 2;
   private static final int PROMPT_REDIRECTS = 8;
@@ -101,17 +101,16 @@ public final class Router {
     runnerChoice = new RunnerChoice(context, keys, hints, key -> host.take(key, null));
   }
 
-  /**
-   * Returns how many more writes, or reads, may come for a key's shard; or {@link #UNLIMITED}. Any
-   * thread may ask.
-   */
-  public int room(Key key, boolean write) {
-    return flow.room(key, write);
+  /** Any thread may use it. */
+  public Admission admission() {
+    return flow.admission;
   }
 
-  /** Whether such a call would only join a line. Any thread may ask. */
-  public boolean holdsCalls(Key key, boolean write) {
-    return flow.holdsCalls(key, write);
+  /** As {@link #admit(PendingCall, long, long)}, for a call that the gate has let pass. */
+  public void admit(PendingCall call, Admission.Pass pass, long startNanos, long deadlineNanos) {
+    pass.arrived();
+    call.pass = pass;
+    admit(call, startNanos, deadlineNanos);
   }
 
   /** Takes a call of this process's, and starts it when there is room. */
@@ -286,6 +285,8 @@ public final class Router {
       return;
     }
     call.queuedNanos = response.queuedNanos();
+    long sentNanos = call.slowNumber != 0 ? call.slowSentNanos : call.sentNanos();
+    call.waitedNanos = sentNanos - call.startNanos + response.waitedNanos();
     if (call.peer() != null && response.call() == call.number()) {
       long member = Objects.requireNonNull(call.callee()).id();
       call.peer().clockShowed(member, response.clockMillis(), nowNanos);
@@ -469,7 +470,10 @@ public final class Router {
 
   private long resendNanos(PendingCall call) {
     return Math.max(
-        call.sentNanos() + Tuning.RESEND_NANOS + peers.slownessNanos(call.sentNanos()),
+        call.sentNanos()
+            + Tuning.RESEND_NANOS
+            + peers.slownessNanos(call.sentNanos())
+            + Objects.requireNonNull(call.peer()).graceNanos(),
         call.noResendUntilNanos);
   }
 
@@ -513,6 +517,7 @@ public final class Router {
     forget(call);
     if (call.slowNumber == 0) {
       call.slowNumber = slow;
+      call.slowSentNanos = call.sentNanos();
       out.put(slow, call);
     }
     call.attempt();

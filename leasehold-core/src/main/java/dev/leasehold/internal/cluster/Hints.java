@@ -68,7 +68,10 @@ public final class Hints {
     return slot < 0 ? null : owners.get(indexAt(slot));
   }
 
-  /** Returns roughly how often the key's hint has been used, or -1 if there is none. */
+  /**
+   * Returns roughly how often the key's hint has been used, or -1 if there is none. Any thread may
+   * ask, though others than the engine's may get an old answer.
+   */
   public int uses(Key key) {
     int slot = findOwner(key);
     return slot < 0 ? -1 : hints[slot] & MAX_USES;

@@ -50,6 +50,7 @@ public final class Peer extends Timer {
   private long clockHeardNanos;
   private long queuedNanos;
   private long queueHeardNanos;
+  private long lastQueuedNanos;
 
   Peer(Peers peers, Address address) {
     this.peers = peers;
@@ -99,11 +100,21 @@ public final class Peer extends Timer {
 
   /** Learns how long calls wait for its engine. A write's outcome counts other queues too. */
   public void noteQueue(PeerMessage message, long nowNanos) {
-    if (message instanceof PeerMessage.Response response
-        && (response.queuedNanos() < queuedNanos || !response.result().isOutcome())) {
-      queuedNanos = response.queuedNanos();
-      queueHeardNanos = nowNanos;
+    if (message instanceof PeerMessage.Response response) {
+      lastQueuedNanos = response.queuedNanos();
+      if (lastQueuedNanos < queuedNanos || !response.result().isOutcome()) {
+        queuedNanos = lastQueuedNanos;
+        queueHeardNanos = nowNanos;
+      }
     }
+  }
+
+  /**
+   * Returns how much longer it may take to say anything, since its last answer had queued. If it
+   * were given up on meanwhile, its answers would be dropped, and it would get each call again.
+   */
+  public long graceNanos() {
+    return Math.min(3 * lastQueuedNanos, Tuning.RESEND_NANOS);
   }
 
   /** Returns that wait, or 0 if the news is old and no call is out that would bring more. */

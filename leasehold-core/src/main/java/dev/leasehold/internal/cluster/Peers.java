@@ -136,6 +136,12 @@ public final class Peers {
     return true;
   }
 
+  /** As {@link #isSilent}, for one who does not wait for that member. */
+  public boolean isKnownSilent(Member member) {
+    Peer peer = peers.get(member.address());
+    return peer != null && peer.silentMember == member.id();
+  }
+
   /** Notes that a member does not answer, and that a call is waiting for it to. */
   public void markSilent(Peer peer, long member, long nowNanos) {
     peer.silentMember = member;
@@ -230,7 +236,7 @@ public final class Peers {
 
   void watch(Peer peer, long nowNanos) {
     if (peer.awaited > 0 && nowNanos >= peer.trustedUntilNanos) {
-      long patienceNanos = Tuning.SILENT_NANOS + slownessNanos(nowNanos);
+      long patienceNanos = Tuning.SILENT_NANOS + slownessNanos(nowNanos) + peer.graceNanos();
       peer.quietLooks++;
       if (probe(peer, Math.max(peer.awaitedSinceNanos, peer.trustedUntilNanos), nowNanos)
               > patienceNanos

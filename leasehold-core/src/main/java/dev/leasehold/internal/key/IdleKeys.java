@@ -21,11 +21,11 @@ import org.jspecify.annotations.Nullable;
  * The stowed keys of one table and one lease: a {@link IdleRecord} for each in {@link Cells}, under
  * a hash index of longs. However many there are, they cost the garbage collector nothing.
  *
- * <p>Any thread may call {@link #read}, with no lock, and all else is the engine's. A record never
- * changes while the index leads to it, but its cell may be reused as soon as the index does not. So
- * the engine first changes the index, then counts the change, and only then frees the cell. A
- * reader copies the record between two looks at that count, and trusts the copy only if both agree.
- * Readers never write to a cell.
+ * <p>Any thread may call {@link #read}, or {@link #contains} for a guess, with no lock, and all
+ * else is the engine's. A record never changes while the index leads to it, but its cell may be
+ * reused as soon as the index does not. So the engine first changes the index, then counts the
+ * change, and only then frees the cell. A reader copies the record between two looks at that count,
+ * and trusts the copy only if both agree. Readers never write to a cell.
  */
 final class IdleKeys {
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);

@@ -29,6 +29,9 @@ public final class Job extends Timer {
   public final OwnedTable table;
   public final long arrivedNanos;
 
+  /** How long it had waited when it ran or was turned away. */
+  long waitedNanos;
+
   /** The shard that it is counted for. */
   final int shard;
 

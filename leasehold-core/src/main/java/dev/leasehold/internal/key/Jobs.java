@@ -317,10 +317,13 @@ public final class Jobs {
     if (result == Result.Plain.EXPIRED || result == Result.Plain.OUT_OF_ORDER) {
       onMiss.accept(job);
     }
-    context.respond(job.from, job.forward.call(), result);
+    context.respond(job.from, job.forward.call(), result, job.waitedNanos);
   }
 
   private void leaveWaiting(Job job, Stage next) {
+    if (job.stage().isBeforeRun()) {
+      job.waitedNanos = context.now() - job.arrivedNanos;
+    }
     job.enter(next);
     job.forgetRun();
     stopWaitingOutside(job);

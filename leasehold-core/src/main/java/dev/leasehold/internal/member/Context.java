@@ -102,10 +102,22 @@ public final class Context {
 
   /** Answers a forward. Another member also learns this one's clock, for its next deadline. */
   public void respond(Address to, long call, Result result) {
+    respond(to, call, result, 0);
+  }
+
+  /** The same for a call that had to wait for its keys. */
+  public void respond(Address to, long call, Result result, long waitedNanos) {
     boolean own = isSelf(to);
     long clockMillis = own ? 0 : steadyClock.millis(now());
     long queuedNanos = storeQueuedNanos() + (own ? 0 : env.queuedNanos());
-    send(to, new PeerMessage.Response(call, result, clockMillis, QueueTime.toMillis(queuedNanos)));
+    send(
+        to,
+        new PeerMessage.Response(
+            call,
+            result,
+            clockMillis,
+            QueueTime.toMillis(queuedNanos),
+            QueueTime.toMillis(waitedNanos)));
   }
 
   /** While a reply of the store runs, returns how long its request has queued, and otherwise 0. */

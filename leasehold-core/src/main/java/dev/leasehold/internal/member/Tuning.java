@@ -56,6 +56,14 @@ public final class Tuning {
   /** A lone call may queue this much longer. The extra falls with the root of the calls' number. */
   public static final long LONE_QUEUE_NANOS = 800 * MS;
 
+  /** The same two for calls that yield to others. Their extra falls with their number itself. */
+  public static final long YIELDING_QUEUE_NANOS = 10 * MS;
+
+  public static final long LONE_YIELDING_QUEUE_NANOS = 3000 * MS;
+
+  /** How long the writes to an overloaded key may wait for it, besides the commits before them. */
+  public static final long KEY_QUEUE_NANOS = 200 * MS;
+
   /**
    * A queue stands once every answer has shown it for this long. After a pause all come at once.
    */

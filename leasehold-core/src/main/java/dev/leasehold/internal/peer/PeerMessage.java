@@ -30,6 +30,7 @@ public sealed interface PeerMessage extends Message {
               in.readLong(),
               Result.get(in),
               Wire.getNumber(in),
+              QueueTime.received(Wire.getNumber(in)),
               QueueTime.received(Wire.getNumber(in)));
       case LoanEnd.TAG ->
           new LoanEnd(
@@ -178,14 +179,19 @@ public sealed interface PeerMessage extends Message {
    *
    * @param clockMillis the sender's steady clock; 0 in an answer to itself
    * @param queuedMillis the call's {@link QueueTime} at the sender and at the store
+   * @param waitedMillis how long it waited at the sender, for its keys, before it ran
    */
-  record Response(long call, Result result, long clockMillis, int queuedMillis)
+  record Response(long call, Result result, long clockMillis, int queuedMillis, int waitedMillis)
       implements PeerMessage {
     static final int TAG = 24;
     static final int QUEUED_TAG = 47;
 
     public Response(long call, Result result, long clockMillis) {
-      this(call, result, clockMillis, 0);
+      this(call, result, clockMillis, 0, 0);
+    }
+
+    public long waitedNanos() {
+      return waitedMillis * Timing.MILLISECOND_NANOS;
     }
 
     public long queuedNanos() {
@@ -194,15 +200,16 @@ public sealed interface PeerMessage extends Message {
 
     @Override
     public int tag() {
-      return queuedMillis > 0 ? QUEUED_TAG : TAG;
+      return queuedMillis > 0 || waitedMillis > 0 ? QUEUED_TAG : TAG;
     }
 
     @Override
     public void write(Buffer out) {
       result.put(out.writeLong(call));
       Wire.putNumber(out, clockMillis);
-      if (queuedMillis > 0) {
+      if (tag() == QUEUED_TAG) {
         Wire.putNumber(out, queuedMillis);
+        Wire.putNumber(out, waitedMillis);
       }
     }
   }

@@ -11,6 +11,7 @@ import dev.leasehold.internal.api.Client;
 import dev.leasehold.internal.api.Gate;
 import dev.leasehold.internal.api.OpenWatches;
 import dev.leasehold.internal.api.Subscriptions;
+import dev.leasehold.internal.call.Admission;
 import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.key.OwnedKeys;
@@ -23,7 +24,6 @@ import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.watch.Watches;
-import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.time.Instant;
 import java.util.List;
@@ -196,13 +196,8 @@ public final class Assembly {
     }
 
     @Override
-    public int room(Key key, boolean writes) {
-      return supervisor.room(key, writes);
-    }
-
-    @Override
-    public boolean holdsCalls(Key key, boolean writes) {
-      return supervisor.holdsCalls(key, writes);
+    public @Nullable Admission admission() {
+      return supervisor.admission();
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.api.CallsInFlight;
 import dev.leasehold.internal.api.OpenWatches;
+import dev.leasehold.internal.call.Admission;
 import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.lease.Lease;
@@ -16,7 +17,6 @@ import dev.leasehold.internal.owner.Host;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.wire.Message;
-import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -129,14 +129,9 @@ final class Supervisor implements Actor {
   }
 
   /** Any thread may ask. */
-  int room(Key key, boolean writes) {
+  @Nullable Admission admission() {
     Engine current = engine;
-    return current == null ? 0 : current.router.room(key, writes);
-  }
-
-  boolean holdsCalls(Key key, boolean writes) {
-    Engine current = engine;
-    return current != null && current.router.holdsCalls(key, writes);
+    return current == null ? null : current.router.admission();
   }
 
   Store bundledStore(Layout layout) {

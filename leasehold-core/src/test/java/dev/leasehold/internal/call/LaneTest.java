@@ -40,6 +40,11 @@ class LaneTest {
         public boolean areNearLimit() {
           return false;
         }
+
+        @Override
+        public int inFlight() {
+          return 0;
+        }
       };
 
   private final TestEnv env = new TestEnv();
@@ -49,7 +54,8 @@ class LaneTest {
   private final Deque<Sent> server = new ArrayDeque<>();
   private final List<Sent> lost = new ArrayList<>();
   private final BytesUnderWay bytes = new BytesUnderWay(context.settings.bytesUnderWay());
-  private final Lane lane = new Lane(context, this::send, this::causeOfTimeout, FEW_CALLERS, bytes);
+  private final Lane lane =
+      new Lane(context, Lanes.Kind.WRITES, this::send, this::causeOfTimeout, FEW_CALLERS, bytes);
   private boolean reportsItsQueue = true;
   private long delayNanos;
   private long callBytes;
@@ -410,7 +416,7 @@ class LaneTest {
   @ParameterizedTest
   @EnumSource(CallWindow.Cause.class)
   void timeoutsDoNotMoveAWindowWhoseAnswersReportTheQueue(CallWindow.Cause cause) {
-    CallWindow window = new CallWindow();
+    CallWindow window = new CallWindow(Patience.USUAL);
     window.limitTo(16, 0);
     long allowedNanos = Tuning.QUEUE_NANOS + Tuning.LONE_QUEUE_NANOS / 4;
     for (long nanos = 0; nanos < TIMEOUT; nanos += 100 * MILLISECOND) {

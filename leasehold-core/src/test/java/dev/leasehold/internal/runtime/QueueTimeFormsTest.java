@@ -41,7 +41,7 @@ class QueueTimeFormsTest {
 
   @Test
   void anOwnersResponse() {
-    check(new Response(7, Result.Plain.OK, 5, 300), "2f00000000000000070005ac02");
+    check(new Response(7, Result.Plain.OK, 5, 300, 9), "2f00000000000000070005ac0209");
   }
 
   private static void check(Message message, String hex) {

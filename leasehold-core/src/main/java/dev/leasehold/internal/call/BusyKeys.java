@@ -1,0 +1,124 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.TimerWheel;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.store.Key;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a key that is offered more than it can do from filling this process and its owner. It goes
+ * by the whole time of the key's writes: in a line, behind their threads' earlier writes, and at
+ * the owner. A lane cannot do that, since a wait for one key says nothing of the lane's others.
+ */
+final class BusyKeys extends Timer {
+  /** How a write's keys stand. */
+  enum Load {
+    QUIET,
+    BUSY,
+    OVERLOADED
+  }
+
+  /** A key is busy while it has so many writes in flight. */
+  private static final int BUSY_WRITES = 8;
+
+  /** A write may have to wait for a look-up, a loan and the commits of both. */
+  private static final int COMMITS_BEFORE = 4;
+
+  private final Context context;
+  private final Callers callers;
+  private final KeyCounts counts = new KeyCounts();
+
+  /** It is empty while no key's writes queue. */
+  private final Map<Key, KeyLimit> limits = new ConcurrentHashMap<>();
+
+  BusyKeys(Context context, Callers callers) {
+    this.context = context;
+    this.callers = callers;
+  }
+
+  /** Judges a new write by the busiest of its keys. Any thread may ask. */
+  Load judge(List<Key> keys) {
+    Load load = Load.QUIET;
+    for (int i = 0; i < keys.size(); i++) {
+      int inFlight = counts.of(keys.get(i));
+      KeyLimit limit = inFlight == 0 ? null : limitOf(keys.get(i));
+      if (limit != null && limit.refuses(inFlight)) {
+        return Load.OVERLOADED;
+      } else if (inFlight >= BUSY_WRITES || (limit != null && limit.isInForce())) {
+        load = Load.BUSY;
+      }
+    }
+    return load == Load.BUSY && isNearlyFull() ? Load.OVERLOADED : load;
+  }
+
+  /** Busy keys leave the last sixteenth of this process's room to the others. */
+  private boolean isNearlyFull() {
+    int most = context.settings.maxInFlight();
+    return callers.inFlight() >= most - most / 16;
+  }
+
+  /** Counts a write, or with -1 its end. Any thread may. */
+  void count(List<Key> keys, int change) {
+    counts.add(keys, change);
+  }
+
+  private @Nullable KeyLimit limitOf(Key key) {
+    return limits.isEmpty() ? null : limits.get(key);
+  }
+
+  /** Hears that a write has its answer. */
+  void answered(WriteCall write, long nowNanos) {
+    long tookNanos = nowNanos - write.startNanos;
+    if (tookNanos <= Tuning.KEY_QUEUE_NANOS && limits.isEmpty()) {
+      return;
+    }
+    long queuedNanos = backlogNanos(write, tookNanos);
+    for (int i = 0; i < write.keys.size(); i++) {
+      Key key = write.keys.get(i);
+      KeyLimit limit = limitOf(key);
+      if (limit == null) {
+        watchIfQueued(key, queuedNanos, nowNanos);
+      } else if (limit.answered(tookNanos, queuedNanos, nowNanos)
+          && !limit.endRound(
+              counts.of(key), write.timeoutNanos(), callers.areNearLimit(), nowNanos)) {
+        limits.remove(key);
+      }
+    }
+  }
+
+  /**
+   * Returns how much of a write's time was a backlog on its keys. A wait for the few commits before
+   * its own is none, so a store that is only slow sets no limit.
+   */
+  private long backlogNanos(WriteCall write, long tookNanos) {
+    long waitedNanos = Math.min(tookNanos, write.waitedNanos);
+    long restNanos = Math.max(0, tookNanos - waitedNanos);
+    long forCpuNanos = Math.min(restNanos, write.queuedNanos + context.env.queuedNanos());
+    return Math.max(0, waitedNanos - forCpuNanos - COMMITS_BEFORE * (restNanos - forCpuNanos));
+  }
+
+  private void watchIfQueued(Key key, long queuedNanos, long nowNanos) {
+    if (queuedNanos > Tuning.KEY_QUEUE_NANOS && counts.of(key) > 2) {
+      limits.put(key, new KeyLimit(counts.of(key), nowNanos));
+      tidyLater(nowNanos);
+    }
+  }
+
+  private void tidyLater(long nowNanos) {
+    context.timers.setBy(this, TimerWheel.looselyAfter(nowNanos + Tuning.SHEDDING_NANOS));
+  }
+
+  /** A key that answers nothing is in an outage, whose end its writes should be able to await. */
+  @Override
+  protected void due(long nowNanos) {
+    limits.values().removeIf(limit -> limit.isIdleSince(nowNanos - Tuning.STUCK_STORE_NANOS));
+    if (!limits.isEmpty()) {
+      tidyLater(nowNanos);
+    }
+  }
+}

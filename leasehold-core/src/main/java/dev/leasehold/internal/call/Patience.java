@@ -1,0 +1,34 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.internal.member.Tuning;
+
+/**
+ * How long a queue the calls of a {@link Lane} put up with before fewer of them start.
+ *
+ * <p>The fewer its calls, the longer they may queue. So lanes and members that share a queue end up
+ * with like shares of it, and one whose calls are not the cause of a delay is not cut down to
+ * nothing. A lane with less patience has the smaller share.
+ */
+enum Patience {
+  /** It keeps a queue that it fills so short that other calls hardly notice. */
+  YIELDING(Tuning.YIELDING_QUEUE_NANOS, Tuning.STANDING_NANOS / 5),
+  USUAL(Tuning.QUEUE_NANOS, Tuning.STANDING_NANOS);
+
+  /** Any number of calls may queue for this long. */
+  final long queueNanos;
+
+  /** For how long a longer queue is taken for a burst or a pause, and limits nothing. */
+  final long standingNanos;
+
+  Patience(long queueNanos, long standingNanos) {
+    this.queueNanos = queueNanos;
+    this.standingNanos = standingNanos;
+  }
+
+  double allowedNanos(double calls) {
+    double usualNanos = Tuning.QUEUE_NANOS + Tuning.LONE_QUEUE_NANOS / Math.sqrt(calls);
+    return this == USUAL
+        ? usualNanos
+        : Math.min(usualNanos, queueNanos + Tuning.LONE_YIELDING_QUEUE_NANOS / calls);
+  }
+}

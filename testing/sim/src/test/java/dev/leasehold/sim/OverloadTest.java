@@ -1,0 +1,195 @@
+package dev.leasehold.sim;
+
+import static dev.leasehold.sim.world.World.FOREVER;
+import static dev.leasehold.sim.world.World.MICROSECOND;
+import static dev.leasehold.sim.world.World.MILLISECOND;
+import static dev.leasehold.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.AsyncTable;
+import dev.leasehold.Codecs;
+import dev.leasehold.MovePolicy;
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.sim.game.Request.Kind;
+import dev.leasehold.sim.game.Rules.Temper;
+import dev.leasehold.sim.world.Cores;
+import dev.leasehold.sim.world.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Busy keys are offered more than they can do, while other calls go to quiet keys of all members.
+ * Each member has one core, on which a message takes 100 µs.
+ */
+class OverloadTest {
+  private static final int MEMBERS = 4;
+  private static final int MAX_IN_FLIGHT = 4096;
+  private static final int ACCOUNTS = 200;
+  private static final int QUIET_KEYS = 200;
+  private static final int QUIET_RATE = 100;
+
+  private final World world = new World(1, null);
+  private final Cluster cluster =
+      new Cluster(world, Mix.plain(MEMBERS, ACCOUNTS, MovePolicy.ADAPTIVE, true));
+
+  private Offered quiet = new Offered(world);
+
+  OverloadTest() {
+    cluster.maxInFlight = MAX_IN_FLIGHT;
+    cluster.memoryBytes = 64 << 20;
+    for (Service member : List.copyOf(cluster.services)) {
+      member.crash();
+      assertThat(world.runUntil(cluster.replace(member, false)::up, 5 * SECOND)).isTrue();
+    }
+    for (int key = 0; key < ACCOUNTS; key++) {
+      Service member = cluster.services.get(key % MEMBERS);
+      cluster.await(member, cluster.request(Kind.PUT, Temper.WILLING, key), null);
+    }
+    for (int key = 0; key < QUIET_KEYS; key++) {
+      quiet.add(gold(key % MEMBERS).put("quiet" + key, 0L));
+      quiet.add(gold(key % MEMBERS).prefer("quiet" + key));
+    }
+    world.runFor(5 * SECOND);
+    for (Service member : cluster.services) {
+      member.machine().runOn(new Cores(world, 1, 20 * MICROSECOND, 100 * MICROSECOND), FOREVER);
+    }
+  }
+
+  @AfterEach
+  void close() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 10})
+  void commandsOnOneKey(int times) {
+    overload(4000, times, () -> call(Kind.COMMAND, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 10})
+  void lambdasOnOneKeyWithALongRoundTrip(int times) {
+    cluster.network.delay(packet -> true, 5 * MILLISECOND, FOREVER);
+    overload(200, times, () -> call(world.chance(0.05) ? Kind.LAMBDA : Kind.COMMAND, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 10})
+  void aMarket(int times) {
+    overload(
+        3000,
+        times,
+        () -> {
+          int from = skewedAccount();
+          int to = skewedAccount();
+          return call(Kind.TRANSFER, from, to == from ? (from + 1) % ACCOUNTS : to);
+        });
+  }
+
+  /** The first account is drawn one time in four, and the others ever less often. */
+  private int skewedAccount() {
+    return (int) Math.pow(ACCOUNTS, Math.pow(world.random().nextDouble(), 1.5)) - 1;
+  }
+
+  /** Offers a rate that fits, then so many times that, and then half of it. */
+  private void overload(int rate, int times, Supplier<CompletableFuture<?>> call) {
+    offer(rate / 2, 2, call);
+    Offered usual = offer(rate, 2, call);
+    Offered onset = offer(times * rate, 4, call);
+    Offered quietAtOnset = quiet;
+    Offered lasting = offer(times * rate, 3, call);
+    Offered quietLater = quiet;
+    offer(rate / 2, 2, call);
+    Offered afterwards = offer(rate / 2, 1, call);
+    world.runFor(3 * SECOND);
+
+    assertThat(usual.failed()).isZero();
+    assertThat(onset.answered() / 4).isGreaterThan(rate * 9 / 10);
+    assertThat(lasting.answered() / 3).isGreaterThan(rate * 9 / 10);
+    assertThat(lasting.failures).allMatch(NotAppliedException.class::isInstance);
+    // The first writes reach so slow an owner before any answer can warn their callers.
+    assertThat(quietAtOnset.failed()).isLessThan(quietAtOnset.answered() / 50);
+    assertThat(quietLater.failed()).isZero();
+    assertThat(quietLater.millis(99)).isLessThan(250);
+    assertThat(afterwards.failed()).isZero();
+    assertThat(afterwards.millis(99)).isLessThan(usual.millis(99) + 100);
+  }
+
+  @Test
+  void aBurstOnOneKeyIsTakenWhole() {
+    Offered burst = new Offered(world);
+    for (int i = 0; i < MAX_IN_FLIGHT / 2; i++) {
+      for (int member = 0; member < MEMBERS; member++) {
+        burst.add(gold(member).put("bank", 1L));
+      }
+    }
+    Offered meanwhile = offer(500, 3, () -> gold(anyMember()).put("bank", 2L));
+
+    assertThat(burst.answered()).isEqualTo(MEMBERS * MAX_IN_FLIGHT / 2);
+    assertThat(meanwhile.failed()).isZero();
+  }
+
+  @Test
+  void aProgramThatKeepsManyWritesInFlightOnOneKeyIsRefusedNone() {
+    Offered calls = new Offered(world);
+    for (int i = 0; i < 600 * MEMBERS; i++) {
+      putAgainAndAgain(i % MEMBERS, calls, world.now() + 6 * SECOND);
+    }
+    world.runFor(9 * SECOND);
+
+    assertThat(calls.failed()).isZero();
+    assertThat(calls.answered()).isGreaterThan(6 * 4000);
+  }
+
+  private void putAgainAndAgain(int member, Offered calls, long untilNanos) {
+    CompletableFuture<Void> put = gold(member).put("bank", 1L);
+    calls.add(put);
+    if (world.now() < untilNanos) {
+      var unused = put.thenRun(() -> putAgainAndAgain(member, calls, untilNanos));
+    }
+  }
+
+  @Test
+  void aKeyThatAnswersNothingLeavesRoomForTheOthers() {
+    cluster.network.delay(
+        packet -> packet.body().toString().contains("stuck"), 60 * SECOND, FOREVER);
+
+    offer(3000, 5, () -> gold(0).put("stuck", 1L));
+
+    assertThat(quiet.failed()).isZero();
+  }
+
+  /** Makes calls at a rate, and starts a new count of those on quiet keys. */
+  private Offered offer(int rate, int seconds, Supplier<CompletableFuture<?>> call) {
+    Offered calls = new Offered(world);
+    quiet = new Offered(world);
+    for (int i = 0; i < rate * seconds; i++) {
+      calls.add(call.get());
+      if (i % (rate / QUIET_RATE) == 0) {
+        quiet.add(gold(anyMember()).put("quiet" + world.random().nextInt(QUIET_KEYS), 1L));
+      }
+      world.runFor(SECOND / rate);
+    }
+    return calls;
+  }
+
+  /** It commits a refusal, so that the values do not grow. */
+  private CompletableFuture<?> call(Kind kind, Integer... keys) {
+    return cluster
+        .request(kind, Temper.REFUSING, keys)
+        .call(cluster.services.get(anyMember()).leasehold(), null);
+  }
+
+  private int anyMember() {
+    return world.random().nextInt(MEMBERS);
+  }
+
+  private AsyncTable<Long> gold(int member) {
+    return cluster.services.get(member).leasehold().table("blob", Codecs.int64()).async();
+  }
+}
