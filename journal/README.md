@@ -112,6 +112,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Refusing every change that is not known to be safe](values/forms.md)
 - [Changes of meaning that have a plain fact](values/plain-facts.md)
 - [Six stops in a deploy, and the codec's goals checked again](values/values-0.9.1.md)
+- [A table records its kind of codec](values/kinds-of-codec.md)
 - [A new field stops only its own key](values/added-fields.md)
 - [A check of meaning in each value (not released)](values/check-in-each-value.md)
 - [Reading users' class files](values/class-files.md)

@@ -49,7 +49,7 @@ public class DefaultChangedInUpgradeGoesUnnoticed {
   }
 
   static String all(Leasehold member, String table) {
-    return member.table(table, Codecs.string()).get("ada")
+    return java.util.Arrays.toString(member.table(table, Codecs.raw()).get("ada"))
         + member.table("leasehold.schemas", Codecs.string()).get(table);
   }
 }

@@ -14,6 +14,18 @@ public interface Codec<V> {
   V decode(byte[] bytes);
 
   /**
+   * Names the format of this codec's bytes, in 1 to 64 letters, digits, dots, plus signs, dashes
+   * and underscores. A table records the kind of the first codec that opens it, and refuses others.
+   *
+   * <p>Give each format of your own a name, such as {@code "gzip+json"}, since all codecs that keep
+   * the default pass for each other. A wrapper that stores another codec's bytes as they are returns
+   * that codec's kind.
+   */
+  default String kind() {
+    return "custom";
+  }
+
+  /**
    * Whether the format can hold fields that this build does not know. A write then decodes the
    * value that it replaces, to ask {@link #hasUnknownFields}.
    */

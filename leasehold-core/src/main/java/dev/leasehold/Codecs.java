@@ -15,6 +15,14 @@ public final class Codecs {
     return PlainCodecs.BYTES;
   }
 
+  /**
+   * Any table's stored bytes, for a tool that looks into tables or mends them. It has no {@linkplain
+   * Codec#kind kind} to record, and no table refuses it, so <b>nothing checks what it writes</b>.
+   */
+  public static Codec<byte[]> raw() {
+    return PlainCodecs.RAW;
+  }
+
   /** Text as UTF-8. Half of a surrogate pair is refused. */
   public static Codec<String> string() {
     return PlainCodecs.STRING;

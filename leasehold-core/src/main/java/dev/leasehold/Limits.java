@@ -28,6 +28,9 @@ public final class Limits {
    */
   public static final int MAX_REMEMBERED_UPDATE_BYTES = 256;
 
+  /** The most tables that one member opens. Each stays open until the member closes. */
+  public static final int MAX_TABLES = 4096;
+
   /** The most watches that one member has open. */
   public static final int MAX_WATCHES = 100_000;
 

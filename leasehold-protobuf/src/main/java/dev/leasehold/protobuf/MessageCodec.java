@@ -272,6 +272,11 @@ final class MessageCodec<M extends Message> implements Schema<M>, NumberedFields
   }
 
   @Override
+  public String kind() {
+    return "protobuf";
+  }
+
+  @Override
   public String toString() {
     return "Protocol Buffers of " + name();
   }

@@ -496,7 +496,7 @@ class ProtobufCodecTest {
   }
 
   private Table<byte[]> rawMail() {
-    return cluster.member().table("mail", Codecs.bytes());
+    return cluster.member().table("mail", Codecs.raw());
   }
 
   @Test

@@ -48,7 +48,7 @@ final class LeaseAvailability extends ApplicationAvailabilityBean {
     try {
       return member.isReady()
           || member
-              .table("leasehold readiness", Codecs.bytes())
+              .table("leasehold readiness", Codecs.raw())
               .async()
               .get("probe")
               .handle((value, failure) -> failure == null)

@@ -485,7 +485,7 @@ class AddedFieldTest {
     var old = oldBuild();
     old.players.put("bo", new Old("bo", 0, List.of()));
     Leasehold holder = cluster.member();
-    holder.table("players", Codecs.bytes()).put("ada", Codecs.json(New.class).encode(ADA));
+    holder.table("players", Codecs.raw()).put("ada", Codecs.json(New.class).encode(ADA));
     old.players.prefer("ada");
     holder.table("leasehold.schemas", Codecs.bytes()).prefer("players");
     Leasehold canary = cluster.member();

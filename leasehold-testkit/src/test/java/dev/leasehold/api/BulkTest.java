@@ -1,5 +1,6 @@
 package dev.leasehold.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -74,7 +75,7 @@ class BulkTest {
   @Test
   void aValueThatDoesNotDecodeSpoilsNoOtherInItsPage() {
     gold.put("good", 5L);
-    cluster.member().table("gold", Codecs.string()).put("bad", "x");
+    cluster.member().table("gold", Codecs.raw()).put("bad", "x".getBytes(UTF_8));
     Map<String, Page.Item<Long>> items =
         gold.scan("", null, 10).items().stream().collect(toMap(Page.Item::key, item -> item));
     assertThat(items.get("good").value()).isEqualTo(5);

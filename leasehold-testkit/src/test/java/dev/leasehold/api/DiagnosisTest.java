@@ -78,7 +78,7 @@ class DiagnosisTest extends ClusterTest {
 
   @Test
   void everyReadOfAValueThatCannotBeDecodedNamesItsKeyAndIsCounted() {
-    cluster.member().table("bank", Codecs.string()).put("odd", "three");
+    cluster.member().table("bank", Codecs.raw()).put("odd", "three".getBytes(UTF_8));
     Table<Long> banks = b.banks();
     try (Watch<Long> watch = banks.watch("odd")) {
       List<ThrowingCallable> reads =

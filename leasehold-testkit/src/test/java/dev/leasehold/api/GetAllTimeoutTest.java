@@ -37,7 +37,7 @@ class GetAllTimeoutTest extends ClusterTest {
       };
 
   private static List<String> put(Game owner, String prefix, int count, int bytes) {
-    Table<byte[]> table = owner.leasehold().table("saves", Codecs.bytes());
+    Table<byte[]> table = owner.leasehold().table("saves", Codecs.raw());
     List<String> keys = IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
     for (String key : keys) {
       table.put(key, new byte[bytes]);

@@ -1,5 +1,6 @@
 package dev.leasehold.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.leasehold.api.Game.ADD;
 import static dev.leasehold.api.Game.PAY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -135,7 +136,7 @@ class RequestIdTest extends ClusterTest {
 
   @Test
   void aValueThatDoesNotDecodeUsesUpNoId() {
-    Table<String> raw = cluster.member().table("bank", Codecs.string());
+    Table<byte[]> raw = cluster.member().table("bank", Codecs.raw());
     for (Game game : List.of(a, b)) {
       Table<Long> banks = game.banks();
       List<Consumer<RequestId>> orders =
@@ -146,7 +147,7 @@ class RequestIdTest extends ClusterTest {
       for (Consumer<RequestId> buy : orders) {
         RequestId id = RequestId.of(UUID.randomUUID().toString(), Instant.now());
         banks.put("mint", 5L);
-        raw.put("k", "broken");
+        raw.put("k", "broken".getBytes(UTF_8));
         a.banks().prefer("k");
         assertThatThrownBy(() -> buy.accept(id))
             .isInstanceOf(UpdateFailedException.class)
@@ -159,7 +160,7 @@ class RequestIdTest extends ClusterTest {
         buy.accept(id);
         assertThat(banks.get("k")).isEqualTo(6);
 
-        raw.put("k", "broken again");
+        raw.put("k", "broken again".getBytes(UTF_8));
         assertThatCode(() -> buy.accept(id)).doesNotThrowAnyException();
       }
     }

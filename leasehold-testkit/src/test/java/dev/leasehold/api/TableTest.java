@@ -1,5 +1,6 @@
 package dev.leasehold.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.leasehold.api.Game.ADD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -169,7 +170,7 @@ class TableTest extends ClusterTest {
 
   @Test
   void anUndecodableValueFailsOnlyItsOwnCallsAndCanBeDeleted() {
-    cluster.member().table("inventory", Codecs.string()).put("k", "not JSON");
+    cluster.member().table("inventory", Codecs.raw()).put("k", "not JSON".getBytes(UTF_8));
     assertThatThrownBy(() -> a.inventories().get("k")).isInstanceOf(CodecException.class);
     assertThatThrownBy(() -> a.inventories().update("k", old -> old))
         .isInstanceOf(UpdateFailedException.class);

@@ -1,5 +1,6 @@
 package dev.leasehold.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -218,7 +219,7 @@ class WatchTest extends ClusterTest {
             return Codecs.string().decode(bytes);
           }
         };
-    a.leasehold().table("notes", Codecs.string()).put("k", "long".repeat(5000));
+    a.leasehold().table("notes", Codecs.raw()).put("k", "long".repeat(5000).getBytes(UTF_8));
     try (Watch<String> watch = b.leasehold().table("notes", noting).watch("k")) {
       assertThat(watch.next()).hasSize(20_000);
       CompletableFuture<String> next = watch.nextAsync();
@@ -259,8 +260,8 @@ class WatchTest extends ClusterTest {
 
   @Test
   void aListenerOutlivesAStateThatDoesNotDecode() throws InterruptedException {
-    Table<String> texts = cluster.member().table(b.banks().name(), Codecs.string());
-    texts.put("k", "no number");
+    Table<byte[]> texts = cluster.member().table(b.banks().name(), Codecs.raw());
+    texts.put("k", "no number".getBytes(UTF_8));
     BlockingQueue<Object> told = new LinkedBlockingQueue<>();
     BlockingQueue<Long> untold = new LinkedBlockingQueue<>();
     try (Watch<Long> first = b.banks().watch("k");

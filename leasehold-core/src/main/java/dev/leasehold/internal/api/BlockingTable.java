@@ -54,8 +54,9 @@ final class BlockingTable<V> implements Table<V> {
   @SuppressWarnings("unchecked") // A process has one codec for each table.
   private @Nullable V local(String key) {
     if (!usable) {
-      usable = calls.table.isUsable();
-      if (!usable) {
+      usable = calls.table.staysUsable();
+      calls.table.requireAdmitted();
+      if (!calls.table.isUsable()) {
         return (V) Entry.HIDDEN;
       }
     }

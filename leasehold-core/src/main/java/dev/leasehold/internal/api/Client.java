@@ -66,6 +66,14 @@ public final class Client implements Leasehold {
     this.lifecycle = lifecycle;
   }
 
+  /**
+   * Has each table's kind of codec checked as it opens. A simulated member does without, since its
+   * one thread cannot wait for the answer.
+   */
+  public void checkCodecs() {
+    tables.checksKinds = true;
+  }
+
   @Override
   public Leasehold withTimeout(Duration timeout) {
     return new Client(gate.withTimeout(timeout), tables, counters, lifecycle);

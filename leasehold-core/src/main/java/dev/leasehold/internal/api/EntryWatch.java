@@ -121,8 +121,7 @@ final class EntryWatch implements Watcher {
       }
     } catch (CodecException e) {
       String table = schema.key.name();
-      String reason = "This build cannot use the table '" + table + "'. " + e.getMessage();
-      if (!schema.verdict.complete(Optional.of(reason))) {
+      if (!schema.verdict.complete(Optional.of(OpenTables.refusal(table, e)))) {
         LOG.warn("This member cannot learn of new fields in the table '{}'", table, e);
       }
     }

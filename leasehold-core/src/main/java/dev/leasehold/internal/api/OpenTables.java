@@ -1,5 +1,13 @@
 package dev.leasehold.internal.api;
 
+import org.jspecify.annotations.Nullable;
+import dev.leasehold.internal.value.TableNames;
+import dev.leasehold.internal.schema.CodecKinds;
+import dev.leasehold.Limits;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.List;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
@@ -21,7 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 
-/** Opens a member's tables, and checks each JSON codec against its table's entry first. */
+/** Opens a member's tables, and checks each codec against its table's entry first. */
 final class OpenTables {
   private static final Logger LOG = Logs.of(OpenTables.class);
 
@@ -29,41 +37,120 @@ final class OpenTables {
 
   private final OwnedKeys owned;
   private final Map<Opening, EntryWatch> checks = new HashMap<>();
+  private final Map<List<String>, KindCheck> kinds = new ConcurrentHashMap<>();
+
+  volatile boolean checksKinds;
+
+  /** The tables that the program has opened, apart from those that it only sees as raw bytes. */
+  private final Set<String> names = ConcurrentHashMap.newKeySet();
 
   OpenTables(OwnedKeys owned) {
     this.owned = owned;
+  }
+
+  /** Throws {@link CodecException} if the table's entry does not admit the codec. */
+  OwnedTable open(Gate gate, String name, Codec<?> codec) {
+    if (codec.equals(Codecs.raw())) {
+      return owned.open(name, Codecs.bytes());
+    }
+    if (names.contains(name)) {
+      OwnedTable table = owned.open(name, codec);
+      table.requireAdmitted();
+      return table;
+    }
+    requireRoom(name);
+    OwnedTable table =
+        codec instanceof JsonCodec<?> json
+            ? openJson(gate, name, json)
+            : openOther(gate, name, codec);
+    count(name);
+    return table;
+  }
+
+  private synchronized void count(String name) {
+    requireRoom(name);
+    names.add(name);
+  }
+
+  private void requireRoom(String name) {
+    if (names.size() >= Limits.MAX_TABLES && !names.contains(name)) {
+      throw new IllegalStateException(
+          ("The table '%s' cannot be opened, since a member opens at most %d, and keeps each until it"
+                  + " closes. Put what differs, such as a match's number, in the keys of one table")
+              .formatted(name, Limits.MAX_TABLES));
+    }
   }
 
   /**
    * If the entry cannot be had in time, or this thread must not wait, the table opens all the same.
    * Its calls then wait for the check.
    */
-  OwnedTable open(Gate gate, String name, Codec<?> codec) {
+  private OwnedTable openJson(Gate gate, String name, JsonCodec<?> codec) {
     OwnedTable table = owned.table(name);
-    if (table.codec() == null && codec instanceof Schema<?> schema && mayWait(gate)) {
-      addEncodings(gate, name, schema.encodings());
-    }
-    if (table.codec() != null || !(codec instanceof JsonCodec<?> json)) {
+    if (table.codec() != null) {
       return owned.open(name, codec);
     }
     Opening opening = new Opening(name, codec);
-    EntryWatch check = check(gate, opening, new TableSchema(name, json));
-    if (mayWait(gate)) {
-      long leftNanos = check.deadlineNanos - gate.clock.nanos();
-      check
-          .schema
-          .verdict
-          .copy()
-          .completeOnTimeout(Optional.empty(), leftNanos, TimeUnit.NANOSECONDS)
-          .join();
-    }
-    String refusal = check.schema.refusal();
+    EntryWatch check = check(gate, opening, new TableSchema(name, codec));
+    String refusal = refusalBy(gate, check.schema.verdict, check.deadlineNanos);
     if (refusal != null) {
       forget(gate, opening, check);
       throw new CodecException(refusal, null);
     }
     table.open(check.schema);
     return table;
+  }
+
+  /**
+   * Such a table needs nothing else from its entry. So it serves while that is away, and stops if
+   * the entry then turns out not to admit it.
+   */
+  private OwnedTable openOther(Gate gate, String name, Codec<?> codec) {
+    OwnedTable table = owned.table(name);
+    List<String> opening = List.of(name, CodecKinds.check(codec.kind()));
+    boolean isChecked =
+        checksKinds
+            && !TableNames.isReserved(name)
+            && (table.codec() == null || codec.equals(table.codec()));
+    KindCheck check = isChecked ? checkKind(gate, opening) : null;
+    String refusal = check == null ? null : refusalBy(gate, check.verdict, check.deadlineNanos);
+    if (refusal != null) {
+      kinds.remove(opening);
+      throw new CodecException(refusal, null);
+    }
+    if (table.codec() == null && codec instanceof Schema<?> schema && mayWait(gate)) {
+      addEncodings(gate, name, schema.encodings());
+    }
+    owned.open(name, codec);
+    if (check != null) {
+      table.admitBy(check.verdict);
+      var unused = check.verdict.thenRun(() -> kinds.remove(opening));
+    }
+    return table;
+  }
+
+  /** Waits for a verdict if this thread may. Returns null if there is none, or it is no refusal. */
+  private static @Nullable String refusalBy(
+      Gate gate, CompletableFuture<Optional<String>> verdict, long deadlineNanos) {
+    if (mayWait(gate)) {
+      long leftNanos = deadlineNanos - gate.clock.nanos();
+      verdict.copy().completeOnTimeout(Optional.empty(), leftNanos, TimeUnit.NANOSECONDS).join();
+    }
+    return verdict.getNow(Optional.empty()).orElse(null);
+  }
+
+  static String refusal(String table, CodecException reason) {
+    return "This build cannot use the table '" + table + "'. " + reason.getMessage();
+  }
+
+  private KindCheck checkKind(Gate gate, List<String> opening) {
+    KindCheck fresh = new KindCheck(gate, entries(gate, owned), opening.get(0), opening.get(1));
+    KindCheck earlier = kinds.putIfAbsent(opening, fresh);
+    if (earlier != null) {
+      return earlier;
+    }
+    fresh.start();
+    return fresh;
   }
 
   /** A table of messages needs nothing from its entry, so it opens unchecked while that is away. */
@@ -82,8 +169,7 @@ final class OpenTables {
         isAdded = grown.equals(entry) || entries.compareAndSet(key, stored, grown.toBytes());
       } while (!isAdded);
     } catch (CodecException e) {
-      throw new CodecException(
-          "This build cannot use the table '" + table + "'. " + e.getMessage(), null);
+      throw new CodecException(refusal(table, e), null);
     } catch (LeaseholdException e) {
       LOG.warn(
           "The types of the fields in the table '{}' have not been compared with those of earlier builds",

@@ -125,6 +125,7 @@ final class TableCalls<V> {
   }
 
   Key key(String name) {
+    table.requireAdmitted();
     return new Key(table.name, Text.check("A key", name, Limits.MAX_KEY_BYTES));
   }
 
@@ -347,6 +348,7 @@ final class TableCalls<V> {
       boolean values,
       boolean holdsBack,
       Function<Scan.Item, T> shown) {
+    table.requireAdmitted();
     Scan scan =
         new Scan(
             table.name,

@@ -1,5 +1,7 @@
 package dev.leasehold.internal.codec;
 
+import java.util.stream.Stream;
+import java.util.Optional;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.wire.Text;
@@ -10,20 +12,28 @@ import java.util.function.Function;
 
 /** The codecs that need no library. */
 public final class PlainCodecs {
-  public static final Codec<byte[]> BYTES = new Plain<>(byte[]::clone, byte[]::clone, false);
+  public static final Codec<byte[]> BYTES = new Plain<>("bytes", byte[]::clone, byte[]::clone, false);
+  public static final Codec<byte[]> RAW = new Plain<>("raw", byte[]::clone, byte[]::clone, false);
   public static final Codec<String> STRING =
-      new Plain<>(PlainCodecs::encodeText, PlainCodecs::decodeText, true);
+      new Plain<>("string", PlainCodecs::encodeText, PlainCodecs::decodeText, true);
   public static final Codec<Long> INT64 =
       new Plain<>(
-          value -> ByteBuffer.allocate(Long.BYTES).putLong(value).array(),
+"int64",          value -> ByteBuffer.allocate(Long.BYTES).putLong(value).array(),
           bytes -> ByteBuffer.wrap(sized(bytes, Long.BYTES, "a 64-bit number")).getLong(),
           true);
   public static final Codec<Boolean> BOOL =
-      new Plain<>(value -> new byte[] {(byte) (value ? 1 : 0)}, PlainCodecs::decodeBool, true);
+      new Plain<>("bool", value -> new byte[] {(byte) (value ? 1 : 0)}, PlainCodecs::decodeBool, true);
   public static final Codec<Void> NONE =
-      new Plain<>(value -> new byte[0], PlainCodecs::decodeNone, true);
+      new Plain<>("none", value -> new byte[0], PlainCodecs::decodeNone, true);
 
   private PlainCodecs() {}
+
+  /** Returns the codec of a kind, if that is one of these. */
+  public static Optional<Codec<?>> ofKind(String kind) {
+    return Stream.<Codec<?>>of(BYTES, STRING, INT64, BOOL, NONE)
+        .filter(codec -> codec.kind().equals(kind))
+        .findAny();
+  }
 
   private static byte[] encodeText(String text) {
     try {
@@ -62,7 +72,7 @@ public final class PlainCodecs {
   }
 
   private record Plain<V>(
-      Function<V, byte[]> encoder, Function<byte[], V> decoder, boolean immutable)
+      String kind, Function<V, byte[]> encoder, Function<byte[], V> decoder, boolean immutable)
       implements Codec<V> {
     @Override
     public boolean isImmutable(V decoded) {

@@ -1,5 +1,8 @@
 package dev.leasehold.internal.key;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
+import dev.leasehold.CodecException;
 import dev.leasehold.Codec;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.peer.Puts;
@@ -22,6 +25,9 @@ public final class OwnedTable {
 
   /** Bounds what a program that makes up procedures' names as it goes can leave behind. */
   private static final int MOST_PROCEDURES = 1024;
+
+  private static final CompletableFuture<Optional<String>> ADMITTED =
+      CompletableFuture.completedFuture(Optional.empty());
 
   public final String name;
 
@@ -52,6 +58,9 @@ public final class OwnedTable {
   private final LikelySize size = new LikelySize();
   private final Map<String, LikelySize> resultSizes = new HashMap<>();
   private volatile @Nullable Codec<?> codec;
+
+  /** What the entry says of a codec that is not JSON. Until it has, the table is used on trust. */
+  private volatile CompletableFuture<Optional<String>> verdict = ADMITTED;
 
   private @Nullable HeapGauge gauge;
   private @Nullable Puts puts;
@@ -95,9 +104,27 @@ public final class OwnedTable {
     open(opened.codec);
   }
 
+  /** Takes the check of its codec's kind, which gives the reason for a refusal. */
+  public void admitBy(CompletableFuture<Optional<String>> check) {
+    verdict = check;
+  }
+
+  /** Throws {@link CodecException} if that check has refused the codec since the table opened. */
+  public void requireAdmitted() {
+    Optional<String> refusal = verdict.getNow(Optional.empty());
+    if (refusal.isPresent()) {
+      throw new CodecException(refusal.get(), null);
+    }
+  }
+
+  /** Whether it is usable, and no check is left that could end that. */
+  public boolean staysUsable() {
+    return verdict.isDone() && isUsable();
+  }
+
   /** Whether this process has opened the table, and may run code on its values. */
   public boolean isUsable() {
-    if (codec == null) {
+    if (codec == null || verdict.getNow(Optional.empty()).isPresent()) {
       return false;
     }
     TableSchema known = schema;

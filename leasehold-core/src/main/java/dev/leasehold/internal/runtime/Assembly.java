@@ -113,7 +113,7 @@ public final class Assembly {
   }
 
   /** Returns the API. It takes calls once {@link #admitted()} is complete. */
-  public Leasehold leasehold() {
+  public Client leasehold() {
     return client;
   }
 

@@ -73,6 +73,7 @@ public final class MemberProcess {
             launch.security(),
             reserve,
             this::close);
+    assembly.leasehold().checkCodecs();
   }
 
   /** Starts a member, and returns once it has joined its cluster. */

@@ -59,8 +59,8 @@ final class WarmUp {
   private final AtomicInteger keys = new AtomicInteger();
 
   private WarmUp(Leasehold first, Leasehold second) {
-    this.first = first.table("warm-up", Codecs.string()).async();
-    this.second = second.table("warm-up", Codecs.string()).async();
+    this.first = first.table("leasehold.warm-up", Codecs.string()).async();
+    this.second = second.table("leasehold.warm-up", Codecs.string()).async();
     untilNanos = Clock.SYSTEM.nanos() + LONGEST_NANOS;
   }
 

@@ -30,6 +30,7 @@ final class EntryFormat {
     try (JsonGenerator out = JsonCodec.FACTORY.createGenerator(bytes)) {
       out.writeStartObject();
       out.writeNumberField("format", VERSION);
+      write(out, "codecs", entry.codecs());
       entry.rollout().write(out);
       out.writeArrayFieldStart("places");
       for (List<Line> place : entry.places()) {
@@ -83,7 +84,7 @@ final class EntryFormat {
           places.stream()
               .map(place -> place.parts().stream().map(line -> line(line, places.size())).toList())
               .toList(),
-          Rollout.read(entry));
+          Rollout.read(entry), words(entry, "codecs", Function.identity()));
     } catch (IOException | IllegalArgumentException e) {
       throw new CodecException(
           "The table's entry in " + SchemaEntry.TABLE + " cannot be read: " + e.getMessage(), e);

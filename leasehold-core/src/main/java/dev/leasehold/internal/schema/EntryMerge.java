@@ -61,7 +61,7 @@ final class EntryMerge {
     EntryMerge merge = new EntryMerge(entry, build);
     merge.place(new Pair(SchemaEntry.TOP, SchemaEntry.TOP), "", false);
     merge.forms.requireAccepted(entry);
-    return merge.changed ? new SchemaEntry(merge.places, entry.rollout()) : entry;
+    return merge.changed ? entry.with(merge.places) : entry;
   }
 
   /** {@code converts} says that the nearest field above is listed in {@code Retired}. */

@@ -92,7 +92,7 @@ public final class Forms {
     places.set(
         SchemaEntry.TOP,
         Stream.concat(entry.at(SchemaEntry.TOP).stream(), Stream.of(accepted)).distinct().toList());
-    return new SchemaEntry(places, entry.rollout()).toBytes();
+    return entry.with(places).toBytes();
   }
 
   /** Returns a build's line with all that earlier builds have had there, and notes what differs. */

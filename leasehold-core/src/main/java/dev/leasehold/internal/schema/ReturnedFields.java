@@ -57,7 +57,7 @@ public final class ReturnedFields {
       }
       places.add(lines);
     }
-    return new SchemaEntry(places, grown.rollout().holding(paths));
+    return grown.with(places).with(grown.rollout().holding(paths));
   }
 
   private static boolean isDropped(SchemaEntry entry, int place, Line field) {
@@ -98,9 +98,8 @@ public final class ReturnedFields {
     String kind = MARK + " " + (arrivals(entry, path) + 1);
     UnaryOperator<Line> raise =
         line -> line == mark ? Line.remark(Step.RETURNED, line.name(), kind) : line;
-    return new SchemaEntry(
-        entry.places().stream().map(lines -> lines.stream().map(raise).toList()).toList(),
-        entry.rollout());
+    return entry.with(
+        entry.places().stream().map(lines -> lines.stream().map(raise).toList()).toList());
   }
 
   /** Whether it is one that writes may set, so that no build may drop it. */

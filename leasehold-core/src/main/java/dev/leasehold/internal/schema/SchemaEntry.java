@@ -1,5 +1,6 @@
 package dev.leasehold.internal.schema;
 
+import java.util.Set;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
 import java.util.ArrayList;
@@ -13,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * The fields of all builds that have opened one table. It is a graph, since a class may hold
  * itself. Each place in a value has its lines, and the first place has the one line that leads to
  * the whole value.
+ *
+ * @param codecs the {@link CodecKinds} that may open the table. It is empty if only JSON ever has
  */
-public record SchemaEntry(List<List<Line>> places, Rollout rollout) {
+public record SchemaEntry(List<List<Line>> places, Rollout rollout, Set<String> codecs) {
   /** The reserved table that holds each entry under its table's name. */
   public static final String TABLE = "leasehold.schemas";
 
@@ -25,6 +28,11 @@ public record SchemaEntry(List<List<Line>> places, Rollout rollout) {
 
   /** The place below a number, a text or any other leaf. */
   static final int NOTHING = -1;
+
+  /** One that names no kinds of codec. */
+  public SchemaEntry(List<List<Line>> places, Rollout rollout) {
+    this(places, rollout, Set.of());
+  }
 
   /**
    * A line, and the first path that leads to it.
@@ -120,7 +128,7 @@ public record SchemaEntry(List<List<Line>> places, Rollout rollout) {
                         .map(each -> each == ended ? each.with(Note.RETIRED) : each)
                         .toList())
             .toList(),
-        rollout.retiring(path).holding(ended == null ? List.of() : List.of(path)));
+        rollout.retiring(path).holding(ended == null ? List.of() : List.of(path)), codecs);
   }
 
   /** Returns it with a field held, if any build has that. */
@@ -151,6 +159,15 @@ public record SchemaEntry(List<List<Line>> places, Rollout rollout) {
   }
 
   public SchemaEntry with(Rollout changed) {
-    return new SchemaEntry(places, changed);
+    return new SchemaEntry(places, changed, codecs);
+  }
+
+  SchemaEntry with(List<List<Line>> changed) {
+    return new SchemaEntry(changed, rollout, codecs);
+  }
+
+  /** Whether a build has opened the table with {@code Codecs.json}. */
+  public boolean hasFields() {
+    return find(TOP, Step.VALUE, "") != null;
   }
 }

@@ -139,6 +139,7 @@ public final class TableSchema {
    * @throws CodecException if this build does not fit it
    */
   public SchemaEntry addedTo(SchemaEntry entry) {
+    CodecKinds.require(entry, key.name(), JsonCodec.KIND);
     return ReturnedFields.marked(entry, mergedInto(entry));
   }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.schema;
 
+import dev.leasehold.internal.codec.PlainCodecs;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -39,9 +40,36 @@ public final class ValueCheck {
   public void require(String table, byte[] value) {
     if (table.equals(SchemaEntry.TABLE)) {
       requireEntry(value);
-    } else if (!entry.equals(SchemaEntry.NONE)) {
+      return;
+    }
+    CodecException refusal = null;
+    for (String kind : CodecKinds.of(entry)) {
+      try {
+        requireOfKind(table, kind, value);
+        return;
+      } catch (CodecException e) {
+        refusal = e;
+      }
+    }
+    if (refusal != null) {
+      throw refusal;
+    }
+  }
+
+  /** Only its own codec could judge a value of any other kind. */
+  private void requireOfKind(String table, String kind, byte[] value) {
+    if (kind.equals(JsonCodec.KIND)) {
       requireJson(table, value);
-      requireReadable(table, value);
+      if (entry.hasFields()) {
+        requireReadable(table, value);
+      }
+      return;
+    }
+    try {
+      PlainCodecs.ofKind(kind).ifPresent(codec -> codec.decode(value));
+    } catch (CodecException e) {
+      throw new CodecException(
+          "the table '%s' has a codec of the kind '%s', and %s".formatted(table, kind, e.getMessage()), e);
     }
   }
 

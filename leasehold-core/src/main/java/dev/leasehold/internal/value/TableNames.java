@@ -11,6 +11,11 @@ public final class TableNames {
 
   private TableNames() {}
 
+  /** Whether it is one of the library's own tables. */
+  public static boolean isReserved(String name) {
+    return name.startsWith("leasehold.");
+  }
+
   /** Returns the name, or throws {@link IllegalArgumentException}. */
   public static String check(String name) {
     Text.check("A table's name", name, Limits.MAX_NAME_BYTES);

@@ -15,6 +15,6 @@ public final class ChangesCommand extends FeedCommand<Feed.Change<byte[]>> {
 
   @Override
   Feed<Feed.Change<byte[]>> feedOf(Leasehold member) {
-    return member.table(tableName(name), Codecs.bytes()).changes();
+    return member.table(tableName(name), Codecs.raw()).changes();
   }
 }

@@ -171,7 +171,7 @@ public final class ImportCommand extends MemberCommand {
       while (members.size() < count) {
         members.add(join(inquiry.cluster, count));
       }
-      fields = RepairCheck.of(members.get(0).table(table, Codecs.bytes()));
+      fields = RepairCheck.of(members.get(0).table(table, Codecs.raw()));
       return run(source, table, members);
     } catch (LeaseholdException e) {
       throw new IOException(e.getMessage(), e);
@@ -194,13 +194,13 @@ public final class ImportCommand extends MemberCommand {
   private Report run(ImportFile source, String table, List<Leasehold> members)
       throws IOException, InterruptedException {
     String id = table + "/" + ImportFile.digestOf(identity(source));
-    Table<byte[]> marks = members.get(0).table(ImportLane.TABLE, Codecs.bytes());
+    Table<byte[]> marks = members.get(0).table(ImportLane.TABLE, Codecs.raw());
     ImportGuard guard = new ImportGuard(marks, table, file, name, identity(source));
     List<ImportLane> found = readLanes(table, id, members);
     hasEnded = done(found) > 0 && !guard.isSet();
     // Another run may have ended since the marks were read.
     List<ImportLane> lanes = hasEnded ? readLanes(table, id, members) : found;
-    target = members.get(0).table(table, Codecs.bytes());
+    target = members.get(0).table(table, Codecs.raw());
     long earlier = done(lanes);
     if (earlier > 0) {
       say("An earlier run has done " + earlier + " lines.");

@@ -102,8 +102,8 @@ final class ImportLane {
   /** Reads the mark of one lane of an import. */
   ImportLane(Leasehold member, String table, String importId, int index) {
     this.member = member;
-    this.table = member.table(table, Codecs.bytes());
-    Table<byte[]> marks = member.table(TABLE, Codecs.bytes());
+    this.table = member.table(table, Codecs.raw());
+    Table<byte[]> marks = member.table(TABLE, Codecs.raw());
     String first = importId + "/" + index;
     List<String> names = new ArrayList<>(List.of(first));
     names.addAll(FarKeys.from(new Key(TABLE, first), first + "/"));

@@ -60,7 +60,7 @@ abstract class MemberCommand extends InspectCommand {
         inquiry,
         member -> {
           check(member, table);
-          return work.run(member.table(table, Codecs.bytes()));
+          return work.run(member.table(table, Codecs.raw()));
         });
   }
 

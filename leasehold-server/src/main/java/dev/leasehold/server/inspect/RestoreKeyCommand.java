@@ -90,7 +90,7 @@ public final class RestoreKeyCommand extends PastCommand {
     if ((to == null) == (before == null)) {
       throw new IllegalArgumentException("Give either --to or --before");
     }
-    fields = RepairCheck.of(member.table(table, Codecs.bytes()));
+    fields = RepairCheck.of(member.table(table, Codecs.raw()));
   }
 
   /** A read removes a value whose time is up, which the history would show as the present one. */

@@ -51,7 +51,7 @@ final class Retirement {
 
   Retirement(Leasehold member, String table, SchemaEntry entry, String path, boolean isInLists) {
     this.member = member;
-    this.table = member.table(table, Codecs.bytes());
+    this.table = member.table(table, Codecs.raw());
     this.entry = entry;
     this.path = path;
     this.isInLists = isInLists;
@@ -116,7 +116,7 @@ final class Retirement {
     timers.saveTo(Channels.newOutputStream(saved));
     saved.force(false);
     member
-        .table(SchemaEntry.TABLE, Codecs.bytes())
+        .table(SchemaEntry.TABLE, Codecs.raw())
         .update(
             table.name(), now -> now == null ? null : change.apply(SchemaEntry.of(now)).toBytes());
   }

@@ -2,6 +2,8 @@ package dev.leasehold.server.inspect;
 
 import static dev.leasehold.server.inspect.Terminal.row;
 
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.schema.CodecKinds;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdException;
@@ -25,7 +27,7 @@ import picocli.CommandLine.Parameters;
 /** {@code schema}. */
 @CommandLine.Command(
     name = "schema",
-    description = "Shows the fields that the builds of a JSON table have, or retires one.")
+    description = "Shows a table's kind of codec and the fields of its JSON, or changes what it admits.")
 @SuppressWarnings("NullAway.Init") // picocli sets the options
 public final class SchemaCommand extends MemberCommand {
   private static final int KEYS_NAMED = 100;
@@ -58,6 +60,16 @@ public final class SchemaCommand extends MemberCommand {
   @Nullable String accepted;
 
   @Option(
+      names = "--codecs",
+      paramLabel = "KIND",
+      split = ",",
+      description =
+          "Sets the kinds of codec that may open the table from now on, such as int64,json. It"
+              + " converts nothing: a build misreads or overwrites the values that its codec"
+              + " cannot read, and they are lost.")
+  @Nullable List<String> codecs;
+
+  @Option(
       names = "--save",
       paramLabel = "FILE",
       description =
@@ -76,9 +88,15 @@ public final class SchemaCommand extends MemberCommand {
 
   record Field(String path, List<String> kinds, @Nullable String unset, List<String> notes) {}
 
-  record Fields(String table, List<Field> fields) implements Report {
+  record Fields(String table, List<Field> fields, List<String> codecs) implements Report {
     @Override
     public void print(Terminal terminal) {
+      if (!codecs.equals(List.of(JsonCodec.KIND)) || fields.isEmpty()) {
+        terminal.line("The table admits codecs of the kind " + String.join(" or ", codecs) + ".");
+      }
+      if (fields.isEmpty()) {
+        return;
+      }
       terminal.table(
           "PATH,KIND,UNSET,NOTES",
           fields,
@@ -121,8 +139,8 @@ public final class SchemaCommand extends MemberCommand {
   @Override
   Report ask(Inquiry inquiry) throws IOException {
     String table = tableName(tableName);
-    if (Stream.of(retired, allowed, accepted).filter(Objects::nonNull).count() > 1) {
-      throw new IllegalArgumentException("Give only one of --retire, --allow and --accept");
+    if (Stream.of(retired, allowed, accepted, codecs).filter(Objects::nonNull).count() > 1) {
+      throw new IllegalArgumentException("Give only one of --retire, --allow, --accept and --codecs");
     } else if (accepted != null && !accepted.matches("[0-9a-f]{16}")) {
       throw new IllegalArgumentException(
           "--accept takes the 16 characters that the refused build's message gives");
@@ -134,27 +152,42 @@ public final class SchemaCommand extends MemberCommand {
       throw new IllegalArgumentException(
           "--retire removes data. Give --save FILE to keep the old values, or --dry-run to count them");
     }
+    List<String> kinds = codecs == null ? null : codecs.stream().map(CodecKinds::check).toList();
+    if (kinds != null && kinds.isEmpty()) {
+      throw new IllegalArgumentException("--codecs takes at least one kind, such as int64");
+    }
     try (Leasehold member = join(inquiry.cluster, 1)) {
-      return run(member, table);
+      return kinds == null ? run(member, table) : admit(member, table, kinds);
     } catch (LeaseholdException e) {
       throw new IOException(e.getMessage(), e);
     }
   }
 
+  private static Report admit(Leasehold member, String table, List<String> kinds) {
+    byte[] entry =
+        member
+            .table(SchemaEntry.TABLE, Codecs.raw())
+            .update(table, stored -> CodecKinds.admitting(SchemaEntry.of(stored), kinds).toBytes());
+    return fields(table, SchemaEntry.of(entry));
+  }
+
   private Report run(Leasehold member, String table) throws IOException {
-    SchemaEntry entry = SchemaEntry.of(member.table(SchemaEntry.TABLE, Codecs.bytes()).get(table));
+    SchemaEntry entry = SchemaEntry.of(member.table(SchemaEntry.TABLE, Codecs.raw()).get(table));
     if (entry.equals(SchemaEntry.NONE)) {
       throw new IOException(
-          "The table '%s' has no entry. It gets one when a member opens it with Codecs.json"
+          "The table '%s' has no entry. It gets one when a member opens it"
               .formatted(table));
     }
-    if (retired != null) {
+    if ((retired != null || allowed != null) && !entry.hasFields()) {
+      throw new IOException(
+          "The table '%s' has no fields, since no member has opened it with Codecs.json".formatted(table));
+    } else if (retired != null) {
       return retire(member, table, entry, retired);
     }
     String code = accepted;
     if (code != null) {
       member
-          .table(SchemaEntry.TABLE, Codecs.bytes())
+          .table(SchemaEntry.TABLE, Codecs.raw())
           .update(table, stored -> Forms.accepting(stored, code));
       return new Accepted(code);
     }
@@ -167,8 +200,8 @@ public final class SchemaCommand extends MemberCommand {
           "No build of the table '%s' has a field %s. A path looks like '$.bag[].rune'"
               .formatted(table, path));
     }
-    RepairCheck.of(member.table(table, Codecs.bytes())).allow(path);
-    return SchemaEntry.of(member.table(SchemaEntry.TABLE, Codecs.bytes()).get(table));
+    RepairCheck.of(member.table(table, Codecs.raw())).allow(path);
+    return SchemaEntry.of(member.table(SchemaEntry.TABLE, Codecs.raw()).get(table));
   }
 
   private static Fields fields(String table, SchemaEntry entry) {
@@ -177,7 +210,8 @@ public final class SchemaCommand extends MemberCommand {
         entry.list().stream()
             .filter(listed -> listed.line().isStored())
             .map(listed -> describe(listed, entry.rollout()))
-            .toList());
+            .toList(),
+        List.copyOf(CodecKinds.of(entry)));
   }
 
   private static Field describe(SchemaEntry.Listed listed, Rollout rollout) {

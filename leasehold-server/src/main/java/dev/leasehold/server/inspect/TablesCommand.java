@@ -24,7 +24,7 @@ public final class TablesCommand extends MemberCommand {
   @Override
   Report ask(Inquiry inquiry) throws IOException {
     try (Leasehold member = join(inquiry.cluster, 1)) {
-      Table<byte[]> catalogue = member.table(Scan.TABLES, Codecs.bytes());
+      Table<byte[]> catalogue = member.table(Scan.TABLES, Codecs.raw());
       SortedSet<String> names = new TreeSet<>();
       String after = null;
       do {
@@ -35,7 +35,7 @@ public final class TablesCommand extends MemberCommand {
       } while (after != null);
       names.remove(Scan.TABLES);
       return new Tables(
-          names.stream().filter(name -> hasKeys(member.table(name, Codecs.bytes()))).toList());
+          names.stream().filter(name -> hasKeys(member.table(name, Codecs.raw()))).toList());
     }
   }
 }

@@ -134,7 +134,7 @@ class SchemaCommandsTest {
     try (Leasehold first = member();
         Leasehold tool = member()) {
       first.table("racing", Codecs.json(Player.class));
-      RepairCheck check = RepairCheck.of(tool.table("racing", Codecs.bytes()));
+      RepairCheck check = RepairCheck.of(tool.table("racing", Codecs.raw()));
       Table<Famous> players = game.table("racing", Codecs.json(Famous.class));
       check.allow("$.fame");
       // The first listing of timers comes between the scan and the hold.

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One type as JSON. */
 public final class JsonCodec<V> implements Schema<V> {
+  public static final String KIND = "json";
+
   /** Parses and writes JSON within the limits of a value. */
   public static final JsonFactory FACTORY = Node.FACTORY;
 
@@ -311,6 +313,11 @@ public final class JsonCodec<V> implements Schema<V> {
   @Override
   public int hashCode() {
     return type.hashCode();
+  }
+
+  @Override
+  public String kind() {
+    return KIND;
   }
 
   @Override
