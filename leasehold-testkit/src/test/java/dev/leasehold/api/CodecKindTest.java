@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.stream.IntStream;
+import dev.leasehold.Limits;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
@@ -125,6 +127,19 @@ class CodecKindTest {
     assertThat(second.table("player", Codecs.raw()).get("ada")).asString().isEqualTo("{\"gold\":1}");
     assertThatThrownBy(() -> second.table("player", Codecs.bytes()))
         .isInstanceOf(CodecException.class);
+  }
+
+  @Test
+  void aMemberOpensOnlySoManyTables() {
+    IntStream.range(0, Limits.MAX_TABLES)
+        .parallel()
+        .forEach(i -> first.table("match-" + i, Codecs.int64()));
+
+    assertThatThrownBy(() -> first.table("one-more", Codecs.int64()))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("'one-more' cannot be opened, since a member opens at most 4096");
+    first.table("match-7", Codecs.int64()).put("k", 1L);
+    assertThat(second.table("one-more", Codecs.string()).get("k")).isNull();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.leasehold.internal.schema;
 
+import dev.leasehold.internal.schema.TableSchema.ClassGuests;
+import java.util.concurrent.ConcurrentHashMap;
 import dev.leasehold.Codec;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.Setting;
@@ -24,10 +26,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of all JSON tables that one member has opened. What they say of a class also holds
- * for its objects in arguments, results and events. Any thread may ask.
+ * for its objects in arguments, results and events. Any thread may ask. Every payload does, so the
+ * answers come from indexes, whose size follows the build's classes and not its tables.
  */
 public final class OpenSchemas implements Payloads {
-  private final List<TableSchema> all = new CopyOnWriteArrayList<>();
+  private final Map<String, TableSchema> byName = new ConcurrentHashMap<>();
+  private final TableIndex<Setting> held = new TableIndex<>();
+  private final TableIndex<Setting> givenUp = new TableIndex<>();
+  private final TableIndex<Setting> inUse = new TableIndex<>();
+  private final TableIndex<Set<String>> forms = new TableIndex<>();
+  private final TableIndex<ClassGuests> guestsOfClasses = new TableIndex<>();
 
   /** What payloads have missed that was given up in the tables which were open at the time. */
   private final OutdatedTypes.Pardon pardon = new OutdatedTypes.Pardon();
@@ -35,9 +43,25 @@ public final class OpenSchemas implements Payloads {
   public void add(TableSchema schema) {
     schema.onRetirement = () -> excuse(Source.NO_TABLE, missed -> true);
     schema.onFirstEntry = () -> judgeEarlierReads(schema);
-    all.add(schema);
+    schema.onChange = () -> index(schema);
+    byName.put(schema.key.name(), schema);
+    index(schema);
+    var unused = schema.verdict.thenRun(schema.onChange);
     // The entry has come by now, unless its shard is down or the caller could not wait.
     judgeEarlierReads(schema);
+  }
+
+  /** A table that has refused this build says nothing of its classes. */
+  private void index(TableSchema schema) {
+    synchronized (byName) {
+      boolean counts = schema.refusal() == null;
+      ClassFields fields = counts ? schema.byClass : ClassFields.NONE;
+      held.put(schema, fields.held().keySet());
+      inUse.put(schema, fields.inUse());
+      givenUp.put(schema, fields.givenUp());
+      forms.put(schema, counts ? schema.forms() : Set.of());
+      guestsOfClasses.put(schema, counts ? schema.guestsOfClasses() : Set.of());
+    }
   }
 
   /**
@@ -45,8 +69,8 @@ public final class OpenSchemas implements Payloads {
    * unless one that opens later still has that in use.
    */
   private synchronized void judgeEarlierReads(TableSchema opened) {
-    Set<Setting> inUse = opened.byClass.inUse();
-    OutdatedTypes.revoke(pardon, missed -> inUse.contains(missed.withoutContent()));
+    Set<Setting> used = opened.byClass.inUse();
+    OutdatedTypes.revoke(pardon, missed -> used.contains(missed.withoutContent()));
     if (!opened.byClass.givenUp().isEmpty()) {
       excuse(Source.NO_TABLE, missed -> true);
     }
@@ -54,11 +78,11 @@ public final class OpenSchemas implements Payloads {
 
   /** Ends those of some reads in part that have missed only what is {@link #givenUpIn} a table. */
   public synchronized void excuse(String table, Predicate<Setting> among) {
-    Predicate<Setting> givenUp = givenUpIn(table).and(among);
+    Predicate<Setting> isGivenUp = givenUpIn(table).and(among);
     if (table.equals(Source.NO_TABLE)) {
-      OutdatedTypes.pardon(pardon, table, givenUp);
+      OutdatedTypes.pardon(pardon, table, isGivenUp);
     } else {
-      OutdatedTypes.givenUp(table, givenUp);
+      OutdatedTypes.givenUp(table, isGivenUp);
     }
   }
 
@@ -72,18 +96,18 @@ public final class OpenSchemas implements Payloads {
       return unknown.without(found);
     }
     // A table may have opened since they were found.
-    Predicate<Setting> givenUp = found.and(givenUpIn(table));
-    OutdatedTypes.readPardoned(pardon, unknown.without(givenUp.negate()), name);
-    return unknown.without(givenUp);
+    Predicate<Setting> isGivenUp = found.and(givenUpIn(table));
+    OutdatedTypes.readPardoned(pardon, unknown.without(isGivenUp.negate()), name);
+    return unknown.without(isGivenUp);
   }
 
   public void lostLease() {
-    all.forEach(TableSchema::lostLease);
+    byName.values().forEach(TableSchema::lostLease);
   }
 
   /** Hears that the member has a new lease. */
   public void joined(long nowNanos) {
-    all.forEach(schema -> schema.rejoined(nowNanos));
+    byName.values().forEach(schema -> schema.rejoined(nowNanos));
   }
 
   @Override
@@ -105,20 +129,23 @@ public final class OpenSchemas implements Payloads {
   private void requireNoHeldField(Codec<?> codec, Value payload, ScratchCells cells) {
     byte[] bytes = payload.bytes();
     if (bytes != null && codec instanceof JsonCodec<?> json) {
-      for (TableSchema schema : all) {
-        schema
-            .byClass
-            .held()
-            .forEach(
-                (field, path) -> {
-                  if (schema.held.holds(path)
-                      && PayloadType.of(json).sets(bytes, field)
-                      && !schema.held.isLeftOver(path, payload, cells)) {
-                    throw schema.held.refusal(cells, 0, path);
-                  }
-                });
+      for (Setting field : held.facts()) {
+        if (PayloadType.of(json).sets(bytes, field)) {
+          requireNotHeld(field, payload, cells);
+        }
       }
     }
+  }
+
+  private void requireNotHeld(Setting field, Value payload, ScratchCells cells) {
+    held.forEach(
+        field,
+        schema -> {
+          String path = schema.byClass.held().get(field);
+          if (path != null && schema.held.holds(path) && !schema.held.isLeftOver(path, payload, cells)) {
+            throw schema.held.refusal(cells, 0, path);
+          }
+        });
   }
 
   @Override
@@ -157,6 +184,14 @@ public final class OpenSchemas implements Payloads {
     return payload.decode(codec, source);
   }
 
+  /** Whether an entry has admitted builds with both of two facts about one field's form. */
+  private boolean admitsBoth(String fact, int otherMeaning) {
+    return forms.facts().stream()
+        .filter(facts -> facts.contains(fact))
+        .flatMap(Set::stream)
+        .anyMatch(other -> Legend.meaningOf(other) == otherMeaning);
+  }
+
   private static boolean needsDecoding(Value payload) {
     return payload.bytes() != null && !payload.isShared();
   }
@@ -176,9 +211,7 @@ public final class OpenSchemas implements Payloads {
       json = Value.restore(split.json(), null, payload.traits());
       Legend legend = split.legend();
       if (legend != null && !(legend.saysNothing() && PayloadType.of(codec).spellsAllOut)) {
-        check(legend)
-            .requireSameSense(
-                (fact, other) -> all.stream().anyMatch(schema -> schema.admitsBoth(fact, other)));
+        check(legend).requireSameSense(OpenSchemas.this::admitsBoth);
       }
     }
 
@@ -194,7 +227,11 @@ public final class OpenSchemas implements Payloads {
         unsetByLegend = unsetByLegend != null ? unsetByLegend : check(legend).guests();
         guests.putAll(unsetByLegend.apply(outline));
       }
-      all.forEach(schema -> guests.putAll(schema.guestsOf(outline.type())));
+      for (ClassGuests known : guestsOfClasses.facts()) {
+        if (known.type() == outline.type()) {
+          guests.putAll(known.byName());
+        }
+      }
       return guests;
     }
   }
@@ -204,14 +241,21 @@ public final class OpenSchemas implements Payloads {
    * {@link Source#NO_TABLE}, one table must have retired the field, and none may have it in use.
    */
   public Predicate<Setting> givenUpIn(String table) {
-    List<ClassFields> known = concerning(table).map(schema -> schema.byClass).toList();
+    ClassFields known;
+    if (table.equals(Source.NO_TABLE)) {
+      synchronized (byName) {
+        known = new ClassFields(Map.of(), givenUp.facts(), inUse.facts());
+      }
+    } else {
+      known = concerning(table).map(schema -> schema.byClass).findAny().orElse(ClassFields.NONE);
+    }
     return missed ->
-        known.stream().anyMatch(each -> each.givenUp().contains(missed.withoutContent()))
-            && known.stream().noneMatch(each -> each.inUse().contains(missed.withoutContent()));
+        known.givenUp().contains(missed.withoutContent())
+            && !known.inUse().contains(missed.withoutContent());
   }
 
   public boolean hasGivenUpAny() {
-    return all.stream().anyMatch(schema -> !schema.byClass.givenUp().isEmpty());
+    return !givenUp.facts().isEmpty();
   }
 
   /**
@@ -228,8 +272,10 @@ public final class OpenSchemas implements Payloads {
   }
 
   private Stream<TableSchema> concerning(String table) {
-    return all.stream()
-        .filter(schema -> schema.refusal() == null)
-        .filter(schema -> table.equals(Source.NO_TABLE) || table.equals(schema.key.name()));
+    Stream<TableSchema> named =
+        table.equals(Source.NO_TABLE)
+            ? byName.values().stream()
+            : Stream.ofNullable(byName.get(table));
+    return named.filter(schema -> schema.refusal() == null);
   }
 }

@@ -41,6 +41,9 @@ public final class TableSchema {
 
   volatile ClassFields byClass = ClassFields.NONE;
 
+  /** It runs whenever this member has learnt the entry, before the next two. */
+  volatile Runnable onChange = () -> {};
+
   /** It runs when this member has learnt of a further retirement. */
   volatile Runnable onRetirement = () -> {};
 
@@ -172,6 +175,7 @@ public final class TableSchema {
     SchemaEntry binding = withHoldsThatBind(known);
     held.learn(binding);
     byClass = ClassFields.of(binding, build, lacked);
+    onChange.run();
     if (!lacked.isEmpty()) {
       OutdatedTypes.unset(key.name(), unsetGuests());
     }
@@ -312,21 +316,22 @@ public final class TableSchema {
     return absence.get() == null && readNanos.getOrDefault(fields, Long.MAX_VALUE) < byNanos;
   }
 
-  /** Whether the entry has admitted builds with both of two facts about one field's form. */
-  boolean admitsBoth(String fact, int otherMeaning) {
+  /** Returns, for each field's form, the facts that the entry has admitted. */
+  Set<Set<String>> forms() {
     return known.places().stream()
         .flatMap(List::stream)
-        .filter(line -> line.step() == Line.Step.FORM && line.kinds().contains(fact))
-        .flatMap(line -> line.kinds().stream())
-        .anyMatch(other -> Legend.meaningOf(other) == otherMeaning);
+        .filter(line -> line.step() == Line.Step.FORM)
+        .map(Line::kinds)
+        .collect(Collectors.toSet());
   }
 
-  /** Returns the guests of a class, for a payload that holds it too. */
-  Map<String, Guest> guestsOf(@Nullable Class<?> type) {
-    return guests.entrySet().stream()
-        .filter(each -> each.getKey().type() == type)
-        .map(Map.Entry::getValue)
-        .findAny()
-        .orElse(Map.of());
+  /** The guests of a class, for a payload that holds it too. */
+  record ClassGuests(@Nullable Class<?> type, Map<String, Guest> byName) {}
+
+  Set<ClassGuests> guestsOfClasses() {
+    Map<@Nullable Class<?>, ClassGuests> found = new HashMap<>();
+    guests.forEach(
+        (outline, byName) -> found.putIfAbsent(outline.type(), new ClassGuests(outline.type(), byName)));
+    return Set.copyOf(found.values());
   }
 }
