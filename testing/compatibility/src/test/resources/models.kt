@@ -139,7 +139,7 @@ fun banker() = Banker()
 sealed class Ware(val price: Int) {
   data object Potion : Ware(9)
   object Elixir : Ware(50)
-  @dev.leasehold.Retired("price") object Scroll : Ware(20)
+  @dev.leasehold.Reinterpreted("price") object Scroll : Ware(20)
 }
 
 data class Stall(val ware: Ware)

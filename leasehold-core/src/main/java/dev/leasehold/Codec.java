@@ -18,8 +18,8 @@ public interface Codec<V> {
    * and underscores. A table records the kind of the first codec that opens it, and refuses others.
    *
    * <p>Give each format of your own a name, such as {@code "gzip+json"}, since all codecs that keep
-   * the default pass for each other. A wrapper that stores another codec's bytes as they are returns
-   * that codec's kind.
+   * the default pass for each other. A wrapper that stores another codec's bytes as they are
+   * returns that codec's kind.
    */
   default String kind() {
     return "custom";

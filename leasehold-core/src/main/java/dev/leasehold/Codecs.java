@@ -16,8 +16,9 @@ public final class Codecs {
   }
 
   /**
-   * Any table's stored bytes, for a tool that looks into tables or mends them. It has no {@linkplain
-   * Codec#kind kind} to record, and no table refuses it, so <b>nothing checks what it writes</b>.
+   * Any table's stored bytes, for a tool that looks into tables or mends them. It has no
+   * {@linkplain Codec#kind kind} to record, and no table refuses it, so <b>nothing checks what it
+   * writes</b>.
    */
   public static Codec<byte[]> raw() {
     return PlainCodecs.RAW;
@@ -55,8 +56,8 @@ public final class Codecs {
    *
    * <p>Decoding runs constructors and setters, and then sees to it that each field holds what was
    * stored. A class's field that they have changed is put back. A record's cannot be, so reading
-   * fails: see {@link Retired}. A value with stored fields that this class does not have can be
-   * read, but not written, so an old build does not damage what a newer one wrote.
+   * fails: see {@link Reinterpreted}. A value with stored fields that this class does not have can
+   * be read, but not written, so an old build does not damage what a newer one wrote.
    *
    * @throws IllegalArgumentException if the type cannot be stored rightly, with the change that
    *     mends it. For example, a stored getter reads a clock (see {@link Stored}), a field that is

@@ -31,9 +31,9 @@ public interface Leasehold extends AutoCloseable {
    * Opens a table. Tables need no creating.
    *
    * <p>The first time that a member opens one, it checks the {@linkplain Codec#kind kind} of the
-   * codec, and a JSON codec's fields, against those of the table's other builds. If the cluster does
-   * not answer within the timeout, this returns. A JSON table's calls then wait for the check. Any
-   * other's go ahead, and throw {@link CodecException} once it has failed.
+   * codec, and a JSON codec's fields, against those of the table's other builds. If the cluster
+   * does not answer within the timeout, this returns. A JSON table's calls then wait for the check.
+   * Any other's go ahead, and throw {@link CodecException} once it has failed.
    *
    * @throws CodecException if the table has another kind of codec, or if this build and another
    *     would take the same JSON in different senses

@@ -52,7 +52,7 @@ class CodecsTest {
 
   record Annotated(@JsonDeserialize(as = ArrayList.class) List<String> names) {}
 
-  @Retired("rows")
+  @Reinterpreted("rows")
   record Capped(List<List<Integer>> rows) {
     Capped {
       rows = rows.size() > 2 ? List.of(new ArrayList<>(rows.get(0))) : rows;

@@ -44,7 +44,7 @@ final class UnknownNumbers {
         : new UnknownFields(
             fields.stream().map(FieldDescriptor::getContainingType).distinct().toList(),
             "a constant in " + fields.get(0).getFullName(),
-            "keep the constant in its enum, or in an open enum declare its number reserved");
+            "keep the constant in its enum, or in an open enum declare its number reserved, and it is lost");
   }
 
   private static boolean isUnknownConstant(Object value) {
@@ -136,17 +136,17 @@ final class UnknownNumbers {
       return new UnknownFields(
           types,
           "further fields in the entries of " + unset.get(0).getFullName(),
-          "declare the map as a repeated message that reserves their numbers");
+          "declare the map as a repeated message that reserves their numbers, and what they hold is lost");
     }
     return holders.isEmpty()
         ? new UnknownFields(
             types,
             type + " with optional presence of the fields [" + unset.get(0).getName() + "]",
-            "declare their numbers reserved; otherwise declare them optional")
+            "declare their numbers reserved, and what they hold is lost; otherwise declare them optional")
         : new UnknownFields(
             types,
             type + " with the fields " + unknownNumbersOf(holders.get(0)),
-            "declare their numbers reserved",
+            "declare their numbers reserved, and what they hold is lost",
             unset.isEmpty() ? unseenIn(holders) : Set.of(Setting.UNNAMED));
   }
 

@@ -136,7 +136,7 @@ final class AddShardCommand implements Callable<Integer> {
         List<Address> registered = registry.announce(shard).replicas();
         if (Collections.disjoint(registered, shard.replicas())) {
           throw new IOException(
-              "An earlier add-shard has begun %s at %s. Put those in its line of the cluster file, and add them. If they are gone, start the new servers and run trust-disk with --gone first"
+              "An earlier add-shard has begun %s at %s. Put those in its line of the cluster file, and add them. If they are gone, start the new servers and run trust-disk with --gone first, which loses the keys that had moved to them"
                   .formatted(shard.name(), registered));
         }
       }

@@ -95,7 +95,11 @@ final class TrustDiskCommand implements Callable<Integer> {
               cluster, cluster.groupsOf(server).get(0), acceptLostSettings, out::println);
       out.println(needed || opened ? "Done." : "Nothing was changed.");
     } else {
-      out.println("Nothing was changed." + (needed ? " Add --accept-loss to go ahead." : ""));
+      out.println(
+          "Nothing was changed."
+              + (needed
+                  ? " Add --accept-loss to go ahead. What these folders lack is then lost for good."
+                  : ""));
     }
     out.flush();
     return acceptLoss ? 0 : 1;
@@ -119,7 +123,7 @@ final class TrustDiskCommand implements Callable<Integer> {
       List<Address> servers = cluster.shards().get(shard);
       if (!servers.contains(server) && !gone.containsAll(servers)) {
         throw new IOException(
-            "Nothing was changed. The coordinator has not heard which keys shard-%d has. Start %s on their own folders first. If that shard was never added, or its folders are lost too, name them with --gone"
+            "Nothing was changed. The coordinator has not heard which keys shard-%d has. Start %s on their own folders first. If that shard was never added, or its folders are lost too, name them with --gone, and its keys are lost"
                 .formatted(shard, servers));
       }
     }

@@ -5,20 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import java.util.stream.IntStream;
-import dev.leasehold.Limits;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
+import dev.leasehold.Limits;
 import dev.leasehold.Table;
 import dev.leasehold.testkit.EmbeddedCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Two services open one table with different codecs. */
 class CodecKindTest {
@@ -104,6 +106,7 @@ class CodecKindTest {
   }
 
   @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aTableThatOpenedWhileItsEntryWasAwayStopsOnceThatAnswers() {
     first.table("names", Codecs.string()).put("k", "12345678");
     Table<Long> numbers;
@@ -111,9 +114,9 @@ class CodecKindTest {
       numbers = second.withTimeout(Duration.ofMillis(200)).table("names", Codecs.int64());
     }
 
-    await()
-        .untilAsserted(
-            () -> assertThatThrownBy(() -> numbers.get("other")).isInstanceOf(CodecException.class));
+    while (!(catchThrowable(() -> numbers.get("other")) instanceof CodecException)) {
+      LockSupport.parkNanos(1_000_000);
+    }
     assertThatThrownBy(() -> numbers.put("k", 5L)).hasMessageContaining("'int64'");
     assertThatThrownBy(() -> numbers.scan("", null, 1)).isInstanceOf(CodecException.class);
     assertThatThrownBy(() -> second.table("names", Codecs.int64()))
@@ -124,7 +127,9 @@ class CodecKindTest {
   void aToolSeesAnyTablesBytesButBytesAreAKindOfTheirOwn() {
     first.table("player", Codecs.json(Player.class)).put("ada", new Player(1));
 
-    assertThat(second.table("player", Codecs.raw()).get("ada")).asString().isEqualTo("{\"gold\":1}");
+    assertThat(second.table("player", Codecs.raw()).get("ada"))
+        .asString()
+        .isEqualTo("{\"gold\":1}");
     assertThatThrownBy(() -> second.table("player", Codecs.bytes()))
         .isInstanceOf(CodecException.class);
   }

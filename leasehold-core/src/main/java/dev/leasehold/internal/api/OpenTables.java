@@ -1,32 +1,32 @@
 package dev.leasehold.internal.api;
 
-import org.jspecify.annotations.Nullable;
-import dev.leasehold.internal.value.TableNames;
-import dev.leasehold.internal.schema.CodecKinds;
-import dev.leasehold.Limits;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.util.List;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.LeaseholdException;
+import dev.leasehold.Limits;
 import dev.leasehold.Table;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.log.Logs;
+import dev.leasehold.internal.schema.CodecKinds;
 import dev.leasehold.internal.schema.Encodings;
 import dev.leasehold.internal.schema.OpenSchemas;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.schema.TableSchema;
+import dev.leasehold.internal.value.TableNames;
 import dev.leasehold.internal.value.UserCode;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /** Opens a member's tables, and checks each codec against its table's entry first. */

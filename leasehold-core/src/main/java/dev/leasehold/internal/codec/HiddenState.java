@@ -47,8 +47,8 @@ final class HiddenState {
   static String unreadable(Object written) {
     return " is a "
         + written.getClass().getName()
-        + ", whose fields cannot be read to check them. Make the field transient, or open the"
-        + " class's package to the module dev.leasehold";
+        + ", whose fields cannot be read to check them. Open the class's package to the module"
+        + " dev.leasehold, or make the field transient, and what it holds is lost at each write";
   }
 
   private static boolean isLittleEndian(Buffer buffer) {

@@ -1,28 +1,31 @@
 package dev.leasehold.internal.codec;
 
-import java.util.stream.Stream;
-import java.util.Optional;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.wire.Text;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The codecs that need no library. */
 public final class PlainCodecs {
-  public static final Codec<byte[]> BYTES = new Plain<>("bytes", byte[]::clone, byte[]::clone, false);
+  public static final Codec<byte[]> BYTES =
+      new Plain<>("bytes", byte[]::clone, byte[]::clone, false);
   public static final Codec<byte[]> RAW = new Plain<>("raw", byte[]::clone, byte[]::clone, false);
   public static final Codec<String> STRING =
       new Plain<>("string", PlainCodecs::encodeText, PlainCodecs::decodeText, true);
   public static final Codec<Long> INT64 =
       new Plain<>(
-"int64",          value -> ByteBuffer.allocate(Long.BYTES).putLong(value).array(),
+          "int64",
+          value -> ByteBuffer.allocate(Long.BYTES).putLong(value).array(),
           bytes -> ByteBuffer.wrap(sized(bytes, Long.BYTES, "a 64-bit number")).getLong(),
           true);
   public static final Codec<Boolean> BOOL =
-      new Plain<>("bool", value -> new byte[] {(byte) (value ? 1 : 0)}, PlainCodecs::decodeBool, true);
+      new Plain<>(
+          "bool", value -> new byte[] {(byte) (value ? 1 : 0)}, PlainCodecs::decodeBool, true);
   public static final Codec<Void> NONE =
       new Plain<>("none", value -> new byte[0], PlainCodecs::decodeNone, true);
 

@@ -32,7 +32,7 @@ public record UnknownFields(
     return new UnknownFields(
         List.of(value.getClass()),
         "a " + value.getClass().getName() + " with further fields",
-        "have the codec's hasUnknownFields pass over them");
+        "have the codec's hasUnknownFields pass over them, and what they hold is lost");
   }
 
   /** Returns these and what another part of the same value holds. */

@@ -1,9 +1,7 @@
 package dev.leasehold.internal.key;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import dev.leasehold.CodecException;
 import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Signature;
@@ -16,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;

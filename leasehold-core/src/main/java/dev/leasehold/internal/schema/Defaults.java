@@ -3,6 +3,7 @@ package dev.leasehold.internal.schema;
 import dev.leasehold.internal.codec.json.Assumption;
 import dev.leasehold.internal.codec.json.FieldDefault;
 import dev.leasehold.internal.codec.json.FieldDefault.Likeness;
+import dev.leasehold.internal.codec.json.ListedFields;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
 import java.util.HashSet;
@@ -106,8 +107,8 @@ record Defaults(Line field, Line remark) {
       throw EntryMerge.refusal(
           "A build leaves out %s while it is unset, and builds would read a missing one differently:"
               + " this one as %s, and the first as %s. Keep its default and its @JsonInclude as they"
-              + " were, or give it a new name. If values in which it is unset are meant to change, list it in its class's @Retired",
-          path, shown(), earlier.shown());
+              + " were, or give it a new name. If values in which it is unset are meant to change, %s",
+          path, shown(), earlier.shown(), ListedFields.TO_REINTERPRET);
     }
     return new Defaults(
         known.withDefault(earlier.field.unset(), notes), earlier.remark.withAliases(others));
@@ -118,8 +119,8 @@ record Defaults(Line field, Line remark) {
     Line differing = known.with(Note.DEFAULTS_DIFFER);
     if (!isMeant && isAmbiguous(differing.notes()) && !isAmbiguous(known.notes())) {
       throw EntryMerge.refusal(
-          "A build leaves out %s while it is %s, and this one never reads it. If that is meant, list it in its class's @Retired",
-          path, String.valueOf(known.unset()));
+          "A build leaves out %s while it is %s, and this one never reads it. If that is meant, %s",
+          path, String.valueOf(known.unset()), ListedFields.TO_REINTERPRET);
     }
     return differing;
   }

@@ -84,7 +84,8 @@ final class EntryFormat {
           places.stream()
               .map(place -> place.parts().stream().map(line -> line(line, places.size())).toList())
               .toList(),
-          Rollout.read(entry), words(entry, "codecs", Function.identity()));
+          Rollout.read(entry),
+          words(entry, "codecs", Function.identity()));
     } catch (IOException | IllegalArgumentException e) {
       throw new CodecException(
           "The table's entry in " + SchemaEntry.TABLE + " cannot be read: " + e.getMessage(), e);

@@ -2,6 +2,7 @@ package dev.leasehold.internal.schema;
 
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.json.Guest;
+import dev.leasehold.internal.codec.json.ListedFields;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
@@ -64,13 +65,13 @@ final class EntryMerge {
     return merge.changed ? entry.with(merge.places) : entry;
   }
 
-  /** {@code converts} says that the nearest field above is listed in {@code Retired}. */
+  /** {@code converts} says that the nearest field above is listed as retired or reinterpreted. */
   private int place(Pair pair, String path, boolean converts) {
     if (pair.known == SchemaEntry.NOTHING && pair.own == SchemaEntry.NOTHING) {
       return SchemaEntry.NOTHING;
     }
     int place = places.size();
-    // A class has its own Retired. An enum's constants may be meant to change in one field only.
+    // A class has its own lists. An enum's constants may be meant to change in one field only.
     Outline outline = build.outline(pair.own);
     Integer earlier =
         merged.putIfAbsent(
@@ -318,7 +319,8 @@ final class EntryMerge {
         kind,
         String.join("' or '", new TreeSet<>(known.kinds())),
         path.contains(".")
-            ? "Give the field a new name. Or, to convert what is stored, list it in its class's @Retired"
+            ? "Give the field a new name. Or, to convert what is stored, "
+                + ListedFields.TO_REINTERPRET
             : "Give the table a new name");
   }
 
@@ -369,7 +371,7 @@ final class EntryMerge {
       if (known.kinds().containsAll(own.kinds()) && isDropped(pair, known)) {
         throw refusal(
             "This build adds %s and lacks %s. If that is a new name, put @JsonAlias(\"%s\") on it."
-                + " If not, put @Retired(\"%3$s\") on its class",
+                + " If not, put @Retired(\"%3$s\") on its class, and writes drop what it holds, which is then lost",
             own.pathBelow(above), known.pathBelow(above), known.name());
       }
     }

@@ -179,7 +179,7 @@ public final class Forms {
     if (!changes.isEmpty() && entry.find(SchemaEntry.TOP, Step.ACCEPTED, code) == null) {
       throw EntryMerge.refusal(
           "%s%s. So stored values may read in another sense. Undo that, or give the field a new"
-              + " %s. If every stored value keeps its meaning, run: leasehold schema %s --accept %s",
+              + " %s. Only if every stored value keeps its meaning, since any other is misread and then lost, run: leasehold schema %s --accept %s",
           changes.stream().limit(CHANGES_NAMED).collect(Collectors.joining(". ")),
           changes.size() > CHANGES_NAMED
               ? ". There are " + (changes.size() - CHANGES_NAMED) + " more changes"

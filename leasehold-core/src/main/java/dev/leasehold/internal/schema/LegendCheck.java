@@ -4,6 +4,7 @@ import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.json.DecodedState;
 import dev.leasehold.internal.codec.json.Form;
 import dev.leasehold.internal.codec.json.Guest;
+import dev.leasehold.internal.codec.json.ListedFields;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.schema.Meanings.Meaning;
 import java.util.HashMap;
@@ -150,7 +151,8 @@ final class LegendCheck {
     return EntryMerge.refusal(
         "This build would read %s in another sense than the one that wrote it. Its %s is %s here."
             + " Undo that change, or give the field a new name. If what is stored may be read so,"
-            + " list the field in its class's @Retired",
+            + " "
+            + ListedFields.TO_REINTERPRET,
         meaning.path(),
         meaning.isForm() ? "form" : meaning.subject(),
         meaning.isForm() ? "another" : meaning.text());

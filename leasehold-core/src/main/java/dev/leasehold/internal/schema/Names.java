@@ -1,6 +1,7 @@
 package dev.leasehold.internal.schema;
 
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.json.ListedFields;
 import dev.leasehold.internal.schema.EntryMerge.Pair;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
@@ -116,7 +117,8 @@ record Names(SchemaEntry entry, SchemaEntry build, Pair pair) {
         one.isField()
             ? "Give a field no name or alias that another has had, and a new one in an array the last place"
             : "Give a new constant or subtype a name that no build has had as an alias. If stored ones are"
-                + " meant to change, list the field in its class's @Retired");
+                + " meant to change, "
+                + ListedFields.TO_REINTERPRET);
   }
 
   private boolean clashes(Line own, @Nullable Line listed, Line known) {
@@ -242,8 +244,10 @@ record Names(SchemaEntry entry, SchemaEntry build, Pair pair) {
           && listed.kinds().containsAll(own.kinds())
           && known.kinds().containsAll(other.kinds())) {
         throw EntryMerge.refusal(
-            "%s and <%s> have swapped their classes. If that is meant, list the field in its class's @Retired",
-            path, other.name());
+            "%s and <%s> have swapped their classes. If that is meant, "
+                + ListedFields.TO_REINTERPRET,
+            path,
+            other.name());
       }
     }
   }

@@ -1,7 +1,5 @@
 package dev.leasehold.internal.schema;
 
-import dev.leasehold.internal.schema.TableSchema.ClassGuests;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.leasehold.Codec;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.Setting;
@@ -10,6 +8,7 @@ import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
+import dev.leasehold.internal.schema.TableSchema.ClassGuests;
 import dev.leasehold.internal.value.Payloads;
 import dev.leasehold.internal.value.ScratchCells;
 import dev.leasehold.internal.value.Value;
@@ -18,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -142,7 +141,9 @@ public final class OpenSchemas implements Payloads {
         field,
         schema -> {
           String path = schema.byClass.held().get(field);
-          if (path != null && schema.held.holds(path) && !schema.held.isLeftOver(path, payload, cells)) {
+          if (path != null
+              && schema.held.holds(path)
+              && !schema.held.isLeftOver(path, payload, cells)) {
             throw schema.held.refusal(cells, 0, path);
           }
         });

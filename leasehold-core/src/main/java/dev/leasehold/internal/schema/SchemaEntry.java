@@ -1,12 +1,12 @@
 package dev.leasehold.internal.schema;
 
-import java.util.Set;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +128,8 @@ public record SchemaEntry(List<List<Line>> places, Rollout rollout, Set<String> 
                         .map(each -> each == ended ? each.with(Note.RETIRED) : each)
                         .toList())
             .toList(),
-        rollout.retiring(path).holding(ended == null ? List.of() : List.of(path)), codecs);
+        rollout.retiring(path).holding(ended == null ? List.of() : List.of(path)),
+        codecs);
   }
 
   /** Returns it with a field held, if any build has that. */

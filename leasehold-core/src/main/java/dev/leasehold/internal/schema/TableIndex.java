@@ -1,14 +1,12 @@
 package dev.leasehold.internal.schema;
 
-import java.util.function.Consumer;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 
 /**
  * The facts that a member's tables state, each kept once however many tables state it. Any thread

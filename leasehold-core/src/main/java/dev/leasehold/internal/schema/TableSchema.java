@@ -331,7 +331,8 @@ public final class TableSchema {
   Set<ClassGuests> guestsOfClasses() {
     Map<@Nullable Class<?>, ClassGuests> found = new HashMap<>();
     guests.forEach(
-        (outline, byName) -> found.putIfAbsent(outline.type(), new ClassGuests(outline.type(), byName)));
+        (outline, byName) ->
+            found.putIfAbsent(outline.type(), new ClassGuests(outline.type(), byName)));
     return Set.copyOf(found.values());
   }
 }

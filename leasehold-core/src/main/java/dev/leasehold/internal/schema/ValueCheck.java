@@ -1,10 +1,10 @@
 package dev.leasehold.internal.schema;
 
-import dev.leasehold.internal.codec.PlainCodecs;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.PlainCodecs;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.schema.Line.Step;
 import java.io.IOException;
@@ -69,7 +69,9 @@ public final class ValueCheck {
       PlainCodecs.ofKind(kind).ifPresent(codec -> codec.decode(value));
     } catch (CodecException e) {
       throw new CodecException(
-          "the table '%s' has a codec of the kind '%s', and %s".formatted(table, kind, e.getMessage()), e);
+          "the table '%s' has a codec of the kind '%s', and %s"
+              .formatted(table, kind, e.getMessage()),
+          e);
     }
   }
 
@@ -84,7 +86,7 @@ public final class ValueCheck {
     if (present != null && !replaced.equals(SchemaEntry.of(entry))) {
       throw new CodecException(
           "that table has another entry, which says what its values mean. To give it up, stop the"
-              + " table's users and delete it first",
+              + " table's users and delete it first. What its values mean is then lost, and they can be misread",
           null);
     }
   }

@@ -20,6 +20,7 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.util.StdConverter;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
+import dev.leasehold.Reinterpreted;
 import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import java.util.EnumMap;
@@ -178,10 +179,10 @@ class ConstantsTest {
 
   record Gear(Split helm, Split boots) {}
 
-  @Retired("helm")
+  @Reinterpreted("helm")
   record HalfMerged(Aliased helm, Aliased boots) {}
 
-  @Retired({"helm", "boots"})
+  @Reinterpreted({"helm", "boots"})
   record Merging(Aliased helm, Aliased boots) {}
 
   record Merged(Aliased helm, Aliased boots) {}

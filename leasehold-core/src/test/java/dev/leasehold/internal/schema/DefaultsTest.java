@@ -13,7 +13,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
-import dev.leasehold.Retired;
+import dev.leasehold.Reinterpreted;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -164,7 +164,7 @@ class DefaultsTest {
   @Test
   void aReadingFailsIfTwoHoldersMayMeanDifferentThings() {
     assertThatThrownBy(() -> Builds.of(Copies.class).read(Caps.class, "{'options':{}}"))
-        .hasMessageContainingAll("options", "@Retired");
+        .hasMessageContainingAll("options", "@Reinterpreted");
   }
 
   @Test
@@ -210,7 +210,7 @@ class DefaultsTest {
     String unset = "{'items':[{'name':'axe','slot':0}]}";
     assertThat(Builds.of(Bag.class, CopyingBag.class).rewrite(Bag.class, unset)).isEqualTo(without);
     assertThatThrownBy(() -> Builds.of(Bag.class, CopyingBag.class).read(FillingBag.class, without))
-        .hasMessageContaining("@Retired");
+        .hasMessageContaining("@Reinterpreted");
 
     Slotted filled = new Slotted("axe", 3);
     assertThat(Builds.of(Bag.class).read(FillingBag.class, without).items())
@@ -266,7 +266,7 @@ class DefaultsTest {
         .refuses(Unbalanced.class, "$.sound");
   }
 
-  @Retired("volume")
+  @Reinterpreted("volume")
   static final class MeantLoud {
     public int volume = 8;
   }

@@ -26,6 +26,7 @@ import com.fasterxml.jackson.databind.type.TypeFactory;
 import com.fasterxml.jackson.databind.util.StdConverter;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
+import dev.leasehold.Reinterpreted;
 import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.json.JsonCodec;
@@ -352,7 +353,7 @@ class FieldsInLeavesTest {
   record Wearless(int id) {}
 
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  @Retired("gem")
+  @Reinterpreted("gem")
   record Gemmed(int id, int wear, int gem) {}
 
   @Test

@@ -118,7 +118,7 @@ class KnownValueIssuesTest {
   void constantsThatAnAliasMerges() {
     assertThat(
             readByTimer(Codecs.json(MergedArm.class), written(Codecs.json(Arm.class), Arm.DAGGER)))
-        .as(NOW_HOLDS + "a merge needs @Retired, as in a table")
+        .as(NOW_HOLDS + "a merge needs @Reinterpreted, as in a table")
         .isEqualTo(MergedArm.SWORD);
   }
 

@@ -17,6 +17,7 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
+import dev.leasehold.Reinterpreted;
 import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.codec.json.JsonCodec;
@@ -71,7 +72,7 @@ class LegendTest {
 
   record InsertedKinds(List<Inserted> all) {}
 
-  @Retired("all")
+  @Reinterpreted("all")
   record MeantKinds(List<Inserted> all) {}
 
   record Numbers(List<Integer> all) {}
@@ -108,7 +109,7 @@ class LegendTest {
 
   record MonthFirst(@JsonFormat(pattern = "MM/dd/yyyy") LocalDate day) {}
 
-  @Retired("day")
+  @Reinterpreted("day")
   record MeantMonthFirst(@JsonFormat(pattern = "MM/dd/yyyy") LocalDate day) {}
 
   record AnyText(String day) {}
@@ -375,7 +376,7 @@ class LegendTest {
 
   record Hashed(List<HashSet<Integer>> all) {}
 
-  @Retired("all")
+  @Reinterpreted("all")
   record MeantHashed(List<HashSet<Integer>> all) {}
 
   @Test

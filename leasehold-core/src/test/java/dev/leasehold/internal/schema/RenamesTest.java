@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.leasehold.Codec;
+import dev.leasehold.Reinterpreted;
 import dev.leasehold.Retired;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +36,7 @@ class RenamesTest {
     assertThat(builds.read(AnyMoney.class, "{'gold':5}")).isEqualTo(new AnyMoney(5));
   }
 
-  @Retired("words")
+  @Reinterpreted("words")
   record Words(@JsonAlias("gold") String words) {}
 
   @Test

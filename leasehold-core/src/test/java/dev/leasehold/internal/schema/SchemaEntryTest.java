@@ -13,6 +13,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
+import dev.leasehold.Reinterpreted;
 import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.Value;
@@ -72,7 +73,7 @@ class SchemaEntryTest {
 
   record GoldAsTime(Instant gold) {}
 
-  @Retired("gold")
+  @Reinterpreted("gold")
   record GoldAsText(String gold) {}
 
   enum Spell {

@@ -12,7 +12,7 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
-import dev.leasehold.Retired;
+import dev.leasehold.Reinterpreted;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -196,7 +196,7 @@ class ValueCheckTest {
     assertThat(builds.read(Item.class, value).grade()).isEqualTo(Grade.RARE);
   }
 
-  @Retired("found")
+  @Reinterpreted("found")
   record Dated(@JsonFormat(pattern = "yyyy-MM-dd HH:mm", timezone = "UTC") Instant found) {}
 
   @Test

@@ -72,7 +72,7 @@ class ClosedModuleTest {
 
     assertThatThrownBy(() -> encode(loader, "Plain", 3))
         .isInstanceOf(CodecException.class)
-        .hasMessageContaining("open the class's package");
+        .hasMessageContaining("Open the class's package");
     assertThatThrownBy(() -> encode(loader, "Serial", 3)).isInstanceOf(CodecException.class);
     assertThat(encode(loader, "Serial", 0).bytes()).isNotEmpty();
   }

@@ -14,7 +14,7 @@ import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
-import dev.leasehold.Retired;
+import dev.leasehold.Reinterpreted;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -157,7 +157,7 @@ class EveryProcessReadsTest {
 
   record Tagged(Tags v) {}
 
-  @Retired("v")
+  @Reinterpreted("v")
   record MeantToBeSalted(List<String> v) {
     MeantToBeSalted {
       v = List.copyOf(Set.copyOf(v));

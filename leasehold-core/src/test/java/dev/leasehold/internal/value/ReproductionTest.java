@@ -35,6 +35,7 @@ import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.RefusedException;
+import dev.leasehold.Reinterpreted;
 import dev.leasehold.Retired;
 import dev.leasehold.Stored;
 import dev.leasehold.internal.codec.json.JsonCodec;
@@ -444,7 +445,7 @@ class ReproductionTest {
         .hasMessageContaining("offset");
   }
 
-  @Retired("v")
+  @Reinterpreted("v")
   record Capped(int v) {
     Capped {
       v = Math.min(v, 50);
@@ -462,7 +463,7 @@ class ReproductionTest {
 
   record Potion(int sips) implements Ware {}
 
-  @Retired({"bag", "worn"})
+  @Reinterpreted({"bag", "worn"})
   record Tidy(int level, List<Ware> bag, Map<String, Blade> worn) {
     Tidy {
       bag = bag.stream().filter(Blade.class::isInstance).toList();
@@ -491,7 +492,7 @@ class ReproductionTest {
 
   record Paid(Coins reward) implements Mail {}
 
-  @Retired("v")
+  @Reinterpreted("v")
   record Newest(List<Mail> v) {
     Newest {
       v = List.of(v.get(v.size() - 1));

@@ -10,7 +10,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeInfo.As;
 import dev.leasehold.Codecs;
-import dev.leasehold.Retired;
+import dev.leasehold.Reinterpreted;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -39,7 +39,7 @@ class RetiredListsTest {
 
   record Potion(Cork top, int level) implements Ware {}
 
-  @Retired("v")
+  @Reinterpreted("v")
   record Sealed(List<Ware> v) {
     Sealed {
       v = List.copyOf(allButLast(v));
@@ -67,7 +67,7 @@ class RetiredListsTest {
     public int level;
   }
 
-  @Retired("v")
+  @Reinterpreted("v")
   record OwnId(List<Pet> v) {
     OwnId {
       v = List.copyOf(allButLast(v));
@@ -85,7 +85,7 @@ class RetiredListsTest {
 
   record Boot(String kind, int level) implements Wear {}
 
-  @Retired("v")
+  @Reinterpreted("v")
   record Wrapped(List<Wear> v) {
     Wrapped {
       v = List.copyOf(allButLast(v));
@@ -127,7 +127,7 @@ class RetiredListsTest {
 
   record Charm(String kind, int level) implements Jewel {}
 
-  @Retired("v")
+  @Reinterpreted("v")
   record Paired(List<Jewel> v) {
     Paired {
       v = List.copyOf(allButLast(v));
@@ -136,7 +136,7 @@ class RetiredListsTest {
 
   record Key(String kind, Gem gem) {}
 
-  @Retired("v")
+  @Reinterpreted("v")
   record Plain(List<Key> v, Pet pet) {
     Plain {
       v = List.copyOf(allButLast(v));
@@ -157,14 +157,14 @@ class RetiredListsTest {
     }
   }
 
-  @Retired("v")
+  @Reinterpreted("v")
   record ByPrice(List<Item> v) {
     ByPrice {
       v = v.stream().sorted(Comparator.comparing(Item::price)).toList();
     }
   }
 
-  @Retired("v")
+  @Reinterpreted("v")
   record ByClass(List<Ware> v) {
     ByClass {
       v = v.stream().sorted(Comparator.comparing(Potion.class::isInstance)).toList();

@@ -11,7 +11,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import dev.leasehold.Codecs;
-import dev.leasehold.Retired;
+import dev.leasehold.Reinterpreted;
 import dev.leasehold.internal.value.ReproductionTest.Lenient;
 import dev.leasehold.internal.value.ReproductionTest.Open;
 import dev.leasehold.internal.value.ReproductionTest.Seal;
@@ -151,7 +151,7 @@ class SealedElementsTest {
     assertThat(stored(Writes.update(Codecs.json(Contacts.class), before, v -> v))).hasSize(1);
   }
 
-  @Retired("codes")
+  @Reinterpreted("codes")
   record Padded(
       @JsonSerialize(contentUsing = Seal.class) @JsonDeserialize(contentUsing = Open.class)
           List<Long> codes) {

@@ -17,7 +17,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
-import dev.leasehold.Retired;
+import dev.leasehold.Reinterpreted;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -120,7 +120,7 @@ class SharedObjectsTest {
     assertThat(read(Kind.class, "{'id':'potion','price':9}")).isSameAs(Kind.of("potion"));
   }
 
-  @Retired("price")
+  @Reinterpreted("price")
   static final class Repriced extends Priced {
     static final Map<String, Repriced> ALL = Map.of("potion", new Repriced());
 

@@ -13,7 +13,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
-import dev.leasehold.Retired;
+import dev.leasehold.Reinterpreted;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -93,7 +93,7 @@ class StoredEmptiesTest {
     public long lives = 9;
   }
 
-  @Retired("lives")
+  @Reinterpreted("lives")
   record Thrifty(long gold, @JsonInclude(NON_DEFAULT) long lives) {}
 
   @Test

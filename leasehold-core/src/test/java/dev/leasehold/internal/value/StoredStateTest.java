@@ -23,6 +23,7 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
+import dev.leasehold.Reinterpreted;
 import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.json.Guest;
@@ -272,7 +273,7 @@ class StoredStateTest {
     }
   }
 
-  @Retired("ends")
+  @Reinterpreted("ends")
   record ExpiringBuffs(List<Long> ends) {
     ExpiringBuffs {
       ends = new Buffs(ends).ends;
@@ -284,7 +285,7 @@ class StoredStateTest {
     Value stored = json("{'ends':[5]}");
     assertThatThrownBy(() -> stored.decode(Codecs.json(Buffs.class)))
         .isInstanceOf(CodecException.class)
-        .hasMessageContainingAll("Buffs.ends", "@Retired");
+        .hasMessageContainingAll("Buffs.ends", "@Reinterpreted");
     Effect put = Writes.put(Codecs.json(Buffs.class), stored, json("{'ends':[]}"));
     assertThat(put.cause()).isInstanceOf(CodecException.class);
     assertThat(put.values()).containsExactly(stored);

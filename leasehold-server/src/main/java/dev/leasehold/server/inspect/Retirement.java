@@ -229,7 +229,7 @@ final class Retirement {
       throw new IllegalArgumentException(
           "Stored objects do not name the subtype on the way to "
               + path
-              + ". Deploy a build that lists the field in @Retired");
+              + ". Deploy a build that lists the field in @Retired. What it holds is then lost");
     }
     return fields.setAt(path);
   }

@@ -2,12 +2,12 @@ package dev.leasehold.server.inspect;
 
 import static dev.leasehold.server.inspect.Terminal.row;
 
-import dev.leasehold.internal.codec.json.JsonCodec;
-import dev.leasehold.internal.schema.CodecKinds;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdException;
 import dev.leasehold.internal.api.RepairCheck;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.schema.CodecKinds;
 import dev.leasehold.internal.schema.Forms;
 import dev.leasehold.internal.schema.Line;
 import dev.leasehold.internal.schema.Rollout;
@@ -27,7 +27,8 @@ import picocli.CommandLine.Parameters;
 /** {@code schema}. */
 @CommandLine.Command(
     name = "schema",
-    description = "Shows a table's kind of codec and the fields of its JSON, or changes what it admits.")
+    description =
+        "Shows a table's kind of codec and the fields of its JSON, or changes what it admits.")
 @SuppressWarnings("NullAway.Init") // picocli sets the options
 public final class SchemaCommand extends MemberCommand {
   private static final int KEYS_NAMED = 100;
@@ -40,7 +41,7 @@ public final class SchemaCommand extends MemberCommand {
       paramLabel = "PATH",
       description =
           "Removes a field, such as '$.fame', from each value that has it set, so that builds which"
-              + " lack it can write those keys. Needs --save or --dry-run.")
+              + " lack it can write those keys. What it holds is lost, also if a build has moved it there from another field. Needs --save or --dry-run.")
   @Nullable String retired;
 
   @Option(
@@ -140,7 +141,8 @@ public final class SchemaCommand extends MemberCommand {
   Report ask(Inquiry inquiry) throws IOException {
     String table = tableName(tableName);
     if (Stream.of(retired, allowed, accepted, codecs).filter(Objects::nonNull).count() > 1) {
-      throw new IllegalArgumentException("Give only one of --retire, --allow, --accept and --codecs");
+      throw new IllegalArgumentException(
+          "Give only one of --retire, --allow, --accept and --codecs");
     } else if (accepted != null && !accepted.matches("[0-9a-f]{16}")) {
       throw new IllegalArgumentException(
           "--accept takes the 16 characters that the refused build's message gives");
@@ -150,7 +152,7 @@ public final class SchemaCommand extends MemberCommand {
       throw new IllegalArgumentException("--in-lists goes with --retire");
     } else if (retired != null && !dryRun && file == null) {
       throw new IllegalArgumentException(
-          "--retire removes data. Give --save FILE to keep the old values, or --dry-run to count them");
+          "--retire removes data, and puts nothing back that a build has moved into the field. Give --save FILE to keep the old values, or --dry-run to count them");
     }
     List<String> kinds = codecs == null ? null : codecs.stream().map(CodecKinds::check).toList();
     if (kinds != null && kinds.isEmpty()) {
@@ -175,12 +177,12 @@ public final class SchemaCommand extends MemberCommand {
     SchemaEntry entry = SchemaEntry.of(member.table(SchemaEntry.TABLE, Codecs.raw()).get(table));
     if (entry.equals(SchemaEntry.NONE)) {
       throw new IOException(
-          "The table '%s' has no entry. It gets one when a member opens it"
-              .formatted(table));
+          "The table '%s' has no entry. It gets one when a member opens it".formatted(table));
     }
     if ((retired != null || allowed != null) && !entry.hasFields()) {
       throw new IOException(
-          "The table '%s' has no fields, since no member has opened it with Codecs.json".formatted(table));
+          "The table '%s' has no fields, since no member has opened it with Codecs.json"
+              .formatted(table));
     } else if (retired != null) {
       return retire(member, table, entry, retired);
     }
@@ -236,7 +238,7 @@ public final class SchemaCommand extends MemberCommand {
     if (line != null && !SchemaEntry.mayRetire(line)) {
       throw new IllegalArgumentException(
           ("%s was not added to the table '%s', but has been in use from the start, perhaps under"
-                  + " another name. To remove it, deploy a build that lists it in @Retired")
+                  + " another name. To remove it, deploy a build that lists it in @Retired. What it holds is then lost")
               .formatted(path, table));
     }
     long keys;
@@ -254,7 +256,7 @@ public final class SchemaCommand extends MemberCommand {
       throw new IOException(
           ("%s %s from %d keys. %d keys keep it, since two of their elements differ in nothing else,"
                   + " and a set would lose one. Change those values, or give --in-lists if no set holds"
-                  + " the field, and run it again. They include %s")
+                  + " the field (no build could read one that did), and run it again. They include %s")
               .formatted(
                   dryRun ? "Would remove" : "Removed",
                   path,

@@ -19,7 +19,7 @@ final class CatchUp {
   private static final String OWN_FOLDERS =
       " Start the servers on their own, newest folders: nothing has been overwritten.";
   private static final String SHARD_REMEDY =
-      " If those are lost, restore a backup. To go on with what is left, stop every member and run"
+      " If those are lost, restore a backup, which loses the writes since it was taken. To go on with what is left, and lose the rest, stop every member and run"
           + " trust-disk on one of these servers";
   private static final String COORDINATOR_REMEDY = " If those are lost, run rebuild-coordinator";
 
@@ -28,7 +28,7 @@ final class CatchUp {
           + " without some of these folders. Each may hold writes that the other lacks, and"
           + " neither will be overwritten. If trust-disk was interrupted, run it again."
           + " Otherwise move away the folders of the history that you give"
-          + " up, and start those servers empty";
+          + " up, whose writes are then lost, and start those servers empty";
 
   private final Env env;
   private final ReplicaSettings settings;

@@ -133,9 +133,9 @@ final class LossWatch {
       explainNanos = now + EXPLAIN_NANOS;
       LOG.error(
           "{} does not serve: a running process has been answered from entries that no replica has"
-              + " now, and the group had already gone on without them. Restore a backup for a shard,"
+              + " now, and the group had already gone on without them. Restore a backup for a shard, which loses the writes since it was taken,"
               + " or run rebuild-coordinator for the coordinator. To go on with these folders, or"
-              + " with the lost ones once all are back, stop every member and run trust-disk",
+              + " with the lost ones once all are back, stop every member and run trust-disk, which loses the writes that they lack",
           settings.name());
     }
     return explainNanos;

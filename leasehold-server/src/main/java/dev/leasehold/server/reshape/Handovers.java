@@ -236,7 +236,7 @@ public final class Handovers {
           newest,
           memory.mayDiscard()
               ? "it has given up those that are elsewhere"
-              : "it is started on the right folders, or given trust-disk --accept-loss");
+              : "it is started on the right folders, or given trust-disk --accept-loss, which loses the writes that these lack");
     }
   }
 

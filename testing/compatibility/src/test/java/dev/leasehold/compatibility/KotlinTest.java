@@ -178,7 +178,7 @@ class KotlinTest {
     assertThat(call("nameAt", codec.decode(stall("Elixir", 5).bytes()))).isEqualTo("elixir");
     assertThatThrownBy(() -> stall("Elixir", 5).decodeWhole(codec))
         .isInstanceOf(CodecException.class)
-        .hasMessageContainingAll("data object", "@Retired");
+        .hasMessageContainingAll("data object", "@Reinterpreted");
     assertThat(call("prices")).isEqualTo(List.of(9, 50, 20));
   }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.codec.json;
 
+import dev.leasehold.Reinterpreted;
 import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.Structure;
 import java.lang.annotation.Annotation;
@@ -25,12 +26,14 @@ final class Annotations {
 
   private Annotations() {}
 
-  /** Whether there are none but {@link Retired} and the JDK's. */
+  /** Whether there are none but {@link Retired}, {@link Reinterpreted} and the JDK's. */
   static boolean arePlain(Class<?> type) {
     return places(type).stream()
         .flatMap(place -> Arrays.stream(place.getDeclaredAnnotations()))
         .map(Annotation::annotationType)
-        .allMatch(kind -> kind == Retired.class || Structure.isOfJdk(kind));
+        .allMatch(
+            kind ->
+                kind == Retired.class || kind == Reinterpreted.class || Structure.isOfJdk(kind));
   }
 
   /**

@@ -21,8 +21,11 @@ final class Assembly {
 
   final Decoding in;
 
-  /** Whether a setter has been given something that is stored under a former name. */
-  boolean converts;
+  /** Whether its code has been given something to move into another field. */
+  private boolean converts;
+
+  /** Null unless some setters must wait for all the others. */
+  private @Nullable LastSetters last;
 
   private final ObjectShape shape;
   private final @Nullable Slot outer;
@@ -181,6 +184,45 @@ final class Assembly {
     return shape.byName.get(name) instanceof Property property && given[property.index] != null;
   }
 
+  /** Gives what is stored under a name that is no longer written. */
+  void giveFormer(Property property, @Nullable Object value) throws IOException {
+    converts = true;
+    if (property.parameter >= 0) {
+      lastSetters().followCreator();
+    } else {
+      lastSetters().addFormer(property);
+    }
+    give(property, value);
+  }
+
+  /** Gives a field that its setter may change, and so may move into another. */
+  void giveLast(Property property, @Nullable Object value) throws IOException {
+    if (property.parameter < 0 && settling != null) {
+      lastSetters().add(property);
+    }
+    give(property, value);
+  }
+
+  private LastSetters lastSetters() {
+    if (last == null) {
+      last = new LastSetters(shape, in, settling);
+    }
+    return last;
+  }
+
+  private boolean isLast(Property property) {
+    return last != null && last.has(property);
+  }
+
+  private Object runLastSetters(Object filled, @Nullable Object[] values) throws IOException {
+    if (last == null) {
+      return filled;
+    }
+    Object made = last.run(filled, index -> values[index] != null, index -> valueOf(values[index]));
+    converts |= last.hasConverted();
+    return made;
+  }
+
   void give(Property property, @Nullable Object value) throws IOException {
     Object earlier = given[property.index];
     if (earlier != null
@@ -192,7 +234,7 @@ final class Assembly {
     if (shape.ids != null && property.name.equals(shape.ids.name())) {
       identify(value);
     }
-    if (target != null) {
+    if (target != null && !isLast(property)) {
       remember(property, value);
       target = Objects.requireNonNull(property.setter).set(target, value);
     }
@@ -214,7 +256,7 @@ final class Assembly {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private static @Nullable Object valueOf(Object given) {
+  private static @Nullable Object valueOf(@Nullable Object given) {
     return given == NULL ? null : given;
   }
 
@@ -238,7 +280,7 @@ final class Assembly {
         remember(shape.properties[i], valueOf(each));
       }
     }
-    Object made = build(target != null ? target : create(given));
+    Object made = build(target != null ? runLastSetters(target, given) : create(given));
     Object own =
         creation == null ? made : creation.toSettle(made, values -> build(create(values)), given);
     made = own == null ? made : own;
@@ -249,7 +291,7 @@ final class Assembly {
       }
     }
     for (int i = 0; i < given.length; i++) {
-      if (given[i] == null) {
+      if (given[i] == null && (last == null || !last.mayHaveFilled(shape.properties[i]))) {
         in.lacked(made, shape.properties[i]);
       }
     }
@@ -323,11 +365,11 @@ final class Assembly {
     for (int i = 0; i < values.length; i++) {
       Object each = values[i];
       Property.Setter setter = shape.properties[i].setter;
-      if (each != null && setter != null) {
+      if (each != null && setter != null && !isLast(shape.properties[i])) {
         made = setter.set(made, valueOf(each));
       }
     }
-    return made;
+    return runLastSetters(made, values);
   }
 
   private void refuseRenames(Class<?> holder, List<Node> strangers) throws IOException {

@@ -45,9 +45,13 @@ public final class Assumption {
     }
   }
 
+  boolean is(Decoding in, @Nullable Object held) {
+    return in.snapshots().compare(value, held) == Snapshots.Change.NONE;
+  }
+
   /** Checks a finished object that has not been given it. */
   void check(Decoding in, Object made) throws IOException {
-    if (in.snapshots().compare(value, property.valueIn(made)) != Snapshots.Change.NONE) {
+    if (!is(in, property.valueIn(made))) {
       throw new Decoding.Changed(
           property.place,
           "a missing one stands for "

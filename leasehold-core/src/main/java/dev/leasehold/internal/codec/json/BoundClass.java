@@ -1,9 +1,7 @@
 package dev.leasehold.internal.codec.json;
 
-import dev.leasehold.Retired;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,8 +45,8 @@ final class BoundClass {
   /** For each second name under which a field may be stored, its first. */
   final Map<String, String> copies = new HashMap<>();
 
-  /** The stored fields that need not be given back. */
-  final List<String> retired;
+  private final List<String> retired;
+  private final List<String> reinterpreted;
 
   /** Whether it keeps further fields in a map, which {@code JsonAnyGetter} writes. */
   boolean holdsAnyName;
@@ -59,14 +57,22 @@ final class BoundClass {
   private final Map<String, String> namesByAlias = new HashMap<>();
 
   BoundClass(Class<?> type, List<Property> properties, List<Field> kept) {
-    Retired dropped = type.getAnnotation(Retired.class);
-    this.retired = new ArrayList<>(dropped == null ? List.of() : List.of(dropped.value()));
     this.kept = kept.toArray(new Field[0]);
 
     for (Property property : properties) {
       readable.put(property.name, property);
       property.aliases.forEach(alias -> namesByAlias.put(alias, property.name));
     }
+    ListedFields listed = ListedFields.of(type);
+    retired = new ArrayList<>(listed.retired());
+    reinterpreted = new ArrayList<>(listed.reinterpreted());
+  }
+
+  /** Whether its class has said that a stored field need not be given back. */
+  boolean excuses(String storedName) {
+    return retired.contains(storedName)
+        || (reinterpreted.contains(storedName)
+            && (declares(storedName) || written.contains(storedName)));
   }
 
   /** Notes that the fields of another class are stored among this one's. */
@@ -85,6 +91,10 @@ final class BoundClass {
         .map(naming)
         .filter(name -> !readable.containsKey(name))
         .forEach(retired::add);
+    inner.reinterpreted.stream()
+        .map(naming)
+        .filter(name -> !readable.containsKey(name))
+        .forEach(reinterpreted::add);
   }
 
   /** Returns the properties that a stored object has unless they are empty or new. */
@@ -93,12 +103,6 @@ final class BoundClass {
             readable.values().stream().filter(property -> !unwritten.contains(property.name)),
             unwrapped.stream())
         .toList();
-  }
-
-  /** Returns a class's {@link Retired} as text. */
-  static String declarations(Class<?> type) {
-    Retired retired = type.getAnnotation(Retired.class);
-    return "/" + (retired == null ? "" : Arrays.toString(retired.value()));
   }
 
   /** Returns the name under which this build writes a stored field. */

@@ -189,7 +189,7 @@ final class ClassRules {
     for (Property property : all) {
       String outside =
           property.field == null ? null : construction.outsideInSetters(property.field);
-      if (outside != null && !binding.bound(type).retired.contains(property.name)) {
+      if (outside != null && !binding.bound(type).excuses(property.name)) {
         binding.unwritable.putIfAbsent(type, stamped(property, outside));
       }
     }
@@ -332,8 +332,8 @@ final class ClassRules {
 
   private static String stamped(Property property, String outside) {
     return ("decoding would replace the stored %s, using %s. Do that in your command instead, or"
-            + " list the field in its class's @Retired")
-        .formatted(property.place, outside);
+            + " %s")
+        .formatted(property.place, outside, ListedFields.TO_REINTERPRET);
   }
 
   /** What one line can mend fails at once. Anything else stays readable. */

@@ -81,7 +81,7 @@ final class Creation {
     in.unwritable(
         List.of(),
         "the object " + shape.type.getName() + " with other constants than it has in this build",
-        "by making it a data object, or if that change is meant, list them in its @Retired");
+        "by making it a data object, or if that change is meant, " + ListedFields.TO_REINTERPRET);
     return shared;
   }
 }

@@ -31,9 +31,13 @@ final class Decoding implements Snapshots.Knowledge {
     private static final long serialVersionUID = 1;
 
     Changed(String place, String how) {
+      this(place, how, ListedFields.TO_REINTERPRET);
+    }
+
+    Changed(String place, String how, String advice) {
       super(
-          "this build would change what is stored in %s: %s. If that is meant, list the field in its class's @Retired"
-              .formatted(place, how));
+          "this build would change what is stored in %s: %s. If that is meant, %s"
+              .formatted(place, how, advice));
     }
   }
 
@@ -156,7 +160,8 @@ final class Decoding implements Snapshots.Knowledge {
         new UnknownFields(
             binding.types().containsAll(types) ? types : binding.types(),
             "a " + holder.getName() + " with the fields " + names,
-            "run `leasehold schema TABLE --retire`, or list them in the class's @Retired",
+            "and nothing has been moved into them, you can give them up, and what they hold is lost:"
+                + " run `leasehold schema TABLE --retire`, or list them in the class's @Retired",
             fields.stream()
                 .map(field -> new Guest(field.toJson()).in(holder, field.name))
                 .collect(Collectors.toSet())));
@@ -173,7 +178,7 @@ final class Decoding implements Snapshots.Knowledge {
                 + (grown
                     ? " without the elements that decoding adds"
                     : " in another order than decoding gives it"),
-            "or if that change is meant, list the field in its class's @Retired",
+            "or if that change is meant, " + ListedFields.TO_REINTERPRET,
             grown ? Set.of(Setting.ABSENCE) : Set.of()));
   }
 

@@ -367,6 +367,11 @@ public final class FieldDefault {
     if (proof == Proof.UNSTEADY || (proof == Proof.DERIVED && isEmpty(value))) {
       return false;
     }
+    return isInitial(value);
+  }
+
+  /** Whether it is what a new object has. */
+  boolean isInitial(@Nullable Object value) {
     DefaultValue known = initialValue();
     return known != null && known.is(value);
   }

@@ -22,11 +22,19 @@ final class InputSlot extends Slot {
   @Override
   void read(Assembly object, JsonToken token) throws IOException {
     Node stored = Node.read(object.in.json);
-    if (!stored.isEmpty()) {
-      object.in.changed("it is read, but never written");
-      object.converts = true;
+    if (!stored.isEmpty() && !retired) {
+      throw new Decoding.Changed(
+          place,
+          "it is read, but never written",
+          "list the field in its class's @Retired: writes then drop it, and whatever your code has"
+              + " not moved into another field is lost");
     }
-    object.give(target, ((ConvertedShape) target.shape).convert(object.in, stored));
+    Object value = ((ConvertedShape) target.shape).convert(object.in, stored);
+    if (stored.isEmpty()) {
+      object.give(target, value);
+    } else {
+      object.giveFormer(target, value);
+    }
     object.in.forgetEchoes();
   }
 }

@@ -76,7 +76,8 @@ final class LeafCheck {
       in.unwritable(
           List.of(),
           "a time in " + first.place + " with an offset from UTC",
-          "or if the offset means nothing, store the time with Z or list the field in its class's @Retired");
+          "or if the offset means nothing, store the time with Z or "
+              + ListedFields.TO_REINTERPRET);
     }
     for (Unknown each : unknown) {
       BoundClass bound = in.binding.bound(each.seen.type());
@@ -226,7 +227,7 @@ final class LeafCheck {
       Node counterpart = counterpart(seen, name, stored);
       others.remove(counterpart);
       if (bound.shown.contains(name)
-          || (bound.retired.contains(field.name)
+          || (bound.excuses(field.name)
               && outlinesOf(seen).noneMatch(outline -> in.hasReturned(outline, field.name)))) {
         continue;
       }

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.type.WritableTypeId;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
-import dev.leasehold.Retired;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Member;
@@ -100,10 +99,17 @@ final class ObjectShape extends Shape {
 
   /** Takes its slots and properties, and what its names get if it is unwrapped. */
   void define(List<? extends Slot> all, List<Property> given, UnaryOperator<String> naming) {
-    Retired declared = type.getAnnotation(Retired.class);
-    for (String name : declared == null ? new String[0] : declared.value()) {
+    ListedFields listed = ListedFields.of(type);
+    for (String name : listed.retired()) {
+      if (all.stream().anyMatch(slot -> slot instanceof Property && slot.has(naming.apply(name)))) {
+        throw ListedFields.stillStored(type, name);
+      }
       retired.add(naming.apply(name));
     }
+    listed.reinterpreted().stream()
+        .map(naming)
+        .filter(name -> all.stream().anyMatch(slot -> slot.has(name)))
+        .forEach(retired::add);
     slots = all.toArray(new Slot[0]);
     properties = given.toArray(new Property[0]);
     List<Field> fields = new ArrayList<>();

@@ -81,7 +81,7 @@ public interface Outline {
     return null;
   }
 
-  /** Returns the names in an object's {@code Retired}. */
+  /** Returns the names in an object's {@code Retired}, and its own in {@code Reinterpreted}. */
   default Set<String> retired() {
     return Set.of();
   }

@@ -191,7 +191,11 @@ final class Property extends Slot {
 
       noteIfStoredNeedlessly(in, omission, value);
     }
-    object.give(this, value);
+    if (retired && setterMethod != null && !FieldDefault.isEmpty(value)) {
+      object.giveLast(this, value);
+    } else {
+      object.give(this, value);
+    }
   }
 
   private void noteIfStoredNeedlessly(Decoding in, Omission asked, @Nullable Object value)

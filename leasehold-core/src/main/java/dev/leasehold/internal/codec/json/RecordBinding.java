@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * start. Its shapes write the bytes that the mapper's would.
  *
  * <p>A record is plain if it has no type parameter, no getter beside its components, and no
- * annotation but {@code Retired}, and holds only scalars, lists, sets, maps and other plain
- * records. JSON that needs a conversion is left to the mapper.
+ * annotation but those of {@link ListedFields}, and holds only scalars, lists, sets, maps and other
+ * plain records. JSON that needs a conversion is left to the mapper.
  */
 final class RecordBinding extends Binding {
 
@@ -126,7 +126,7 @@ final class RecordBinding extends Binding {
       properties.add(property);
     }
     shape.define(properties, properties, UnaryOperator.identity());
-    description.append(BoundClass.declarations(record)).append('}');
+    description.append(ListedFields.of(record).asText()).append('}');
     return shape;
   }
 

@@ -43,7 +43,7 @@ final class Renames {
         String.format(
             "A stored %1$s has the unknown field '%2$s' and lacks '%3$s', which may be the same"
                 + " field under another name. If so, put @JsonAlias(\"%2$s\") on '%3$s'. If '%2$s'"
-                + " is no longer used, put @Retired(\"%2$s\") on the class. If a newer build has added it, do neither, and use that build",
+                + " is no longer used, put @Retired(\"%2$s\") on the class, and writes drop what it holds, which is then lost. If a newer build has added it, do neither, and use that build",
             type.getName(), stored, known));
   }
 }

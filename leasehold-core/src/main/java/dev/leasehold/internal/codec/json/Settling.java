@@ -40,6 +40,17 @@ final class Settling {
     }
   }
 
+  /** Whether it holds the object to a value of this property. */
+  boolean holds(Property property) {
+    return stored[property.index];
+  }
+
+  /** Lets a conversion change the property with this index. */
+  void release(int index) {
+    stored[index] = false;
+    settled.clear(index);
+  }
+
   /** Whether an object that its setters have filled holds all that was stored. */
   boolean isSettled(Object made) throws IOException {
     for (Property property : shape.properties) {

@@ -13,7 +13,7 @@ abstract sealed class Slot permits Property, OutputSlot, InputSlot {
   /** Its class's name and its own, for messages. */
   final String place;
 
-  /** Whether its class's {@code Retired} lists it. */
+  /** Whether its class lists it in {@code Retired} or {@code Reinterpreted}. */
   boolean retired;
 
   List<String> aliases = List.of();
@@ -22,6 +22,10 @@ abstract sealed class Slot permits Property, OutputSlot, InputSlot {
     this.name = name;
     quoted = new SerializedString(name);
     place = holder.getName().concat(".").concat(name);
+  }
+
+  boolean has(String storedName) {
+    return name.equals(storedName) || aliases.contains(storedName);
   }
 
   /** Writes its name and its value, or nothing if it is left out. */

@@ -32,7 +32,7 @@ public final class Takes {
   /** All that its kind allows. */
   public static final String ALL = "all";
 
-  /** Anything, since the field is listed in {@code Retired}. */
+  /** Anything, since the field is listed in {@code Reinterpreted}. */
   public static final String CONVERTS = "converts";
 
   public static final String NULL = "null";

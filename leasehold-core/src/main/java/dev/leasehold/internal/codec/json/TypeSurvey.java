@@ -169,7 +169,7 @@ final class TypeSurvey {
     bean.findProperties().forEach(property -> properties.put(property.getName(), property));
     properties.values().forEach(property -> visitProperty(config, property));
     note("}");
-    note(BoundClass.declarations(raw));
+    note(ListedFields.of(raw).asText());
     for (AnnotatedMember other :
         Arrays.asList(bean.findAnyGetter(), bean.findJsonValueAccessor())) {
       if (other != null) {

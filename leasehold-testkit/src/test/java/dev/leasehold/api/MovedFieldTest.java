@@ -1,0 +1,165 @@
+package dev.leasehold.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
+import dev.leasehold.Reinterpreted;
+import dev.leasehold.Retired;
+import dev.leasehold.Table;
+import dev.leasehold.testkit.EmbeddedCluster;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * One build stores gold, the next adds a wallet, and a third moves the gold into it as it reads.
+ */
+class MovedFieldTest {
+  /** What the first two builds store for 100 gold, with the fields in each order. */
+  private static final List<String> STORED =
+      List.of(
+          "{'name':'Ada','gold':100}",
+          "{'name':'Ada','gold':100,'wallet':{'gold':0}}",
+          "{'wallet':{'gold':0},'gold':100,'name':'Ada'}");
+
+  private static final List<String> WITH_BOTH_SET =
+      List.of(
+          "{'name':'Ada','gold':100,'wallet':{'gold':5}}",
+          "{'name':'Ada','wallet':{'gold':5},'gold':100}");
+
+  private final EmbeddedCluster cluster = EmbeddedCluster.start();
+  private final Table<byte[]> raw = cluster.member().table("player", Codecs.raw());
+
+  record Wallet(long gold) {}
+
+  static class First {
+    public String name;
+    public long gold;
+  }
+
+  abstract static class WithWallet {
+    Wallet wallet = new Wallet(0);
+
+    public Wallet getWallet() {
+      return wallet;
+    }
+
+    public void setWallet(Wallet wallet) {
+      this.wallet = wallet;
+    }
+  }
+
+  static class Second extends WithWallet {
+    public String name;
+    public long gold;
+  }
+
+  @Retired("gold")
+  static class Third extends WithWallet {
+    public String name;
+
+    @JsonSetter("gold")
+    void moveGold(long gold) {
+      wallet = new Wallet(wallet.gold() + gold);
+    }
+  }
+
+  @Reinterpreted("wallet")
+  static class ThirdThatAdds extends Third {}
+
+  @Retired("gold")
+  static class ThirdWithCreator extends WithWallet {
+    public final String name;
+
+    @JsonCreator
+    ThirdWithCreator(@JsonProperty("name") String name) {
+      this.name = name;
+    }
+
+    @JsonSetter("gold")
+    void moveGold(long gold) {
+      wallet = new Wallet(wallet.gold() + gold);
+    }
+  }
+
+  @Reinterpreted("gold")
+  static class ThirdThatKeepsTheField extends WithWallet {
+    public String name;
+    private long gold;
+
+    public long getGold() {
+      return gold;
+    }
+
+    public void setGold(long gold) {
+      this.gold = 0;
+      wallet = new Wallet(wallet.gold() + gold);
+    }
+  }
+
+  @BeforeEach
+  void deployTwoBuilds() {
+    for (Class<?> type : List.of(First.class, Second.class)) {
+      try (Leasehold build = cluster.builder().start()) {
+        build.table("player", Codecs.json(type));
+      }
+    }
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void aSetterOfARetiredFieldMovesTheGold() {
+    requireKept(Third.class, STORED, 100);
+  }
+
+  @Test
+  void soItDoesAfterACreator() {
+    requireKept(ThirdWithCreator.class, STORED, 100);
+  }
+
+  @Test
+  void soDoesTheSetterOfAFieldThatTheClassStillHas() {
+    requireKept(ThirdThatKeepsTheField.class, STORED, 100);
+  }
+
+  @Test
+  void aWalletThatIsSetChangesOnlyIfTheClassSaysSo() {
+    Table<Third> players = cluster.member().table("player", Codecs.json(Third.class));
+    for (String json : WITH_BOTH_SET) {
+      store(json);
+      assertThatThrownBy(() -> players.get("ada"))
+          .isInstanceOf(CodecException.class)
+          .hasMessageContainingAll("wallet", "@Reinterpreted", "is lost");
+    }
+    requireKept(ThirdThatAdds.class, WITH_BOTH_SET, 105);
+  }
+
+  private <V extends WithWallet> void requireKept(Class<V> type, List<String> values, long gold) {
+    Table<V> players = cluster.member().table("player", Codecs.json(type));
+    for (String json : values) {
+      store(json);
+      assertThat(players.get("ada").getWallet().gold()).as(json).isEqualTo(gold);
+
+      players.update("ada", ada -> ada);
+
+      assertThat(raw.get("ada")).asString().contains("\"wallet\":{\"gold\":" + gold + "}");
+      assertThat(players.get("ada").getWallet().gold()).as(json).isEqualTo(gold);
+    }
+  }
+
+  private void store(String json) {
+    raw.put("ada", json.replace('\'', '"').getBytes(UTF_8));
+  }
+}
