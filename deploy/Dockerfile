@@ -19,7 +19,9 @@ USER 10001:10001
 FROM runtime AS game-service
 COPY --from=build /src/examples/game-service/target/game-service.jar /opt/game-service.jar
 EXPOSE 8080 7600
-ENTRYPOINT ["java", "-XX:MaxRAMPercentage=60", "-jar", "/opt/game-service.jar"]
+# Under 2 GiB the JVM would choose the serial collector, and with no CPU limit it would start
+# compilers and collectors for all of the node's cores. Raise the count with the pod's CPU request.
+ENTRYPOINT ["java", "-XX:MaxRAMPercentage=60", "-XX:+UseG1GC", "-XX:ActiveProcessorCount=2", "-jar", "/opt/game-service.jar"]
 
 FROM runtime AS server
 COPY --from=build /server /opt/leasehold

@@ -78,6 +78,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [A cluster knows its own PostgreSQL database](postgres/own-database.md)
 - [The store on PostgreSQL](postgres/postgres-store.md)
 - [Losses on PostgreSQL that nobody can see](postgres/postgres-unseen-losses.md)
+- [What a connection sets, and three assumptions of the deployment](postgres/connection-settings.md)
 
 ## Replication and recovery
 

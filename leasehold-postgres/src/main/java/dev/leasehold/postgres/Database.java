@@ -14,7 +14,6 @@ final class Database {
   /** The settings that the operator has declared safe to have off, with commas between them. */
   final String durableWithout;
 
-  final boolean preparesStatements;
   final Progress progress = new Progress();
   final Lookout lookout = new Lookout(this);
   final RowAges ages = new RowAges(System::nanoTime);
@@ -22,8 +21,7 @@ final class Database {
   private volatile @Nullable Admission admission;
   private volatile @Nullable UUID lineage;
 
-  Database(Connector connector, String durableWithout, boolean preparesStatements) {
-    this.preparesStatements = preparesStatements;
+  Database(Connector connector, String durableWithout) {
     this.connector = connector;
     this.durableWithout = durableWithout;
   }

@@ -25,8 +25,8 @@ import org.postgresql.util.ServerErrorMessage;
 import org.slf4j.Logger;
 
 /**
- * One connection, made when it is needed and used by one thread. Unless it may prepare statements,
- * it leaves no state in the server between them, as a pooler in transaction mode requires.
+ * One connection, made when it is needed and used by one thread. Apart from what {@link Primary}
+ * allows, it leaves no state in the server between statements, as a pooler in transaction mode requires.
  */
 class Link implements AutoCloseable {
   /** How long the server may be silent before it counts as gone. */
@@ -65,7 +65,6 @@ class Link implements AutoCloseable {
   private static final Logger LOG = Logs.of(Link.class);
 
   private final Database.Connector connector;
-  private final boolean preparesStatements;
 
   private volatile @Nullable Connection connection;
   private volatile @Nullable Future<?> largeStatement;
@@ -74,9 +73,8 @@ class Link implements AutoCloseable {
   private long usedNanos;
   private long quietUntilNanos = System.nanoTime();
 
-  Link(Database.Connector connector, boolean preparesStatements) {
+  Link(Database.Connector connector) {
     this.connector = connector;
-    this.preparesStatements = preparesStatements;
   }
 
   static Thread helperThread(Runnable task) {
@@ -128,10 +126,6 @@ class Link implements AutoCloseable {
       throws SQLException {
     Future<?> cancellation = limitTime(open);
     try (PreparedStatement statement = open.prepareStatement(sql)) {
-      // A named statement would be lost when a pooler changes the server connection.
-      if (!preparesStatements) {
-        statement.unwrap(PGStatement.class).setPrepareThreshold(0);
-      }
       for (int i = 0; i < arguments.length; i++) {
         statement.setObject(i + 1, arguments[i]);
       }

@@ -48,14 +48,12 @@ public final class PostgresStore implements Store.Provider {
 
   private static final int MOST_CONNECTIONS = 32;
 
-  private final Database.Connector connector;
+  private final Primary connector;
   private final String durableWithout;
   private final int connections;
-  private final boolean prepares;
 
   private PostgresStore(
-      Database.Connector connector, String durableWithout, int connections, boolean prepares) {
-    this.prepares = prepares;
+      Primary connector, String durableWithout, int connections) {
     this.connector = connector;
     this.durableWithout = durableWithout;
     this.connections = connections;
@@ -80,7 +78,7 @@ public final class PostgresStore implements Store.Provider {
     if (password != null) {
       settings.setProperty("password", password);
     }
-    return new PostgresStore(Primary.among(parsed.hosts, settings), "", 2, false);
+    return new PostgresStore(Primary.among(parsed.hosts, settings), "", 2);
   }
 
   /**
@@ -101,7 +99,7 @@ public final class PostgresStore implements Store.Provider {
         Stream.concat(Stream.of(primary), Stream.of(standbys))
             .<Database.Connector>map(source -> source::getConnection)
             .toList();
-    return new PostgresStore(new Primary(hosts, true), "", 2, false);
+    return new PostgresStore(Primary.ofSources(hosts), "", 2);
   }
 
   /**
@@ -123,7 +121,7 @@ public final class PostgresStore implements Store.Provider {
       throw new IllegalArgumentException(
           "durable-without can name only " + String.join(", ", DECLARABLE) + ", not " + names);
     }
-    return new PostgresStore(connector, String.join(",", names), connections, prepares);
+    return new PostgresStore(connector, String.join(",", names), connections);
   }
 
   /** Returns a store that holds up to this many connections. The default is 2, and 1 is enough. */
@@ -132,16 +130,20 @@ public final class PostgresStore implements Store.Provider {
       throw new IllegalArgumentException(
           "connections must be from 1 to " + MOST_CONNECTIONS + ", not " + most);
     }
-    return new PostgresStore(connector, durableWithout, most, prepares);
+    return new PostgresStore(connector, durableWithout, most);
   }
 
   /**
-   * Returns a store that lets the driver prepare statements, as gateways do. That saves the
-   * database about a third of each read. PgBouncer passes them on by default only from 1.24, so a
-   * URL that leads to a pooler must also set {@code prepareThreshold}.
+   * Returns a store that prepares statements also if a {@code DataSource} leads to a pooler, which
+   * PgBouncer allows by default from 1.24. A URL says that with {@code prepareThreshold} instead.
+   * Without a pooler they are always prepared, which halves the bytes of a read.
    */
   public PostgresStore preparingStatements() {
-    return new PostgresStore(connector, durableWithout, connections, true);
+    return new PostgresStore(connector.preparingForSources(), durableWithout, connections);
+  }
+
+  Database database() {
+    return new Database(connector, durableWithout);
   }
 
   /** Opens the store outside any cluster, so with no check against what a cluster remembers. */
@@ -158,7 +160,7 @@ public final class PostgresStore implements Store.Provider {
    */
   @Override
   public Store open(String clusterId, Duration retention, Executor engine, ClusterMemory memory) {
-    Database database = new Database(connector, durableWithout, prepares);
+    Database database = database();
     Admission admission = new Admission(database, memory, keeperOf(memory, retention), clusterId);
     database.guardWith(admission);
     List<Session> sessions =
@@ -181,7 +183,7 @@ public final class PostgresStore implements Store.Provider {
 
   @Override
   public int servedGeneration(String clusterId) {
-    try (Session session = new Session(new Database(connector, durableWithout, prepares))) {
+    try (Session session = new Session(database())) {
       if (!Schema.exists(session)
           || session.query(
               Boolean.class, "SELECT to_regproc('leasehold.coordinator_note') IS NULL")) {

@@ -25,9 +25,21 @@ import org.postgresql.PGConnection;
  * would go by the greeting, which a pooler repeats from memory long after a promotion.
  */
 final class Primary implements Database.Connector {
+  /**
+   * It also has the server drop this connection a minute after its host has vanished. By default
+   * that takes over two hours, in which a lost zone's connections keep their replacements out. An
+   * operator's own settings stand, and a pooler's connections are left to it.
+   */
   private static final String QUESTION =
       Link.forAnyServer(
-          "SELECT current_setting('transaction_read_only')::boolean, pg_backend_pid()");
+          """
+          SELECT current_setting('transaction_read_only')::boolean, pg_backend_pid(),
+            (SELECT count(set_config(name, wanted, false))
+             FROM (VALUES ('tcp_keepalives_idle', '30'), ('tcp_keepalives_interval', '10'),
+                 ('tcp_keepalives_count', '3'), ('tcp_user_timeout', '60000')) AS own (name, wanted)
+               JOIN pg_settings USING (name)
+             WHERE source = 'default' AND pg_backend_pid() = %s)\
+          """);
 
   /** A pooler greets for a server that is gone, and then keeps the question waiting. */
   private static final int ANSWER_MILLIS = 2000;
@@ -37,10 +49,16 @@ final class Primary implements Database.Connector {
 
   private final List<Database.Connector> hosts;
   private final boolean mayPrepareBehindPooler;
+  private final boolean isOfSources;
 
   private volatile int lastFound = -1;
 
   Primary(List<Database.Connector> hosts, boolean mayPrepareBehindPooler) {
+    this(hosts, mayPrepareBehindPooler, false);
+  }
+
+  private Primary(List<Database.Connector> hosts, boolean mayPrepareBehindPooler, boolean isOfSources) {
+    this.isOfSources = isOfSources;
     this.hosts = hosts;
     this.mayPrepareBehindPooler = mayPrepareBehindPooler;
   }
@@ -52,6 +70,15 @@ final class Primary implements Database.Connector {
             .<Database.Connector>map(url -> () -> new Driver().connect(url, settings))
             .toList(),
         settings.containsKey("prepareThreshold"));
+  }
+
+  static Primary ofSources(List<Database.Connector> hosts) {
+    return new Primary(hosts, false, true);
+  }
+
+  /** Returns one that prepares statements behind a pooler too, unless a URL decides that. */
+  Primary preparingForSources() {
+    return isOfSources ? new Primary(hosts, true, true) : this;
   }
 
   @Override
@@ -195,10 +222,10 @@ final class Primary implements Database.Connector {
     connection.setAutoCommit(true);
     connection.setNetworkTimeout(Runnable::run, ANSWER_MILLIS);
     try (Statement statement = connection.createStatement()) {
-      statement.execute(QUESTION);
+      PGConnection driver = connection.unwrap(PGConnection.class);
+      statement.execute(QUESTION.formatted(driver.getBackendPID()));
       ResultSet answer = Link.firstRows(statement);
       answer.next();
-      PGConnection driver = connection.unwrap(PGConnection.class);
       // A pooler makes up the process id in its greeting. Unless it is set to pass named statements
       // on, it mixes up those of its clients, so only the user can ask for them.
       if (answer.getInt(2) != driver.getBackendPID() && !mayPrepareBehindPooler) {

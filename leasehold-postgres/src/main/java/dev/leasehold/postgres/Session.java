@@ -39,7 +39,7 @@ final class Session extends Link {
   private long answeredNanos = System.nanoTime();
 
   Session(Database database) {
-    super(database.connector.forSession(), database.preparesStatements);
+    super(database.connector.forSession());
     this.database = database;
   }
 

@@ -40,7 +40,7 @@ final class StandbyCheck implements AutoCloseable {
     durableWithout = database.durableWithout;
     List<Database.Host> hosts = database.connector.hosts();
     if (hosts.size() > 1) {
-      hosts.forEach(host -> askers.add(new Asker(host, database.preparesStatements)));
+      hosts.forEach(host -> askers.add(new Asker(host)));
     }
     askers.forEach(asker -> asker.thread.start());
   }
@@ -112,9 +112,9 @@ final class StandbyCheck implements AutoCloseable {
     private volatile @Nullable Throwable failure;
     private long pauseNanos = FIRST_PAUSE_NANOS;
 
-    Asker(Database.Host host, boolean preparesStatements) {
+    Asker(Database.Host host) {
       this.host = host;
-      link = new Link(host.connector(), preparesStatements);
+      link = new Link(host.connector());
       thread.setDaemon(true);
     }
 

@@ -60,7 +60,6 @@ public final class DatabaseOptions {
     }
     return PostgresStore.at(chosen, null, System.getenv("LEASEHOLD_POSTGRES_PASSWORD"))
         .durableWithout(durableWithout.toArray(String[]::new))
-        .preparingStatements()
         .connections(connections);
   }
 }

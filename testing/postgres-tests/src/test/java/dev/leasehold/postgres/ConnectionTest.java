@@ -72,7 +72,7 @@ class ConnectionTest {
                     + "'");
       }
       Connection pool = pool(new ArrayDeque<>(List.of(primary, deposed, primary)));
-      Database database = new Database(() -> pool, "", false);
+      Database database = new Database(() -> pool, "");
       database.serve(lineage);
       Session session = new Session(database);
       Upkeep.purge(session, TestServer.RETENTION, 0);

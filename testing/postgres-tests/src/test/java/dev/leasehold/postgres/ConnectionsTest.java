@@ -140,7 +140,7 @@ class ConnectionsTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {Connection.class},
                 (proxy, method, arguments) -> null);
-    Database database = new Database(() -> mute, "", false);
+    Database database = new Database(() -> mute, "");
     connections.start(Stream.generate(() -> new Session(database)).limit(count).toList());
     TestServer.await(() -> connections.connected() == count);
   }

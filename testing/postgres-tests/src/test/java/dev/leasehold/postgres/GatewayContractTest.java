@@ -33,7 +33,7 @@ class GatewayContractTest extends StoreContract {
     if (servers == null) {
       servers = new TestGateways(folder, TestServer.RETENTION);
       // A cluster file takes no retention as short as the contract's.
-      PostgresStore store = PostgresStore.at(SERVER.postgres.url()).preparingStatements();
+      PostgresStore store = PostgresStore.at(SERVER.postgres.url());
       servers.gateway((cluster, ignored, engine) -> store.open(cluster, retention, engine));
     }
     Node node =

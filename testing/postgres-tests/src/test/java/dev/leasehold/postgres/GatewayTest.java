@@ -39,7 +39,7 @@ class GatewayTest {
   @BeforeEach
   void start() throws Exception {
     servers = new TestGateways(folder, TestServer.RETENTION);
-    store = PostgresStore.at(SERVER.postgres.url()).preparingStatements();
+    store = PostgresStore.at(SERVER.postgres.url());
   }
 
   @AfterEach

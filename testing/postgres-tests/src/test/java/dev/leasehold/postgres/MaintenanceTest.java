@@ -131,7 +131,7 @@ class MaintenanceTest {
         };
     IndexStatement index =
         new IndexStatement(
-            new Database(onlyOnce, "", false),
+            new Database(onlyOnce, ""),
             "leasehold.receipts",
             "create index concurrently on leasehold.receipts (key)");
     FutureTask<Boolean> build =
@@ -182,7 +182,7 @@ class MaintenanceTest {
             + " || pg_current_snapshot(), 999, array['players\\377bo'::bytea])) from leasehold.store";
     String url = SERVER.postgres.url() + "&options=-c%20default_transaction_isolation=" + level;
     try (Session reader =
-        new Session(new Database(() -> DriverManager.getConnection(url), "", false))) {
+        new Session(new Database(() -> DriverManager.getConnection(url), ""))) {
       assertThat(reader.query(Integer.class, read)).isPositive();
       int pid = reader.query(Integer.class, "select pg_backend_pid()");
       try (Connection operator =

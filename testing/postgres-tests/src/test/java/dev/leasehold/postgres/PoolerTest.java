@@ -3,6 +3,8 @@ package dev.leasehold.postgres;
 import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.postgresql.ds.PGSimpleDataSource;
+import javax.sql.DataSource;
 import java.sql.DriverManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -51,11 +53,55 @@ class PoolerTest {
     }
   }
 
-  /** Whether a gateway's connection leaves named statements in the server. */
+  @Test
+  void aMembersStatementsArePreparedUnlessAPoolIsBetween() throws Exception {
+    try (PgBouncer pool =
+        PgBouncer.before(SERVER.folder, SERVER.postgres.primaryPort(), "pool_mode = session")) {
+      PostgresStore pooled = PostgresStore.from(source(URL.formatted(pool.port())));
+
+      assertThat(prepares(PostgresStore.at(SERVER.postgres.url()))).isTrue();
+      assertThat(prepares(PostgresStore.from(source(SERVER.postgres.url())))).isTrue();
+      assertThat(prepares(pooled)).isFalse();
+      assertThat(prepares(PostgresStore.at(URL.formatted(pool.port())).preparingStatements()))
+          .isFalse();
+      assertThat(prepares(pooled.preparingStatements())).isTrue();
+    }
+  }
+
+  @Test
+  void theServerDropsAVanishedClientWithinAMinuteUnlessItIsSetOtherwise() throws Exception {
+    String direct = URL.formatted(SERVER.postgres.primaryPort());
+    try (PgBouncer pool =
+        PgBouncer.before(SERVER.folder, SERVER.postgres.primaryPort(), "pool_mode = session")) {
+      assertThat(keepAlive(direct)).isEqualTo("30 10 3 60000");
+      assertThat(keepAlive(direct + "&options=-c%20tcp_keepalives_idle=300")).startsWith("300 10");
+      assertThat(keepAlive(URL.formatted(pool.port()))).doesNotStartWith("30 ");
+    }
+  }
+
+  private static String keepAlive(String url) throws Exception {
+    try (Session session = new Session(PostgresStore.at(url).database())) {
+      return session.query(
+          String.class,
+          "select concat_ws(' ', current_setting('tcp_keepalives_idle'),"
+              + " current_setting('tcp_keepalives_interval'), current_setting('tcp_keepalives_count'),"
+              + " current_setting('tcp_user_timeout'))");
+    }
+  }
+
+  private static DataSource source(String url) {
+    PGSimpleDataSource source = new PGSimpleDataSource();
+    source.setUrl(url);
+    return source;
+  }
+
+  /** Whether a connection leaves named statements in the server. */
   private static boolean prepares(String url) throws Exception {
-    JdbcUrl parsed = new JdbcUrl(url);
-    try (Session session =
-        new Session(new Database(Primary.among(parsed.hosts, parsed.settings()), "", true))) {
+    return prepares(PostgresStore.at(url));
+  }
+
+  private static boolean prepares(PostgresStore store) throws Exception {
+    try (Session session = new Session(store.database())) {
       long named = 0;
       for (int i = 0; i < 10; i++) {
         named = session.query(Long.class, "select count(*) from pg_prepared_statements");

@@ -47,7 +47,7 @@ class PrimaryTest {
 
   private void failAndReconnect(String statement) throws SQLException {
     Database.Connector search = new Primary(List.of(host("a"), host("b")), false).forSession();
-    try (Link link = new Link(search, false)) {
+    try (Link link = new Link(search)) {
       // A connection that is slow by chance would have the next host dialled too.
       search.passOverNoHost();
       assertThatThrownBy(() -> link.execute(statement)).isInstanceOf(SQLException.class);

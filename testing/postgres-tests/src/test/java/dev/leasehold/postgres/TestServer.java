@@ -107,7 +107,7 @@ final class TestServer
 
   /** Returns a session of its own, outside any store. */
   Session session() {
-    return new Session(new Database(() -> DriverManager.getConnection(postgres.url()), "", false));
+    return new Session(new Database(() -> DriverManager.getConnection(postgres.url()), ""));
   }
 
   /** Returns the one session of a process that has no upkeep. It connects to the database named. */
@@ -119,7 +119,7 @@ final class TestServer
       standby.setDatabaseName(name.get());
       hosts.add(standby::getConnection);
     }
-    Database database = new Database(new Primary(hosts, false), "", false);
+    Database database = new Database(new Primary(hosts, false), "");
     database.guardWith(new Admission(database, memory, memory, CLUSTER));
     return new Session(database);
   }
