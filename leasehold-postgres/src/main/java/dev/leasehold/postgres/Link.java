@@ -18,7 +18,6 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGStatement;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.PSQLWarning;
 import org.postgresql.util.ServerErrorMessage;
@@ -26,7 +25,8 @@ import org.slf4j.Logger;
 
 /**
  * One connection, made when it is needed and used by one thread. Apart from what {@link Primary}
- * allows, it leaves no state in the server between statements, as a pooler in transaction mode requires.
+ * allows, it leaves no state in the server between statements, as a pooler in transaction mode
+ * requires.
  */
 class Link implements AutoCloseable {
   /** How long the server may be silent before it counts as gone. */

@@ -52,8 +52,7 @@ public final class PostgresStore implements Store.Provider {
   private final String durableWithout;
   private final int connections;
 
-  private PostgresStore(
-      Primary connector, String durableWithout, int connections) {
+  private PostgresStore(Primary connector, String durableWithout, int connections) {
     this.connector = connector;
     this.durableWithout = durableWithout;
     this.connections = connections;

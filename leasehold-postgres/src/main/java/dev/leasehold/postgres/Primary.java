@@ -57,7 +57,8 @@ final class Primary implements Database.Connector {
     this(hosts, mayPrepareBehindPooler, false);
   }
 
-  private Primary(List<Database.Connector> hosts, boolean mayPrepareBehindPooler, boolean isOfSources) {
+  private Primary(
+      List<Database.Connector> hosts, boolean mayPrepareBehindPooler, boolean isOfSources) {
     this.isOfSources = isOfSources;
     this.hosts = hosts;
     this.mayPrepareBehindPooler = mayPrepareBehindPooler;

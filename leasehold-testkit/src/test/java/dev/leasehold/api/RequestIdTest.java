@@ -1,8 +1,8 @@
 package dev.leasehold.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.leasehold.api.Game.ADD;
 import static dev.leasehold.api.Game.PAY;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

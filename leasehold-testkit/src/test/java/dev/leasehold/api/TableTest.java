@@ -1,7 +1,7 @@
 package dev.leasehold.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.leasehold.api.Game.ADD;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;

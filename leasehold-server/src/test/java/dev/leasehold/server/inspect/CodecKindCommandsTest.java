@@ -7,16 +7,15 @@ import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
-import dev.leasehold.internal.api.EntryCopies;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.server.config.Protection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,7 +73,8 @@ class CodecKindCommandsTest {
     Table<Long> gold = member().table("gold", Codecs.int64());
     gold.put("ada", 1L);
     Path in =
-        Files.write(folder.resolve("in.jsonl"), List.of("{\"key\":\"ada\",\"value\":{\"gold\":2}}"));
+        Files.write(
+            folder.resolve("in.jsonl"), List.of("{\"key\":\"ada\",\"value\":{\"gold\":2}}"));
 
     assertThat(cluster.run("put", "gold/ada", "500").err()).contains("'int64'", "8 bytes, not 3");
     assertThat(cluster.run("import", "gold", in.toString()).err()).contains("Line 1", "'int64'");

@@ -181,8 +181,7 @@ class MaintenanceTest {
         "select length(leasehold.read_old_5(lineage, 0, 0, leasehold.server() || ' '"
             + " || pg_current_snapshot(), 999, array['players\\377bo'::bytea])) from leasehold.store";
     String url = SERVER.postgres.url() + "&options=-c%20default_transaction_isolation=" + level;
-    try (Session reader =
-        new Session(new Database(() -> DriverManager.getConnection(url), ""))) {
+    try (Session reader = new Session(new Database(() -> DriverManager.getConnection(url), ""))) {
       assertThat(reader.query(Integer.class, read)).isPositive();
       int pid = reader.query(Integer.class, "select pg_backend_pid()");
       try (Connection operator =

@@ -3,13 +3,13 @@ package dev.leasehold.postgres;
 import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.postgresql.ds.PGSimpleDataSource;
-import javax.sql.DataSource;
 import java.sql.DriverManager;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** What a pooler says of its server, or does with a statement, is not taken on trust. */
 @Timeout(180)
