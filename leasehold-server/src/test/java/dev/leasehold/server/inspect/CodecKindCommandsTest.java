@@ -76,7 +76,7 @@ class CodecKindCommandsTest {
         Files.write(
             folder.resolve("in.jsonl"), List.of("{\"key\":\"ada\",\"value\":{\"gold\":2}}"));
 
-    assertThat(cluster.run("put", "gold/ada", "500").err()).contains("'int64'", "8 bytes, not 3");
+    assertThat(cluster.run("put", "gold/bo", "500").err()).contains("'int64'", "8 bytes, not 3");
     assertThat(cluster.run("import", "gold", in.toString()).err()).contains("Line 1", "'int64'");
     assertThat(gold.get("ada")).isOne();
   }

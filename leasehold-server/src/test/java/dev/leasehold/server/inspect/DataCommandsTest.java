@@ -288,7 +288,7 @@ class DataCommandsTest {
     purses.put("ada", new Purse(1));
     assertThat(cluster.run("put", "purses/ada", "--base64=/wA=").err()).contains("not JSON");
     try (Leasehold raw = cluster.member(builder -> builder.timeout(Duration.ofSeconds(30)))) {
-      raw.table("purses", Codecs.bytes()).put("ada", new byte[] {-1, 0});
+      raw.table("purses", Codecs.raw()).put("ada", new byte[] {-1, 0});
     }
     assertThatThrownBy(() -> purses.get("ada")).isInstanceOf(CodecException.class);
     long version = cluster.json("get", "purses/ada").get("version").asLong();
