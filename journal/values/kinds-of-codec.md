@@ -25,6 +25,11 @@ and this was in no list of known issues. Two services that choose the same table
 
 The simulation's members skip the check. They have one thread, so `table(...)` cannot wait, and the check uses only calls that the simulation makes anyway.
 
+## What it costs
+
+Opening a new table is now a write, as it was for JSON. So `restore` refuses a new cluster in which a service has already opened a table of any kind. A test of timers found that.
+Recording the kind at the first write would avoid it, but two services could then both open an empty table, and each read and write would have to wait for the record.
+
 ## What stays
 
 - An export's lines do not say their kind. `import` checks each value against the target's kind, which passes eight bytes of text for a number. Importing `leasehold.schemas` first carries the kind over.

@@ -34,7 +34,6 @@ public class RestoredTimersNeverRun {
 
           Site site = new Site().up(8400, 1, 1);
           Leasehold service = Site.control ? null : site.member(Payouts.PAY, Payouts.INVEST);
-          if (service != null) service.table("gold", Codecs.int64());
           Site.Ran restore = site.cli("restore", old.dir + "/night.backup");
           Site.say("restore: " + restore);
           if (restore.exit() != 0) {

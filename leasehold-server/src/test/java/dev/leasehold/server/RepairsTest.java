@@ -101,8 +101,8 @@ class RepairsTest extends ServersOnFolders {
     backUp();
     startNewCluster(1);
     try (Leasehold member = member(BEGIN, END)) {
-      Table<Long> gold = gold(member);
       assertThat(run("restore", backups.get(0).toString())).as("%s", output).isZero();
+      Table<Long> gold = gold(member);
       until(() -> gold.get("ada") == 7);
     }
   }
