@@ -76,8 +76,13 @@ class GatewayTest {
     TestServer.await(() -> mail.get("read") == null);
 
     TestServer.await(
-        () -> SERVER.sql("select count(*) from leasehold.entries").equals(List.of("1")));
-    assertThat(SERVER.sql("select value ->> 'gold' from leasehold.entries")).containsExactly("5");
+        () ->
+            SERVER
+                .sql("select count(*) from leasehold.entries where table_name = 'mail'")
+                .equals(List.of("1")));
+    assertThat(
+            SERVER.sql("select value ->> 'gold' from leasehold.entries where table_name = 'mail'"))
+        .containsExactly("5");
   }
 
   @Test
