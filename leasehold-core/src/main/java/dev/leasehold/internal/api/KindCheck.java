@@ -71,28 +71,31 @@ final class KindCheck {
     }
   }
 
+  /**
+   * Nothing here uses the key again. It is taken first, since a write to a key that nobody owns may
+   * take it later, when it has already been given up.
+   */
   private void record(byte @Nullable [] stored, SchemaEntry grown) {
     var unused =
-        gate.start(entries.compareAndSet(key.name(), stored, grown.toBytes(), null))
-            .future
+        run(entries.place(key.name(), true))
+            .thenCompose(
+                taken -> run(entries.compareAndSet(key.name(), stored, grown.toBytes(), null)))
+            .thenCompose(
+                result -> run(entries.place(key.name(), false)).handle((gone, failure) -> result))
             .whenComplete((result, failure) -> gate.env.execute(() -> recorded(result)));
   }
 
-  /**
-   * Nothing here uses the key again. A write may take its key only after it has been answered, so
-   * this waits until the key is here, and then gives it up.
-   */
+  private CompletableFuture<Value> run(PreparedCall<Value, ?> call) {
+    return gate.start(call).future;
+  }
+
   private void recorded(@Nullable Value result) {
     if (result == null) {
       startLater();
-    } else if (!Puts.wasSet(result)) {
-      start();
+    } else if (Puts.wasSet(result)) {
+      verdict.complete(Optional.empty());
     } else {
-      var unused =
-          gate.start(entries.place(key.name(), true))
-              .future
-              .thenCompose(taken -> gate.start(entries.place(key.name(), false)).future)
-              .whenComplete((released, failure) -> verdict.complete(Optional.empty()));
+      start();
     }
   }
 
