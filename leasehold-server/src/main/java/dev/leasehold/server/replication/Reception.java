@@ -191,12 +191,7 @@ final class Reception implements Actor {
   private void obey(ReplicaOrder order, Runnable answer) {
     switch (order.kind()) {
       case STATUS, LAST_ENTRY -> answer.run();
-      case TRUST_DISK -> {
-        if (host.hasCaughtUp()) {
-          memory.acceptLoss();
-          answer.run();
-        }
-      }
+
       case SET_REPLICAS -> {
         if (!order.replicas().isEmpty()) {
           host.changeReplicas(order.replicas(), answer);

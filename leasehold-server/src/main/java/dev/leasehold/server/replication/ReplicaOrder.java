@@ -23,11 +23,7 @@ public record ReplicaOrder(Kind kind, List<Address> replicas) implements Message
   /** What is ordered. */
   public enum Kind {
     STATUS,
-    /**
-     * Lets a shard that has missed a move give up keys. Commands from 0.10.0 send {@link
-     * BeginHistory}.
-     */
-    TRUST_DISK,
+
     /** Only the leader answers, and only once the change is committed. */
     SET_REPLICAS,
     /**

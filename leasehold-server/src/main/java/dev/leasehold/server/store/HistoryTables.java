@@ -49,11 +49,6 @@ final class HistoryTables {
     return !tables.isEmpty();
   }
 
-  /** Whether that has come as far as a setting or an event. */
-  boolean hasBeenUsed() {
-    return tables.values().stream().anyMatch(TableHistory::hasBeenUsed);
-  }
-
   boolean hasLosses() {
     return tables.values().stream().anyMatch(table -> !table.lostUntil.isEmpty());
   }

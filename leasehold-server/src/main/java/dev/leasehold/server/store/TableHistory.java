@@ -80,11 +80,6 @@ final class TableHistory {
     return began;
   }
 
-  /** Whether it has ever been given a setting, or an event. */
-  boolean hasBeenUsed() {
-    return setting.revision() > 0 || hasFiled();
-  }
-
   /** Whether it is a feed that holds an entry of this era, or has dropped one. */
   boolean hasHadEntries() {
     return Feeds.isFeed(setting.table()) && hasFiled();

@@ -136,12 +136,16 @@ class StopAndStartTest {
 
       cluster.stop().use(released);
       String shard = cluster.addresses().get(1);
-      cluster.launch(shard);
+      Process server = cluster.launch(shard);
       assertThat(cluster.launch(cluster.coordinator()).waitFor()).isNotZero();
       assertThat(cluster.log(cluster.coordinator()))
           .contains("upgraded past 0.11, and cannot go back");
+      // It reaches the level's entry only if the coordinator has answered it before that ended.
       ServerProcesses.await(
-          "the shard", () -> cluster.log(shard).contains("is waiting for a leader"));
+          "the shard", () -> !server.isAlive() || cluster.log(shard).contains("is waiting"));
+      assertThat(cluster.log(shard))
+          .containsAnyOf("upgraded past 0.11, and cannot go back", "is waiting for a leader")
+          .doesNotContainPattern("(?m)^ready");
 
       assertThat(cluster.upgrade().operate("get", "bag/ada")).contains("shield");
     }
