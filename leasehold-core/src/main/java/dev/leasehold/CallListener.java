@@ -20,4 +20,9 @@ public interface CallListener {
    */
   void ended(
       String table, String call, String procedure, long nanos, @Nullable RuntimeException failure);
+
+  /**
+   * Follows {@link #ended}, on the same thread, if the call took {@link SlowCall#LEAST} or longer.
+   */
+  default void slow(SlowCall call) {}
 }

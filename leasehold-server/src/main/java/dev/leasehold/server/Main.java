@@ -20,6 +20,7 @@ import dev.leasehold.server.inspect.RepairCommand;
 import dev.leasehold.server.inspect.RequestCommand;
 import dev.leasehold.server.inspect.RestoreKeyCommand;
 import dev.leasehold.server.inspect.SchemaCommand;
+import dev.leasehold.server.inspect.SlowCallsCommand;
 import dev.leasehold.server.inspect.StatusCommand;
 import dev.leasehold.server.inspect.TablesCommand;
 import dev.leasehold.server.inspect.Terminal;
@@ -49,6 +50,7 @@ import picocli.CommandLine;
       GetCommand.class,
       RequestCommand.class,
       HotKeysCommand.class,
+      SlowCallsCommand.class,
       EvictCommand.class,
       TablesCommand.class,
       SchemaCommand.class,

@@ -6,6 +6,7 @@ import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestIdReusedException;
+import dev.leasehold.SlowCall;
 import dev.leasehold.UnverifiedRetryException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -54,8 +55,18 @@ final class CallMeters implements CallListener {
   private final MeterRegistry registry;
   private final Map<Kind, Meters> kinds = new ConcurrentHashMap<>();
 
+  private final Map<SlowCall.Phase, Counter> slowSeconds = new EnumMap<>(SlowCall.Phase.class);
+
   CallMeters(MeterRegistry registry) {
     this.registry = registry;
+    for (SlowCall.Phase phase : SlowCall.Phase.values()) {
+      slowSeconds.put(
+          phase,
+          Counter.builder("leasehold.slow.seconds")
+              .description("Where the time of slow calls went")
+              .tag("phase", phase.name().toLowerCase(Locale.ROOT).replace('_', '-'))
+              .register(registry));
+    }
     // A first histogram loads classes for about 20 ms, which must not fall to the engine's thread.
     kinds.computeIfAbsent(new Kind(OTHER, "get", ""), this::register);
   }
@@ -73,6 +84,12 @@ final class CallMeters implements CallListener {
     }
     meters.latency.record(nanos, TimeUnit.NANOSECONDS);
     meters.outcomes.get(outcome(failure)).increment();
+  }
+
+  @Override
+  @SuppressWarnings("NullAway") // Every phase has its counter.
+  public void slow(SlowCall call) {
+    call.phases().forEach((phase, time) -> slowSeconds.get(phase).increment(time.toNanos() / 1e9));
   }
 
   /** All counters start at zero, since a rate misses the first step of one that appears late. */

@@ -2,14 +2,15 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.call.Completion;
 import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.protocol.Stopwatch;
 import dev.leasehold.internal.value.Value;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +39,10 @@ final class CallFuture<A, T> implements Completion<A>, CallbackPool.Completion, 
   final int bytes;
   final long deadlineNanos;
 
-  /** Null unless somebody listens. It is set before the call starts. */
-  @Nullable Consumer<@Nullable RuntimeException> onEnd;
+  final Stopwatch watch;
+
+  /** Null once it has been reported, since it would keep its arguments in memory. */
+  private @Nullable PreparedCall<A, ?> unreported;
 
   private final CallsInFlight calls;
   private final @Nullable Stamp stamp;
@@ -58,10 +61,13 @@ final class CallFuture<A, T> implements Completion<A>, CallbackPool.Completion, 
   CallFuture(
       CallsInFlight calls,
       PreparedCall<A, ?> call,
+      long startNanos,
       long deadlineNanos,
       Function<A, T> decode,
       Executor executor) {
     this.calls = calls;
+    watch = new Stopwatch(Phase.CALLER, startNanos);
+    unreported = call;
     this.deadlineNanos = deadlineNanos;
     this.decode = decode;
     this.executor = executor;
@@ -189,8 +195,10 @@ final class CallFuture<A, T> implements Completion<A>, CallbackPool.Completion, 
 
   /** A blocking call's own thread does this, so that listeners never run in the engine's turn. */
   void report() {
-    if (onEnd != null) {
-      onEnd.accept(failure);
+    PreparedCall<A, ?> call = unreported;
+    unreported = null;
+    if (call != null) {
+      calls.reports.ended(call, watch, answerBytes, failure);
     }
   }
 

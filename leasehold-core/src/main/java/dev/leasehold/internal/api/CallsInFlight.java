@@ -1,6 +1,5 @@
 package dev.leasehold.internal.api;
 
-import dev.leasehold.CallListener;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.NotAppliedException;
@@ -8,14 +7,12 @@ import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.call.Callers;
 import dev.leasehold.internal.codec.Source;
-import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -47,7 +44,7 @@ public final class CallsInFlight implements Callers {
   /** The sizes of all values that have come after their reads had ended. */
   final AtomicLong lateBytes = new AtomicLong();
 
-  final CopyOnWriteArrayList<CallListener> listeners = new CopyOnWriteArrayList<>();
+  final CallReports reports;
   final LongAdder localReads = new LongAdder();
   final LongAdder notApplied = new LongAdder();
   final LongAdder unknown = new LongAdder();
@@ -56,7 +53,8 @@ public final class CallsInFlight implements Callers {
   final UnwritableLog unwritable = new UnwritableLog();
   final LongAdder copyReads = new LongAdder();
 
-  public CallsInFlight(MemberSettings settings) {
+  public CallsInFlight(MemberSettings settings, CallReports reports) {
+    this.reports = reports;
     mostCalls = settings.maxInFlight();
     mostBytes = settings.bytesHeld();
     tooManyCalls = "This process has reached its limit of " + mostCalls + " calls in flight";
@@ -120,20 +118,6 @@ public final class CallsInFlight implements Callers {
       updatesFailed.increment();
       if (failure.getCause() instanceof CodecException) {
         unwritable.add(failure);
-      }
-    }
-  }
-
-  /**
-   * Tells the listeners of a call. What one of them throws must not pass for the call's outcome.
-   */
-  void report(PreparedCall<?, ?> call, long nanos, @Nullable RuntimeException failure) {
-    for (CallListener listener : listeners) {
-      try {
-        listener.ended(call.table(), call.name(), call.procedure(), nanos, failure);
-      } catch (Throwable e) {
-        listeners.remove(listener);
-        Logs.of(CallListener.class).error("A call listener threw, and is removed", e);
       }
     }
   }

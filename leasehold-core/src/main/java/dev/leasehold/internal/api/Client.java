@@ -276,7 +276,7 @@ public final class Client implements Leasehold {
 
   @Override
   public void onCall(CallListener listener) {
-    gate.calls.listeners.addIfAbsent(Objects.requireNonNull(listener, "listener"));
+    gate.calls.reports.add(Objects.requireNonNull(listener, "listener"));
   }
 
   @Override

@@ -235,10 +235,8 @@ public final class Gate {
       PreparedCall<A, ?> call, Function<A, T> decode, Executor executor) {
     long startNanos = clock.nanos();
     CallFuture<A, T> future =
-        new CallFuture<>(calls, call, startNanos + timeoutNanos, decode, executor);
-    if (!calls.listeners.isEmpty()) {
-      future.onEnd = failure -> calls.report(call, clock.nanos() - startNanos, failure);
-    }
+        new CallFuture<>(calls, call, startNanos, startNanos + timeoutNanos, decode, executor);
+
     // A getAll waits for each of its rounds, and the line that would refuse it may be its own.
     boolean refusable = !call.keys().isEmpty() && !(inBulk && call.stamp() == null);
     Admission.Pass pass = refusable ? passFor(call) : Admission.Pass.FREE;
@@ -260,9 +258,15 @@ public final class Gate {
             pass.cancel();
           } else if (refusable) {
             router.admit(
-                call.pending().apply(router, future), pass, startNanos, future.deadlineNanos);
+                call.pending().apply(router, future).timedBy(future.watch),
+                pass,
+                startNanos,
+                future.deadlineNanos);
           } else {
-            router.admit(call.pending().apply(router, future), startNanos, future.deadlineNanos);
+            router.admit(
+                call.pending().apply(router, future).timedBy(future.watch),
+                startNanos,
+                future.deadlineNanos);
           }
         });
     return future;

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
@@ -8,6 +9,7 @@ import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Call;
@@ -63,10 +65,12 @@ final class DirectReads {
         largeCameNanos = nowNanos;
       }
       rows.accept(key, reading);
+      Spent spent = context.storeSpent(Phase.CALLER);
       boolean awaited = false;
       for (ReadCall each : calls) {
         awaited |= !each.hasEnded();
         each.queuedNanos = queuedNanos;
+        each.explainStoresRead(spent, nowNanos);
         each.stored(value, nowNanos + Timing.surelyAfter(reading.waitNanos()), nowNanos);
       }
       if (!awaited) {

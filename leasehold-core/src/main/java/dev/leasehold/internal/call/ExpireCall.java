@@ -33,6 +33,7 @@ final class ExpireCall extends PendingCall {
       PendingCall finder, Key key, long byMillis, Completion<?> read, Consumer<Value> then) {
     ExpireCall call = new ExpireCall(finder.router, key, byMillis, read, then);
     call.finder = finder;
+    call.watch = finder instanceof ReadCall ? finder.watch : null;
     finder.router.start(call, finder.deadlineNanos);
   }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.call.PendingCall.Step;
 import dev.leasehold.internal.member.SideThread;
@@ -110,6 +111,9 @@ final class LocalRun {
       Supplier<SideThread.Run> moveAside) {
     long beganNanos = router.context.now();
     Clock clock = router.context.env.clock();
+    if (write.watch != null) {
+      write.watch.enter(Phase.FUNCTION, beganNanos);
+    }
     Effect effect =
         write.change().logic() == null
             ? effectOn(value, clock)

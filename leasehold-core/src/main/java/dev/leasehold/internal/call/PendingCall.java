@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.member.Timer;
@@ -7,6 +8,8 @@ import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Spent;
+import dev.leasehold.internal.protocol.Stopwatch;
 import dev.leasehold.store.Key;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +96,9 @@ public abstract class PendingCall extends Timer {
   /** Why an owner last turned it away, other than that time had run out. */
   Result.@Nullable Plain refusal;
 
+  /** Where its time has gone. Most calls that the engine makes for itself have none. */
+  @Nullable Stopwatch watch;
+
   private Step step = Step.HELD;
 
   /** Ends what it waits for, should the call end first. */
@@ -109,6 +115,11 @@ public abstract class PendingCall extends Timer {
   PendingCall(Router router, Key key) {
     this.router = router;
     this.key = key;
+  }
+
+  public final PendingCall timedBy(Stopwatch callers) {
+    watch = callers;
+    return this;
   }
 
   final Step step() {
@@ -197,6 +208,44 @@ public abstract class PendingCall extends Timer {
       Invariant.check(false, "a call that is " + step + " does not go from " + from + " to " + to);
     }
     step = to;
+    if (watch != null) {
+      // Any other wait may end in a task that has not looked at the clock.
+      boolean hasLooked = from == Step.ACTIVE || from == Step.SENT || from == Step.HELD;
+      watch.enter(phaseOf(to), hasLooked ? router.context.recentNanos() : router.context.now());
+    }
+  }
+
+  /** Returns what a slow call calls a step. The answer to a forward says more of that. */
+  Phase phaseOf(Step wait) {
+    return switch (wait) {
+      case HELD -> Phase.CALLER;
+      case ACTIVE, AWAITS_SCHEMA -> Phase.STORE;
+      case BLOCKED -> Phase.EARLIER_WRITE;
+      case AWAITS_RESERVATION -> Phase.OTHER_FUNCTION;
+      case COMPUTING -> Phase.FUNCTION;
+      case SENT -> Phase.NO_ANSWER;
+      case AWAITS_RECEIPT -> Phase.RECEIPT;
+      case SEEKS_CHANCE, PAUSED -> Phase.RETRY_PAUSE;
+      case ENDED -> Phase.CALLBACK;
+    };
+  }
+
+  /**
+   * Splits the wait for a forward as its owner tells. The rest was on the way, or in this process.
+   */
+  final void explain(Spent told, long nowNanos) {
+    if (watch == null) {
+      return;
+    }
+    long untoldNanos = peer == null ? 0 : watch.untoldNanos(told, nowNanos);
+    long ownNanos =
+        untoldNanos < Spent.LEAST_NANOS
+            ? 0
+            : Math.min(untoldNanos, router.context.env.queuedNanos());
+    watch.explain(
+        told.plus(Phase.CALLER, ownNanos < Spent.LEAST_NANOS ? 0 : ownNanos),
+        peer == null ? Phase.OWNER_BUSY : Phase.NETWORK,
+        nowNanos);
   }
 
   /** Returns the bytes that it carries or is likely to bring back. */

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.NotAppliedException;
+import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.cluster.Peer;
@@ -12,6 +13,7 @@ import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
@@ -164,6 +166,14 @@ public final class ReadCall extends PendingCall {
   void ownerIsSilent() {
     // It leaves time for the directory to say that the owner has left already.
     askOtherNanos = Math.min(askOtherNanos, admittedNanos + Tuning.FIRST_PAUSE_NANOS);
+  }
+
+  /** Any wait after this is for the owner to stop showing the value before its last commit. */
+  void explainStoresRead(Spent told, long nowNanos) {
+    if (watch != null && step() == Step.ACTIVE) {
+      watch.explain(told, Phase.STORE, nowNanos);
+      watch.rename(Phase.EARLIER_COMMIT);
+    }
   }
 
   /** Takes the store's value, which may be shown from {@code fromNanos} on. */

@@ -1,9 +1,11 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Stopwatch;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
@@ -23,17 +25,31 @@ final class ReserveCall extends PendingCall {
 
   private ReserveCall(Router router, Key key) {
     super(router, key);
+    watch = new Stopwatch(Phase.OTHER_FUNCTION, router.context.recentNanos());
+  }
+
+  /** Before it starts and after it ends, its lambdas wait for those that run before them. */
+  @Override
+  Phase phaseOf(Step wait) {
+    return wait == Step.ENDED || wait == Step.ACTIVE ? Phase.OTHER_FUNCTION : super.phaseOf(wait);
+  }
+
+  private void add(WriteCall write) {
+    waiting.add(write);
+    if (write.watch != null) {
+      write.watch.waitFor(Objects.requireNonNull(watch));
+    }
   }
 
   static void join(Router router, WriteCall write) {
     write.await(Step.AWAITS_RESERVATION);
     ReserveCall reserve = router.reserving.get(write.key);
     if (reserve != null) {
-      reserve.waiting.add(write);
+      reserve.add(write);
       return;
     }
     reserve = new ReserveCall(router, write.key);
-    reserve.waiting.add(write);
+    reserve.add(write);
     router.reserving.put(write.key, reserve);
     router.start(reserve, write.deadlineNanos);
   }

@@ -291,6 +291,10 @@ public final class Router {
       long member = Objects.requireNonNull(call.callee()).id();
       call.peer().clockShowed(member, response.clockMillis(), nowNanos);
     }
+    if (call.watch != null && response.call() != call.number()) {
+      call.watch.reopenUnanswered();
+    }
+    call.explain(response.spent(), nowNanos);
     if (call.step() == Step.SENT) {
       stopWaiting(call);
     }
@@ -429,6 +433,9 @@ public final class Router {
   /** Gives up on the forward that is out, which may still run. */
   private void forget(PendingCall call) {
     if (call.step() == Step.SENT) {
+      if (call.peer() == null) {
+        call.explain(host.spentOn(call.number()), context.recentNanos());
+      }
       stopWaiting(call);
       call.copyIsLost();
     }

@@ -2,6 +2,7 @@ package dev.leasehold.internal.call;
 
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.codec.FieldRefusal;
@@ -192,6 +193,11 @@ public final class WriteCall extends PendingCall {
   boolean isChainedTo(WriteCall earlier) {
     Ask.Swap swap = swap();
     return swap != null && swap.after() == earlier.number();
+  }
+
+  @Override
+  Phase phaseOf(Step wait) {
+    return wait == Step.ACTIVE ? Phase.CALLER : super.phaseOf(wait);
   }
 
   @Override

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * ReadKey} and {@code FindReceipt} from its own store, which the command may have no way to reach.
  */
 public final class InspectMessages {
-  /** The most keys that one member names in {@link HotKeys}. */
+  /** The most keys that one member names in {@link HotKeys} for each {@link KeyRate.Order}. */
   public static final int MAX_HOT_KEYS = 200;
 
   public static final Message.Reader READER = Messages.declaredIn(InspectMessages.class);
@@ -58,7 +58,7 @@ public final class InspectMessages {
   @Tag(148)
   public record Watch() implements Message {}
 
-  /** A member's busiest keys, the busiest first. */
+  /** A member's busiest keys, by any of the orders. */
   @Tag(149)
   public record HotKeys(List<KeyRate> rates) implements Message {}
 
@@ -68,4 +68,17 @@ public final class InspectMessages {
   @Tag(150)
   @Fixed
   public record Evict(Key key, long member, long epoch) implements Message {}
+
+  /** Asks for a member's {@link SlowCalls} of the last so many milliseconds. */
+  @Tag(990)
+  public record AskSlowCalls(long millis, int limit) implements Message {}
+
+  /**
+   * The slow calls that a member's own callers have made.
+   *
+   * @param microsByPhase the sums of all of them, by the phases' ordinals
+   */
+  @Tag(991)
+  public record SlowCalls(long calls, List<Long> microsByPhase, List<SlowNote> slowest)
+      implements Message {}
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.history.Recorder;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.Context;
@@ -7,6 +8,7 @@ import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Commit;
@@ -91,6 +93,9 @@ public final class Committer {
     batch.grow(job, resultBytes, state, budgets);
     job.batch = batch;
     jobs.answerAfter(batch, job, result);
+    if (batch.keysAwaited == 0) {
+      job.watch.rename(Phase.OWNER_BUSY);
+    }
   }
 
   /**
@@ -154,6 +159,9 @@ public final class Committer {
     // Runners and listings take timers from the store at once, and hold nothing back.
     boolean showsOld = batch.isUnclaimable() && !batch.changesTimers();
     batch.sentNanos = context.now();
+    for (int i = 0; i < batch.jobs.size(); i++) {
+      batch.jobs.get(i).watch.enter(Phase.STORE, batch.sentNanos);
+    }
     for (int i = 0; i < batch.owned.size(); i++) {
       KeyState state = batch.owned.get(i);
       values.add(state.draft().value);
@@ -205,6 +213,11 @@ public final class Committer {
   private void answered(Batch batch, Commit commit, List<Value> values, boolean landed) {
     if (context.isAbandoned()) {
       return;
+    }
+    Spent spent = context.storeSpent(Phase.OWNER_BUSY);
+    long nowNanos = context.now();
+    for (int i = 0; i < batch.jobs.size(); i++) {
+      batch.jobs.get(i).watch.explain(spent, Phase.STORE, nowNanos);
     }
     recorder.answered(commit, landed);
     if (landed) {

@@ -223,6 +223,11 @@ public final class Entry {
     return Value.restore(bytes, shared, flags & (LISTED_ABSENT - 1));
   }
 
+  /** Returns how long lambdas have had the key reserved, in all. */
+  public long reservedNanos() {
+    return reservation == null ? 0 : reservation.heldNanos;
+  }
+
   /** Returns the bytes of the committed value. */
   public int size() {
     return bytes == null ? 0 : bytes.length;

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.member.Timer;
@@ -8,6 +9,7 @@ import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.RecordedIds;
+import dev.leasehold.internal.protocol.Stopwatch;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.receipt.Archived;
 import dev.leasehold.internal.value.Effect;
@@ -44,6 +46,12 @@ public final class Job extends Timer {
 
   /** Null unless it is a transaction. */
   private final @Nullable Gathering gathering;
+
+  /** Where its time has gone. */
+  public final Stopwatch watch;
+
+  /** How long its function has run. */
+  public long ranNanos;
 
   // What it waits for.
 
@@ -90,6 +98,7 @@ public final class Job extends Timer {
   private List<Draft> drafts = List.of();
   private @Nullable RunAside aside;
   private boolean leavesReceipt = true;
+  private int valueBytes;
 
   /** The batch that has its write, and what it is told once that is durable. */
   @Nullable Batch batch;
@@ -109,6 +118,7 @@ public final class Job extends Timer {
     this.table = table;
     this.expiresNanos = expiresNanos;
     arrivedNanos = nowNanos;
+    watch = new Stopwatch(Phase.OWNER_BUSY, nowNanos - jobs.socketWaitNanos(from));
     shard = jobs.shardOf(forward.key());
     ask = forward.ask();
     Ask.Run run = ask instanceof Ask.Run asked ? asked : null;
@@ -140,6 +150,7 @@ public final class Job extends Timer {
     if (!next.mayFollow(stage)) {
       Invariant.check(false, "a job that is " + stage + " is not " + next + " next");
     }
+    watch.enter(next.phase(), jobs.nanosOfStepTo(next));
     stage = next;
     cancelWait = cancel;
     wasResumed |= next == Stage.RESUMED;
@@ -301,9 +312,19 @@ public final class Job extends Timer {
    * Lets go of its values, since a write that follows it may keep this job long after its budget.
    */
   void forgetRun() {
+    valueBytes = valueBytes();
     aside = null;
     drafts = List.of();
     lead = null;
+  }
+
+  /** Returns the size of the largest value that it has run on. */
+  int valueBytes() {
+    int largest = valueBytes;
+    for (int i = 0; i < drafts.size(); i++) {
+      largest = Math.max(largest, drafts.get(i).value.size());
+    }
+    return largest;
   }
 
   public Key key() {

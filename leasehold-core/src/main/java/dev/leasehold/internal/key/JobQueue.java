@@ -1,9 +1,11 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +95,24 @@ public final class JobQueue {
     if (results != null && results.isEmpty()) {
       results = null;
     }
+  }
+
+  /** Names the cause of the wait of those that have come since it was last named. */
+  void blame(Phase cause) {
+    Iterator<Job> newestFirst = jobs.descendingIterator();
+    while (newestFirst.hasNext() && blame(newestFirst.next(), cause)) {}
+    for (int i = reads.size() - 1; i >= 0 && blame(reads.get(i), cause); i--) {}
+    if (!jobs.isEmpty()) {
+      var unused = blame(jobs.element(), cause);
+    }
+  }
+
+  private static boolean blame(Job job, Phase cause) {
+    boolean unnamed = job.watch.phase() == Phase.OWNER_BUSY;
+    if (unnamed) {
+      job.watch.rename(cause);
+    }
+    return unnamed;
   }
 
   public boolean hasReads() {

@@ -13,6 +13,7 @@ import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
@@ -54,6 +55,7 @@ public final class Jobs {
   private final Quota bytes;
   private final Quota ownWriteBytes;
   private Consumer<Job> onMiss = job -> {};
+  private Consumer<Job> onAnswer = job -> {};
 
   public Jobs(Context context, OwnedKeys keys, Agenda agenda, Peers peers) {
     this.context = context;
@@ -69,6 +71,29 @@ public final class Jobs {
   /** Sets what hears of each job whose time is up before it has run, or that followed a failure. */
   public void onMiss(Consumer<Job> action) {
     onMiss = action;
+  }
+
+  public void onAnswer(Consumer<Job> action) {
+    onAnswer = action;
+  }
+
+  long socketWaitNanos(Address from) {
+    return context.isSelf(from) ? 0 : context.env.queuedNanos();
+  }
+
+  /** A wait may end in a task that has not looked at the clock. All other steps follow a look. */
+  long nanosOfStepTo(Stage next) {
+    return next == Stage.RESUMED ? context.now() : context.recentNanos();
+  }
+
+  /** Returns where the time of a write that has no answer yet has gone. */
+  public Spent spentOn(long call) {
+    Job job = writes.get(call);
+    return job == null ? Spent.NONE : spentOn(job);
+  }
+
+  private Spent spentOn(Job job) {
+    return job.watch.tell(job.valueBytes(), context.recentNanos());
   }
 
   /** Whether there is no room for another member's call on a key. */
@@ -317,7 +342,8 @@ public final class Jobs {
     if (result == Result.Plain.EXPIRED || result == Result.Plain.OUT_OF_ORDER) {
       onMiss.accept(job);
     }
-    context.respond(job.from, job.forward.call(), result, job.waitedNanos);
+    context.respond(job.from, job.forward.call(), result, job.waitedNanos, spentOn(job));
+    onAnswer.accept(job);
   }
 
   private void leaveWaiting(Job job, Stage next) {

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.key;
 
 import dev.leasehold.RequestId;
+import dev.leasehold.SlowCall;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Transition.Hold;
 import dev.leasehold.internal.key.Transition.Phase;
@@ -156,9 +157,28 @@ public final class KeyState extends Timer {
     return entry.reservation.untilNanos();
   }
 
+  /** Tells the jobs that are left in the queue what they wait for. */
+  public void explainQueue() {
+    if (queue.isEmpty()) {
+      return;
+    }
+    queue.blame(
+        switch (hold()) {
+          case RESERVED, COMPUTING -> SlowCall.Phase.OTHER_FUNCTION;
+          case LENT -> SlowCall.Phase.LOAN;
+          case SHARED -> SlowCall.Phase.READ_COPIES;
+          case FREE ->
+              !entry.loaded() || heir() != null
+                  ? SlowCall.Phase.TAKEOVER
+                  : SlowCall.Phase.EARLIER_COMMIT;
+        });
+  }
+
   public void endReservation(long nowNanos) {
     make(Transition.END_RESERVATION);
-    queue.held(Ask.Plain.RESERVE, nowNanos - Objects.requireNonNull(entry.reservation).sinceNanos);
+    Reservation ended = Objects.requireNonNull(entry.reservation);
+    ended.heldNanos += nowNanos - ended.sinceNanos;
+    queue.held(Ask.Plain.RESERVE, nowNanos - ended.sinceNanos);
   }
 
   public void lend(Lent loan) {

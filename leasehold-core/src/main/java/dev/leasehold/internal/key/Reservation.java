@@ -5,6 +5,10 @@ import dev.leasehold.internal.member.Tuning;
 /** A key's present or latest reservation for a caller's lambdas. Safety does not rest on it. */
 public final class Reservation {
   long sinceNanos;
+
+  /** How long all of the key's reservations have lasted. */
+  long heldNanos;
+
   private long member;
   private long lengthNanos = Tuning.SHORTEST_RESERVATION_NANOS;
   private long resultDueNanos;

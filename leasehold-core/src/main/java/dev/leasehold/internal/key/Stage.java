@@ -1,5 +1,7 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.SlowCall.Phase;
+
 /**
  * What a {@link Job} waits for. It is in one stage at a time, and {@link Job#enter} checks each
  * step.
@@ -52,6 +54,19 @@ public enum Stage {
 
   boolean isAnswered() {
     return compareTo(COMMITTING) > 0;
+  }
+
+  /** Returns what a slow call calls it. A wait in a queue is renamed once its cause is known. */
+  Phase phase() {
+    return switch (this) {
+      case ACTIVE, RESUMED, QUEUED, AWAITS_ENGINE, ENDED, TURNED_AWAY -> Phase.OWNER_BUSY;
+      case AWAITS_EARLIER -> Phase.EARLIER_WRITE;
+      case TRIES_LOANS, AWAITS_LOAN -> Phase.LOAN;
+      case AWAITS_RECEIPT, QUEUED_FOR_RECEIPT -> Phase.RECEIPT;
+      case COMPUTING -> Phase.FUNCTION;
+      case AWAITS_ROOM, AWAITS_BATCH, COMMITTING -> Phase.EARLIER_COMMIT;
+      case AWAITS_RECEIVERS -> Phase.STORE;
+    };
   }
 
   boolean mayFollow(Stage last) {

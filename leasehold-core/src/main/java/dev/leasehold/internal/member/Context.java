@@ -1,5 +1,6 @@
 package dev.leasehold.internal.member;
 
+import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
@@ -11,6 +12,7 @@ import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.QueueTime;
+import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Store;
 import java.util.ArrayDeque;
@@ -18,6 +20,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What every part of an engine works with: its time, its messages, its lease and its store. */
@@ -46,6 +49,8 @@ public final class Context {
   private long lastNumber;
   private LongSupplier retentionMillis = () -> Long.MAX_VALUE;
   private LongSupplier replyQueuedNanos = () -> 0;
+  private Supplier<Spent> replySpent = () -> Spent.NONE;
+  private long recentNanos;
   private boolean abandoned;
 
   public Context(Env env, MemberSettings settings, Counters counters) {
@@ -66,7 +71,13 @@ public final class Context {
   public long now() {
     long nanos = clock.nanos();
     stepDueNanos.lazySet(nanos);
+    recentNanos = nanos;
     return nanos;
+  }
+
+  /** Returns what {@link #now} last did. It is good enough to time phases, and costs nothing. */
+  public long recentNanos() {
+    return recentNanos;
   }
 
   /** Notes that the engine owes no work before this time, unless a message comes. */
@@ -102,14 +113,16 @@ public final class Context {
 
   /** Answers a forward. Another member also learns this one's clock, for its next deadline. */
   public void respond(Address to, long call, Result result) {
-    respond(to, call, result, 0);
+    respond(to, call, result, 0, null);
   }
 
-  /** The same for a call that had to wait for its keys. */
-  public void respond(Address to, long call, Result result, long waitedNanos) {
+  /** The same for a call that has been a job, and so knows how long it waited and for what. */
+  public void respond(
+      Address to, long call, Result result, long waitedNanos, @Nullable Spent spent) {
     boolean own = isSelf(to);
     long clockMillis = own ? 0 : steadyClock.millis(now());
-    long queuedNanos = storeQueuedNanos() + (own ? 0 : env.queuedNanos());
+    long busyNanos = own ? 0 : env.queuedNanos();
+    long queuedNanos = storeQueuedNanos() + busyNanos;
     send(
         to,
         new PeerMessage.Response(
@@ -117,7 +130,11 @@ public final class Context {
             result,
             clockMillis,
             QueueTime.toMillis(queuedNanos),
-            QueueTime.toMillis(waitedNanos)));
+            QueueTime.toMillis(waitedNanos),
+            spent != null
+                ? spent
+                : Spent.NONE.plus(
+                    Phase.OWNER_BUSY, busyNanos < Spent.LEAST_NANOS ? 0 : busyNanos)));
   }
 
   /** While a reply of the store runs, returns how long its request has queued, and otherwise 0. */
@@ -125,8 +142,23 @@ public final class Context {
     return replyQueuedNanos.getAsLong() + (store == null ? 0 : store.queuedNanos());
   }
 
-  /** Names what knows that for a store which is reached by messages. */
-  public void timeRepliesWith(LongSupplier queuedNanos) {
+  /**
+   * While a reply of the store runs, returns where its request's time went.
+   *
+   * @param busy the phase of the reply's wait for this thread
+   */
+  public Spent storeSpent(Phase busy) {
+    Spent spent = replySpent.get();
+    long networkNanos = spent.nanos(Phase.NETWORK);
+    long ownNanos = networkNanos == 0 ? 0 : Math.min(networkNanos, env.queuedNanos());
+    return ownNanos < Spent.LEAST_NANOS
+        ? spent
+        : spent.plus(Phase.NETWORK, -ownNanos).plus(busy, ownNanos);
+  }
+
+  /** Names what knows those for a store which is reached by messages. */
+  public void timeRepliesWith(LongSupplier queuedNanos, Supplier<Spent> spent) {
+    replySpent = spent;
     replyQueuedNanos = queuedNanos;
   }
 

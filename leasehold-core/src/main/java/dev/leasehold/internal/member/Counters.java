@@ -1,5 +1,6 @@
 package dev.leasehold.internal.member;
 
+import dev.leasehold.internal.inspect.SlowLog;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** The numbers behind {@code Stats}. Each has one writing thread, and any thread may read it. */
@@ -33,6 +34,8 @@ public final class Counters {
     RENEWALS,
     EXPIRIES
   }
+
+  public final SlowLog slowLog = new SlowLog();
 
   private final AtomicLongArray counts = new AtomicLongArray(Counter.values().length);
 

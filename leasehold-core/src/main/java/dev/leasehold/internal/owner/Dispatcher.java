@@ -147,6 +147,10 @@ final class Dispatcher {
         agenda.lookBy(state, nowNanos + Tuning.DIRECT_READ_NANOS);
       }
     }
+    if (!state.entry.loaded()) {
+      // The agenda passes over such a key.
+      state.explainQueue();
+    }
   }
 
   /**
@@ -256,6 +260,7 @@ final class Dispatcher {
       copyGrants.revoke(state);
     }
     runQueue(state);
+    state.explainQueue();
     lender.askBackIfWanted(state);
 
     if (state.isIdle()) {

@@ -34,6 +34,7 @@ import dev.leasehold.internal.placement.Evictor;
 import dev.leasehold.internal.placement.Meetings;
 import dev.leasehold.internal.placement.Mover;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.timer.TimerChanges;
 import dev.leasehold.internal.txn.Borrower;
@@ -135,6 +136,7 @@ public final class Host implements Directory.Listener {
             copyGrants,
             alarms);
     jobs.onMiss(meetings::missed);
+    jobs.onAnswer(inspector::answered);
     agenda.onRest(evictor::rested);
     agenda.onTimeout(this::timeOut);
   }
@@ -144,6 +146,11 @@ public final class Host implements Directory.Listener {
     if (from.isNew(forward.fromMember(), forward.sequence())) {
       receive(from.address, forward, false, nowNanos);
     }
+  }
+
+  /** See {@link Jobs#spentOn}. */
+  public Spent spentOn(long call) {
+    return jobs.spentOn(call);
   }
 
   /** Takes a call from this member. */

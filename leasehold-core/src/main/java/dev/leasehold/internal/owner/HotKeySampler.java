@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,13 @@ final class HotKeySampler {
 
   /** Further keys are left out. A hot key is called too early in the second for that. */
   private static final int MAX_TALLIES = 4096;
+
+  /**
+   * As many more may have a value this large, or a function this slow. One call can make them hot.
+   */
+  private static final int LARGE_BYTES = 16 << 10;
+
+  private static final long SLOW_NANOS = Timing.MILLISECOND_NANOS;
 
   private final OwnedKeys owned;
   private final Iterator<Key> hand;
@@ -58,6 +66,9 @@ final class HotKeySampler {
     long local;
     long forwarded;
     long commits;
+    long nanos;
+    long bytes;
+    long reservedNanos;
 
     /** The version last seen; -1 until the key has been seen loaded. */
     long version = -1;
@@ -76,9 +87,24 @@ final class HotKeySampler {
 
   /** Hears of a call before the key's uses are taken for anything else. */
   void called(Key key, boolean local) {
-    if (counting && (tallies.size() < MAX_TALLIES || tallies.containsKey(key))) {
-      update(key).forwarded += local ? 0 : 1;
+    Entry entry = owned.get(key);
+    int bytes = entry == null ? 0 : entry.size();
+    if (counts(key, bytes >= LARGE_BYTES)) {
+      Tally tally = update(key);
+      tally.forwarded += local ? 0 : 1;
+      tally.bytes += bytes;
     }
+  }
+
+  void ran(Key key, long nanos) {
+    if (counts(key, nanos >= SLOW_NANOS)) {
+      update(key).nanos += nanos;
+    }
+  }
+
+  private boolean counts(Key key, boolean costly) {
+    return counting
+        && (tallies.size() < (costly ? 2 : 1) * MAX_TALLIES || tallies.containsKey(key));
   }
 
   /** Does the next piece, and returns the result after the last. */
@@ -133,6 +159,9 @@ final class HotKeySampler {
     }
     if (entry != null && entry.loaded()) {
       tally.commits += tally.version < 0 ? 0 : entry.version() - tally.version;
+      tally.nanos +=
+          tally.version < 0 ? 0 : Math.max(0, entry.reservedNanos() - tally.reservedNanos);
+      tally.reservedNanos = entry.reservedNanos();
       tally.version = entry.version();
     }
     return tally;
@@ -148,12 +177,18 @@ final class HotKeySampler {
               key,
               Math.round(tally.local * perSecond),
               Math.round(tally.forwarded * perSecond),
-              Math.round(tally.commits * perSecond)));
+              Math.round(tally.commits * perSecond),
+              Math.round(tally.nanos * perSecond / 1000),
+              Math.round(tally.bytes * perSecond)));
     }
-    return rates.stream()
-        .filter(rate -> rate.calls() > 0)
-        .sorted(Comparator.comparingLong(KeyRate::calls).reversed())
-        .limit(InspectMessages.MAX_HOT_KEYS)
+    return Stream.of(KeyRate.Order.values())
+        .flatMap(
+            order ->
+                rates.stream()
+                    .filter(rate -> order.of(rate) > 0)
+                    .sorted(order.hottestFirst())
+                    .limit(InspectMessages.MAX_HOT_KEYS))
+        .distinct()
         .toList();
   }
 

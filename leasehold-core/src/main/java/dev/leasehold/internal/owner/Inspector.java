@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.copy.CopyMessage;
 import dev.leasehold.internal.inspect.Departure;
 import dev.leasehold.internal.inspect.Holding;
+import dev.leasehold.internal.inspect.InspectMessages.AskSlowCalls;
 import dev.leasehold.internal.inspect.InspectMessages.Describe;
 import dev.leasehold.internal.inspect.InspectMessages.Description;
 import dev.leasehold.internal.inspect.InspectMessages.Evict;
@@ -14,6 +15,7 @@ import dev.leasehold.internal.inspect.InspectMessages.Watch;
 import dev.leasehold.internal.inspect.KeyRate;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Entry;
+import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.Ownership;
@@ -79,6 +81,8 @@ public final class Inspector {
       reply.accept(explain(explain.key()));
     } else if (body instanceof Evict evict) {
       whenUnseen.accept(evict.key(), () -> evict(evict, reply));
+    } else if (body instanceof AskSlowCalls question) {
+      reply.accept(context.counters.slowLog.answer(question, context.now()));
     } else if (body instanceof Watch) {
       watch(reply);
     } else if (body instanceof ReadKey read) {
@@ -106,6 +110,12 @@ public final class Inspector {
   void called(Key key, boolean local) {
     if (sampler != null) {
       sampler.called(key, local);
+    }
+  }
+
+  void answered(Job job) {
+    if (sampler != null && job.ranNanos > 0) {
+      sampler.ran(job.key(), job.ranNanos);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.leasehold.internal.owner;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
+import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.FieldRefusal;
 import dev.leasehold.internal.history.OpenRecords;
@@ -217,7 +218,11 @@ final class Writer {
       }
       Supplier<Effect> code =
           () -> Effect.of(logic, run.keys(), codecs, values, context.env.clock());
+      long beganNanos = context.recentNanos();
+      job.watch.enter(Phase.FUNCTION, beganNanos);
       effect = turnGuard.run(code, () -> setAside(job, state, call, values, code));
+      job.ranNanos += context.now() - beganNanos;
+      job.watch.enter(Phase.OWNER_BUSY, context.recentNanos());
     }
     if (effect.cause() instanceof CodecException && !context.isSelf(job.from)) {
       // The caller's build may know what this one cannot read or keep.
@@ -286,8 +291,10 @@ final class Writer {
     jobs.loans.reserveFor(job);
     jobs.expireIfWaiting(job);
     job.enter(Stage.COMPUTING, freeKeys);
+    long beganNanos = context.recentNanos();
     Consumer<Effect> then =
         effect -> {
+          job.ranNanos += context.now() - beganNanos;
           freeKeys.run();
           job.ranAside(inputs, effect);
           jobs.resume(job);

@@ -4,6 +4,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.QueueTime;
+import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Fixed;
@@ -31,7 +32,8 @@ public sealed interface PeerMessage extends Message {
               Result.get(in),
               Wire.getNumber(in),
               QueueTime.received(Wire.getNumber(in)),
-              QueueTime.received(Wire.getNumber(in)));
+              QueueTime.received(Wire.getNumber(in)),
+              Spent.get(in));
       case LoanEnd.TAG ->
           new LoanEnd(
               Encodings.getKey(in),
@@ -180,14 +182,16 @@ public sealed interface PeerMessage extends Message {
    * @param clockMillis the sender's steady clock; 0 in an answer to itself
    * @param queuedMillis the call's {@link QueueTime} at the sender and at the store
    * @param waitedMillis how long it waited at the sender, for its keys, before it ran
+   * @param spent where its time at the sender went
    */
-  record Response(long call, Result result, long clockMillis, int queuedMillis, int waitedMillis)
+  record Response(
+      long call, Result result, long clockMillis, int queuedMillis, int waitedMillis, Spent spent)
       implements PeerMessage {
     static final int TAG = 24;
     static final int QUEUED_TAG = 47;
 
     public Response(long call, Result result, long clockMillis) {
-      this(call, result, clockMillis, 0, 0);
+      this(call, result, clockMillis, 0, 0, Spent.NONE);
     }
 
     public long waitedNanos() {
@@ -200,7 +204,7 @@ public sealed interface PeerMessage extends Message {
 
     @Override
     public int tag() {
-      return queuedMillis > 0 || waitedMillis > 0 ? QUEUED_TAG : TAG;
+      return queuedMillis > 0 || waitedMillis > 0 || !spent.isNone() ? QUEUED_TAG : TAG;
     }
 
     @Override
@@ -210,6 +214,7 @@ public sealed interface PeerMessage extends Message {
       if (tag() == QUEUED_TAG) {
         Wire.putNumber(out, queuedMillis);
         Wire.putNumber(out, waitedMillis);
+        Spent.put(out, spent);
       }
     }
   }

@@ -30,9 +30,16 @@ public final class Spent {
   /** By the phases' ordinals. */
   final int[] micros;
 
+  private final long nanos;
+
   Spent(int[] micros, int valueBytes) {
     this.micros = micros;
     this.valueBytes = valueBytes;
+    long sum = 0;
+    for (int each : micros) {
+      sum += each;
+    }
+    nanos = 1000 * sum;
   }
 
   public static Spent of(Phase phase, long nanos, Phase other, long otherNanos) {
@@ -44,15 +51,15 @@ public final class Spent {
 
   /** A phase stops growing after 35 minutes. */
   static void add(int[] micros, int phase, long nanos) {
-    micros[phase] = (int) Math.min(Integer.MAX_VALUE, micros[phase] + Math.max(0, nanos / 1000));
+    micros[phase] = bounded(micros[phase] + nanos / 1000);
   }
 
-  public Spent plus(Phase phase, long nanos) {
-    if (nanos <= 0) {
+  public Spent plus(Phase phase, long moreNanos) {
+    if (moreNanos == 0) {
       return this;
     }
     int[] more = micros.clone();
-    add(more, phase.ordinal(), nanos);
+    add(more, phase.ordinal(), moreNanos);
     return new Spent(more, valueBytes);
   }
 
@@ -61,11 +68,28 @@ public final class Spent {
   }
 
   public long nanos() {
-    long sum = 0;
-    for (int each : micros) {
-      sum += each;
+    return nanos;
+  }
+
+  /**
+   * Splits a lap as this says, and adds the parts to some laps.
+   *
+   * <p>It can tell more than the lap. A wait in a socket is only an estimate, so that is cut first.
+   * Otherwise the lap's call has joined another late, and gets a share of each phase.
+   */
+  void share(long lapNanos, Phase rest, int[] laps) {
+    long cutNanos = Math.min(Math.max(0, nanos - lapNanos), nanos(Phase.OWNER_BUSY));
+    long toldNanos = nanos - cutNanos;
+    if (toldNanos > 0) {
+      double factor = Math.min(1, (double) Math.max(0, lapNanos) / toldNanos);
+      for (int i = 0; i < micros.length; i++) {
+        if (micros[i] > 0) {
+          long part = 1000L * micros[i] - (i == Phase.OWNER_BUSY.ordinal() ? cutNanos : 0);
+          add(laps, i, (long) (part * factor));
+        }
+      }
     }
-    return 1000 * sum;
+    add(laps, rest.ordinal(), Math.max(0, lapNanos - toldNanos));
   }
 
   /** Returns the phases that took any time, the longest first. */
@@ -109,7 +133,7 @@ public final class Spent {
   }
 
   public boolean isNone() {
-    return equals(NONE);
+    return nanos == 0;
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.leasehold.internal.rpc;
 
+import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.WaitingCall.Kind;
 import dev.leasehold.internal.wire.Message;
@@ -297,6 +299,17 @@ public final class ReplicaGroup {
     return Math.min(nanos << Math.min(tries, MOST_DOUBLINGS), LONGEST_PAUSE_NANOS);
   }
 
+  /**
+   * Only a shard tells its part, so only then is the rest of the last copy's time the network's.
+   */
+  private static Spent spentOn(WaitingCall call, Reply reply, long now) {
+    long untoldNanos = now - call.sentNanos - reply.spent().nanos();
+    return reply
+        .spent()
+        .plus(Phase.NETWORK, untoldNanos < Spent.LEAST_NANOS ? 0 : untoldNanos)
+        .plus(Phase.SHARD_QUEUE, call.queuedNanos);
+  }
+
   void answered(WaitingCall call, Address from, Answer answer) {
     long now = rpc.now();
     if (answer instanceof Reply reply) {
@@ -329,8 +342,10 @@ public final class ReplicaGroup {
         }
       }
       rpc.replyQueuedNanos = call.queuedNanos + reply.queuedMillis() * Timing.MILLISECOND_NANOS;
+      rpc.replySpent = id.isShard() ? spentOn(call, reply, now) : Spent.NONE;
       call.reply.accept(reply.body());
       rpc.replyQueuedNanos = 0;
+      rpc.replySpent = Spent.NONE;
     } else if (from.equals(call.sentTo)) {
       if (call.kind == Kind.ANY) {
         leaveAnyReplica(call);

@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.actor.LongMap;
+import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.ServerMessages.AskServers;
 import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
@@ -41,6 +42,7 @@ public final class Rpc implements Actor {
 
   boolean closed;
   long replyQueuedNanos;
+  Spent replySpent = Spent.NONE;
   private final Set<Address> shunned = new LinkedHashSet<>();
   private final Map<Address, Convoy> convoys = new HashMap<>();
   private @Nullable Lookout lookout;
@@ -246,6 +248,11 @@ public final class Rpc implements Actor {
   /** While a reply runs, returns how long its call has queued, here and at the server; else 0. */
   public long queuedNanos() {
     return replyQueuedNanos;
+  }
+
+  /** While a shard's reply runs, returns where its call's time went; else nothing. */
+  public Spent spent() {
+    return replySpent;
   }
 
   public long now() {

@@ -6,6 +6,7 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.api.CallReports;
 import dev.leasehold.internal.api.CallsInFlight;
 import dev.leasehold.internal.api.Client;
 import dev.leasehold.internal.api.Gate;
@@ -92,7 +93,7 @@ public final class Assembly {
     this.mustNotBlock = mustNotBlock;
     this.spareThread = spareThread;
     this.closer = closer;
-    calls = new CallsInFlight(settings);
+    calls = new CallsInFlight(settings, new CallReports(counters.slowLog, env.clock()));
     keys = new OwnedKeys(counters, settings.observer());
     keeper = new LeaseKeeper(keeperEnv, coordinators, engineEnv.self(), new KeeperLink());
     supervisor =

@@ -89,7 +89,7 @@ public final class Engine implements Actor {
     timers = new TimerRunner(context, router);
     copies = new Copies(context, keys);
     lastingRpc = Rpc.yielding(context.env, book);
-    context.timeRepliesWith(lastingRpc::queuedNanos);
+    context.timeRepliesWith(lastingRpc::queuedNanos, lastingRpc::spent);
   }
 
   @Override

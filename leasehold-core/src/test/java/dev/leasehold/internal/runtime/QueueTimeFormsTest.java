@@ -41,7 +41,9 @@ class QueueTimeFormsTest {
 
   @Test
   void anOwnersResponse() {
-    check(new Response(7, Result.Plain.OK, 5, 300, 9), "2f00000000000000070005ac0209");
+    check(
+        new Response(7, Result.Plain.OK, 5, 300, 9, Spent.NONE),
+        "2f00000000000000070005ac02090000");
   }
 
   private static void check(Message message, String hex) {

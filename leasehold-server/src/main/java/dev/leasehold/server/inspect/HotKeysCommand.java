@@ -7,12 +7,14 @@ import dev.leasehold.internal.inspect.InspectMessages.Describe;
 import dev.leasehold.internal.inspect.InspectMessages.Description;
 import dev.leasehold.internal.inspect.InspectMessages.HotKeys;
 import dev.leasehold.internal.inspect.InspectMessages.Watch;
+import dev.leasehold.internal.inspect.KeyRate;
 import dev.leasehold.internal.protocol.Member;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -27,12 +29,31 @@ public final class HotKeysCommand extends InspectCommand {
   @Option(names = "--limit", paramLabel = "N", description = "How many keys to list. Default: 20.")
   int limit = 20;
 
+  @Option(
+      names = "--by",
+      paramLabel = "WHAT",
+      description = "calls, time or bytes. Default: calls.")
+  String by = "calls";
+
   record HotKey(
       String key,
       long owner,
       long callsPerSecond,
       long forwardedPerSecond,
-      long commitsPerSecond) {}
+      long commitsPerSecond,
+      double millisPerSecond,
+      long bytesPerSecond) {
+    HotKey(long owner, KeyRate rate) {
+      this(
+          Names.of(rate.key()),
+          owner,
+          rate.calls(),
+          rate.forwarded(),
+          rate.commits(),
+          rate.micros() / 1000.0,
+          rate.bytes());
+    }
+  }
 
   record Ranking(List<HotKey> keys, List<String> problems) implements Report {
     @Override
@@ -41,9 +62,17 @@ public final class HotKeysCommand extends InspectCommand {
         terminal.line("No call was counted.");
       } else {
         terminal.table(
-            "CALLS/S,FORWARDED/S,COMMITS/S,OWNER,KEY",
+            "CALLS/S,FORWARDED/S,COMMITS/S,MS/S,BYTES/S,OWNER,KEY",
             keys,
-            k -> row(k.callsPerSecond, k.forwardedPerSecond, k.commitsPerSecond, k.owner, k.key));
+            k ->
+                row(
+                    k.callsPerSecond,
+                    k.forwardedPerSecond,
+                    k.commitsPerSecond,
+                    Times.millis(k.millisPerSecond),
+                    k.bytesPerSecond,
+                    k.owner,
+                    k.key));
       }
     }
   }
@@ -54,6 +83,11 @@ public final class HotKeysCommand extends InspectCommand {
       throw new IllegalArgumentException(
           "--limit must be from 1 to " + InspectMessages.MAX_HOT_KEYS);
     }
+    KeyRate.Order order =
+        Stream.of(KeyRate.Order.values())
+            .filter(each -> Terminal.word(each).equals(by))
+            .findAny()
+            .orElseThrow(() -> new IllegalArgumentException("--by must be calls, time or bytes"));
     List<Member> members = inquiry.members();
     Inquiry.Answers<Description> sizes =
         inquiry.ask(members, new Describe(), Description.class, Duration.ZERO);
@@ -72,27 +106,18 @@ public final class HotKeysCommand extends InspectCommand {
             new Watch(),
             HotKeys.class,
             Duration.ofSeconds(2 + mostKeys / KEYS_PER_SECOND));
-    List<HotKey> keys = new ArrayList<>();
+    List<Map.Entry<Long, KeyRate>> keys = new ArrayList<>();
     counts
         .byMember()
-        .forEach(
-            (member, hot) ->
-                hot.rates()
-                    .forEach(
-                        rate ->
-                            keys.add(
-                                new HotKey(
-                                    Names.of(rate.key()),
-                                    member,
-                                    rate.calls(),
-                                    rate.forwarded(),
-                                    rate.commits()))));
+        .forEach((member, hot) -> hot.rates().forEach(rate -> keys.add(Map.entry(member, rate))));
     List<String> problems = new ArrayList<>(sizes.problems());
     problems.addAll(counts.problems());
     return new Ranking(
         keys.stream()
-            .sorted(Comparator.comparingLong(HotKey::callsPerSecond).reversed())
+            .filter(key -> order.of(key.getValue()) > 0)
+            .sorted(Map.Entry.comparingByValue(order.hottestFirst()))
             .limit(limit)
+            .map(key -> new HotKey(key.getKey(), key.getValue()))
             .toList(),
         problems);
   }

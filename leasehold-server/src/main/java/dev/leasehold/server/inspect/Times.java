@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -35,6 +36,10 @@ final class Times {
       }
     }
     return length.toMillis() / 1000.0 + "s";
+  }
+
+  static String millis(double millis) {
+    return String.format(Locale.ROOT, "%.1f", millis);
   }
 
   /** A time of day needs its zone, since the operator's is seldom the player's. */

@@ -26,6 +26,9 @@ final class Proposals {
   private int steps;
   private long bytesInFlight;
 
+  /** Since when the gathered steps have waited for the last round, which counts as replication. */
+  private long readyNanos = Long.MAX_VALUE;
+
   Proposals(ReplicatedLog<ShardRole.Batch> log, Heads heads, Clock clock) {
     this.clock = clock;
     this.log = log;
@@ -78,8 +81,12 @@ final class Proposals {
   }
 
   void endTurn() {
-    if (!gathered.isEmpty() && !log.wouldHold()) {
+    if (gathered.isEmpty()) {
+      return;
+    } else if (!log.wouldHold()) {
       append();
+    } else if (readyNanos == Long.MAX_VALUE) {
+      readyNanos = clock.nanos();
     }
   }
 
@@ -89,7 +96,9 @@ final class Proposals {
     if (!uses.isEmpty()) {
       Messages.put(entry, KnownHeads.tell(heads, uses));
     }
-    ShardRole.Batch batch = new ShardRole.Batch(gathered, entry.readableBytes(), clock.nanos());
+    ShardRole.Batch batch =
+        new ShardRole.Batch(gathered, entry.readableBytes(), Math.min(readyNanos, clock.nanos()));
+    readyNanos = Long.MAX_VALUE;
     gathered = new ArrayList<>();
     bytesInFlight += batch.bytes;
     while (entry.isReadable()) {

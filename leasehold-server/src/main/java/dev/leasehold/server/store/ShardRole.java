@@ -216,7 +216,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
     if (leader != null && attachment != null) {
       state.summary.pieces.clear();
       Leader applying = leader;
-      times.apply(attachment.appendedNanos, () -> applying.apply(index, attachment));
+      times.apply(attachment.readyNanos, () -> applying.apply(index, attachment));
       return;
     }
     Buffer in = Pieces.join(state.summary.pieces, entry);
@@ -337,10 +337,10 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   public static final class Batch {
     final List<Proposals.Proposal> proposals;
     final int bytes;
-    final long appendedNanos;
+    final long readyNanos;
 
-    Batch(List<Proposals.Proposal> proposals, int bytes, long appendedNanos) {
-      this.appendedNanos = appendedNanos;
+    Batch(List<Proposals.Proposal> proposals, int bytes, long readyNanos) {
+      this.readyNanos = readyNanos;
       this.proposals = proposals;
       this.bytes = bytes;
     }

@@ -68,8 +68,8 @@ final class ShardTimes {
   }
 
   /** Runs the applying of an entry. Its wait for this thread was no part of its replication. */
-  void apply(long appendedNanos, Runnable applying) {
-    replicatedNanos = Math.max(0, arrivedNanos() - appendedNanos);
+  void apply(long readyNanos, Runnable applying) {
+    replicatedNanos = Math.max(0, arrivedNanos() - readyNanos);
     replication.add(replicatedNanos);
     usualReplicatedNanos += (replicatedNanos - usualReplicatedNanos) / 8;
     applying.run();

@@ -27,7 +27,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -270,6 +272,66 @@ class InspectCommandsTest {
     assertThat(forwarded).isEqualTo(Map.of("t/local", false, "t/shared", true));
   }
 
+  private static <T> T afterANap(T value) {
+    for (long end = System.nanoTime() + 20_000_000; System.nanoTime() < end; ) {
+      LockSupport.parkNanos(end - System.nanoTime());
+    }
+    return value;
+  }
+
+  @Test
+  void hotKeysRankByTimeAndByBytes() {
+    Command<String, Long, Long> nap =
+        new Command<>("nap", 1, Codecs.int64(), Codecs.int64(), (cell, any) -> afterANap(any));
+    Table<String> table =
+        cluster.member(builder -> builder.register(nap)).table("ranked", Codecs.string());
+    Stream.of("busy", "large", "slow").forEach(table::prefer);
+    AtomicBoolean calling = new AtomicBoolean(true);
+    CompletableFuture<Void> calls =
+        CompletableFuture.runAsync(
+            () -> {
+              while (calling.get()) {
+                IntStream.range(0, 5).forEach(i -> table.put("busy", "x"));
+                table.put("large", "x".repeat(100_000));
+                table.apply("slow", nap, 0L);
+              }
+            });
+
+    List<String> first =
+        Stream.of("calls", "bytes", "time")
+            .map(by -> cluster.json("hot-keys", "--by", by).at("/keys/0/key").asText())
+            .toList();
+    calling.set(false);
+    calls.join();
+
+    assertThat(first).containsExactly("ranked/busy", "ranked/large", "ranked/slow");
+  }
+
+  @Test
+  void aSlowCallIsListedWithItsKeySizeAndPhases() {
+    String key = "slow\u001b[2J";
+    here.put(key, "x".repeat(5000));
+    here.update(key, InspectCommandsTest::afterANap);
+
+    JsonNode found = cluster.json("slow-calls", "--limit", "200");
+
+    assertThat(found.at("/phases/function").asDouble()).isGreaterThanOrEqualTo(19);
+    assertThat(found.get("slowest"))
+        .filteredOn(
+            call ->
+                call.get("key").asText().equals("t/" + key)
+                    && call.get("call").asText().equals("update"))
+        .singleElement()
+        .satisfies(
+            call -> {
+              assertThat(call.at("/phases/function").asDouble()).isGreaterThanOrEqualTo(19);
+              assertThat(call.get("bytes").asInt()).isGreaterThanOrEqualTo(5000);
+            });
+    assertThat(cluster.run("slow-calls", "--limit", "200").out())
+        .contains("function ", "t/slow\\u001b[2J")
+        .doesNotContain("\u001b");
+  }
+
   @Test
   void evictingAKeyUnderWritesLosesAndRepeatsNone() {
     Table<Long> gold = one.table("gold", Codecs.int64());
@@ -316,6 +378,9 @@ class InspectCommandsTest {
     assertThat(cluster.run("get", "t/" + Names.UNDECODABLE).err()).contains("locale");
     assertThat(cluster.run("request", "t/a", "order-17").err()).contains("not a request id");
     assertThat(cluster.run("hot-keys", "--limit", "0").err()).contains("--limit");
+    assertThat(cluster.run("hot-keys", "--by", "size").err()).contains("calls, time or bytes");
+    assertThat(cluster.run("slow-calls", "--last", "6m").err()).contains("from 1s to 5m");
+    assertThat(cluster.run("slow-calls", "--limit", "0").err()).contains("--limit");
     assertThat(cluster.run("evict").err()).contains("either");
     assertThat(cluster.run("evict", "--member", "999999").err()).contains("No member 999999");
   }

@@ -42,6 +42,7 @@ public final class Group<T> {
   private long term;
   private long electionAtNanos;
   private boolean roundComing;
+  private long slowerNanos;
   private @Nullable Stalls stalls;
   private int highestApplied;
   private boolean applyingFirst;
@@ -111,6 +112,11 @@ public final class Group<T> {
 
   public List<Address> addresses() {
     return addresses;
+  }
+
+  /** From now on every round takes so much longer, as on slow disks. */
+  public void slowRounds(long nanos) {
+    slowerNanos = nanos;
   }
 
   /** From now on one round in a hundred is slow, by up to a hundred times, as on a busy disk. */
@@ -221,7 +227,7 @@ public final class Group<T> {
       if (stalls != null && nanos > roundNanos) {
         stalls.begin(nanos);
       }
-      world.after(nanos, this::endRound);
+      world.after(nanos + slowerNanos, this::endRound);
     }
   }
 

@@ -1,0 +1,82 @@
+package dev.leasehold.internal.inspect;
+
+import dev.leasehold.SlowCall.Phase;
+import dev.leasehold.internal.inspect.InspectMessages.AskSlowCalls;
+import dev.leasehold.internal.inspect.InspectMessages.SlowCalls;
+import dev.leasehold.internal.protocol.Timing;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A member's slow calls of the last minutes: the sums of all their phases, and the slowest few of
+ * each period. So a flood of them pushes no older one out, and takes no more memory. Any thread may
+ * call it.
+ */
+public final class SlowLog {
+  public static final Duration KEPT = Duration.ofMinutes(5);
+
+  static final int CALLS_IN_PERIOD = 8;
+
+  private static final long PERIOD_NANOS = 10 * Timing.SECOND_NANOS;
+  private static final List<Phase> PHASES = List.of(Phase.values());
+  private static final Comparator<SlowNote> QUICKEST_FIRST =
+      Comparator.comparingLong(note -> note.spent().nanos());
+
+  private static final class Period {
+    final long endNanos;
+    final long[] nanosByPhase = new long[PHASES.size()];
+    final Queue<SlowNote> slowest = new PriorityQueue<>(QUICKEST_FIRST);
+    long calls;
+
+    Period(long endNanos) {
+      this.endNanos = endNanos;
+    }
+  }
+
+  private final Deque<Period> periods = new ArrayDeque<>();
+
+  public synchronized void add(SlowNote note, long nowNanos) {
+    if (periods.isEmpty() || nowNanos >= periods.getLast().endNanos) {
+      periods.removeIf(old -> old.endNanos < nowNanos - KEPT.toNanos());
+      periods.add(new Period(nowNanos + PERIOD_NANOS));
+    }
+    Period period = periods.getLast();
+    period.calls++;
+    for (int i = 0; i < PHASES.size(); i++) {
+      period.nanosByPhase[i] += note.spent().nanos(PHASES.get(i));
+    }
+    if (period.slowest.size() < CALLS_IN_PERIOD) {
+      period.slowest.add(note);
+    } else if (QUICKEST_FIRST.compare(note, period.slowest.element()) > 0) {
+      period.slowest.remove();
+      period.slowest.add(note);
+    }
+  }
+
+  /** Answers from the periods that reach into the time asked for. */
+  public synchronized SlowCalls answer(AskSlowCalls question, long nowNanos) {
+    long sinceNanos =
+        nowNanos - TimeUnit.MILLISECONDS.toNanos(Math.min(question.millis(), KEPT.toMillis()));
+    List<Period> asked = periods.stream().filter(period -> period.endNanos > sinceNanos).toList();
+    return new SlowCalls(
+        asked.stream().mapToLong(period -> period.calls).sum(),
+        PHASES.stream()
+            .map(
+                phase ->
+                    asked.stream()
+                        .mapToLong(period -> period.nanosByPhase[phase.ordinal()] / 1000)
+                        .sum())
+            .toList(),
+        asked.stream()
+            .flatMap(period -> period.slowest.stream())
+            .sorted(QUICKEST_FIRST.reversed())
+            .limit(Math.max(0, question.limit()))
+            .toList());
+  }
+}
