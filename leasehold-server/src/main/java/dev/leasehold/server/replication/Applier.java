@@ -31,10 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes what JRaft decides to the role's thread, in order. */
 final class Applier<T> extends StateMachineAdapter {
-  /**
-   * The most bytes of entries that wait for the role's thread. Where they are slow to apply, each
-   * counts for several; see {@link Effort}.
-   */
+  /** The most bytes of entries that wait for the role's thread. */
   private static final int BACKLOG_BYTES = 32 << 20;
 
   /** The most bytes in one task, so that a replica that is catching up still takes turns. */
@@ -50,7 +47,7 @@ final class Applier<T> extends StateMachineAdapter {
   private final Executor background;
   private final Consumer<Throwable> onFailure;
   private final Room backlog = new Room();
-  private final Effort effort = new Effort(BACKLOG_BYTES);
+  private final Effort effort = new Effort();
   private final Pace pace;
   private volatile boolean pausing;
   private volatile long loadedIndex = -1;
@@ -90,7 +87,9 @@ final class Applier<T> extends StateMachineAdapter {
   }
 
   boolean isBacklogged() {
-    return pausing || backlog.hasQueuedThreads();
+    return pausing
+        || backlog.hasQueuedThreads()
+        || BACKLOG_BYTES - backlog.availablePermits() > effort.backlogBytes();
   }
 
   boolean hasRoom() {
@@ -118,14 +117,14 @@ final class Applier<T> extends StateMachineAdapter {
     while (entries.hasNext()) {
       List<Committed> batch = new ArrayList<>();
       int bytes = 0;
-      int weight = effort.weight();
-      for (; entries.hasNext() && bytes < BATCH_BYTES / weight; entries.next()) {
+      long mostBytes = Math.min(BATCH_BYTES, effort.backlogBytes() / 16);
+      for (; entries.hasNext() && bytes < mostBytes; entries.next()) {
         byte[] entry = bytesOf(entries.getData());
         batch.add(new Committed(entries.getIndex(), entry, entries.done()));
         bytes += entry.length + ENTRY_OVERHEAD_BYTES;
       }
       int batchBytes = bytes;
-      int permits = (int) Math.min((long) bytes * weight, BACKLOG_BYTES);
+      int permits = Math.min(bytes, BACKLOG_BYTES);
       keepPace(bytes);
       backlog.take(permits);
       host.env.execute(

@@ -10,16 +10,11 @@ final class Effort {
   private static final long BACKLOG_NANOS = 500 * Timing.MILLISECOND_NANOS;
 
   /** One stall among few entries must not leave room for next to nothing. */
-  private static final int MOST_WEIGHT = 256;
+  private static final long LEAST_BACKLOG_BYTES = 128 << 10;
 
-  private final int backlogBytes;
   private long bytes;
   private long nanos;
-  private volatile int weight = 1;
-
-  Effort(int backlogBytes) {
-    this.backlogBytes = backlogBytes;
-  }
+  private volatile long backlogBytes = Long.MAX_VALUE;
 
   /** Hears, on the role's thread, how long some entries took. */
   void add(int moreBytes, long moreNanos) {
@@ -29,12 +24,11 @@ final class Effort {
     }
     bytes += moreBytes;
     nanos += moreNanos;
-    double backlogNanos = (double) nanos / bytes * backlogBytes;
-    weight = (int) Math.min(MOST_WEIGHT, Math.max(1, backlogNanos / BACKLOG_NANOS));
+    backlogBytes = Math.max(LEAST_BACKLOG_BYTES, (long) ((double) bytes / nanos * BACKLOG_NANOS));
   }
 
-  /** Returns for how many bytes of the backlog each byte counts. Any thread may ask. */
-  int weight() {
-    return weight;
+  /** Returns how many bytes of entries it applies in that time. Any thread may ask. */
+  long backlogBytes() {
+    return backlogBytes;
   }
 }

@@ -450,6 +450,9 @@ class ReplicaGroupTest {
             applied.incrementAndGet();
           };
     }
+    // The followers learn how slow they are.
+    add(20, 4096);
+    assertNothingLost();
     for (int round = 0; round < 50; round++) {
       List<CompletableFuture<Boolean>> writes = new ArrayList<>();
       while (writes.size() < 20) {
