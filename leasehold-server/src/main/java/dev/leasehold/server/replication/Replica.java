@@ -112,7 +112,13 @@ public final class Replica<T> implements AutoCloseable {
     this.pool = new RaftPool(settings.group(), this::fail);
     Path folder = GroupFolder.take(settings, network.clusterId());
     this.votes = new VoteFile(folder.resolve("vote"), this::fail);
-    this.log = new FileLog(folder.resolve("log"), settings.segmentBytes(), pool, this::fail);
+    this.log =
+        new FileLog(
+            folder.resolve("log"),
+            settings.segmentBytes(),
+            SnapshotStore.newestIndexIn(settings.snapshotFolder()),
+            pool,
+            this::fail);
     this.diskWatches =
         List.of(new DiskWatch(log.writes::present), new DiskWatch(votes.writes::present));
     GroupFolder disk = new GroupFolder(folder, votes, log);

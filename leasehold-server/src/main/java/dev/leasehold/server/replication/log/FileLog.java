@@ -10,18 +10,23 @@ import dev.leasehold.server.disk.Durations;
 import dev.leasehold.server.disk.Folders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -43,6 +48,11 @@ public final class FileLog implements LogStorage {
    */
   static final long LONGEST_SEGMENT_NANOS = Duration.ofMinutes(30).toNanos();
 
+  /** Of the files that the snapshot covers, a start checks the newest, which followers may need. */
+  private static final int COVERED_FILES_AT_START = 8;
+
+  private static final long CHECK_GAP_MILLIS = 250;
+
   public final Writes writes = new Writes();
 
   /** How long each batch of entries took to be written and synced. */
@@ -50,6 +60,10 @@ public final class FileLog implements LogStorage {
 
   private final ConcurrentSkipListMap<Long, Segment> byFirstIndex = new ConcurrentSkipListMap<>();
   private final List<ConfigurationEntry> configurationsFound = new ArrayList<>();
+
+  /** The segments that have yet to be checked, newest first. */
+  private final Queue<Segment> unread = new ArrayDeque<>();
+
   private final RecentEntries recent = new RecentEntries();
   private final ByteBuffer scratch = ByteBuffer.allocateDirect(SCRATCH_BYTES);
   private final RandomGenerator salts = new SecureRandom();
@@ -62,20 +76,33 @@ public final class FileLog implements LogStorage {
   private long sequence;
   private long segmentNanos;
 
+  public FileLog(Path folder, int segmentBytes, Executor background, Consumer<Throwable> onFailure)
+      throws IOException {
+    this(folder, segmentBytes, 0, background, onFailure);
+  }
+
   /**
    * Opens a log, or creates it. A torn last batch is dropped.
    *
+   * @param snapshotIndex that of the replica's snapshot. Most files that hold only earlier entries
+   *     are checked later, since no replay needs them and they may be gigabytes
    * @param onFailure told when a later read or write fails; the replica must then stop
    * @throws DamagedDiskException if entries that had been synced are damaged
    */
-  public FileLog(Path folder, int segmentBytes, Executor background, Consumer<Throwable> onFailure)
+  public FileLog(
+      Path folder,
+      int segmentBytes,
+      long snapshotIndex,
+      Executor background,
+      Consumer<Throwable> onFailure)
       throws IOException {
-    this(folder, segmentBytes, background, onFailure, Clock.SYSTEM::nanos);
+    this(folder, segmentBytes, snapshotIndex, background, onFailure, Clock.SYSTEM::nanos);
   }
 
   FileLog(
       Path folder,
       int segmentBytes,
+      long snapshotIndex,
       Executor background,
       Consumer<Throwable> onFailure,
       LongSupplier nanos)
@@ -100,7 +127,7 @@ public final class FileLog implements LogStorage {
         }
       }
       if (!found.isEmpty()) {
-        recover(found);
+        recover(found, snapshotIndex);
       }
       beginSegment(firstIndex, lastIndex + 1);
     } catch (IOException e) {
@@ -109,22 +136,44 @@ public final class FileLog implements LogStorage {
       }
       throw e;
     }
+    checkLater(
+        CompletableFuture.delayedExecutor(CHECK_GAP_MILLIS, TimeUnit.MILLISECONDS, background));
   }
 
-  private void recover(List<Segment> found) throws IOException {
+  private void checkLater(Executor afterPause) {
+    Segment next = unread.poll();
+    if (next != null) {
+      afterPause.execute(
+          () -> {
+            try {
+              next.finishRecovery();
+              checkLater(afterPause);
+            } catch (ClosedChannelException freed) {
+              // All that are left are older, and have gone too.
+            } catch (IOException e) {
+              onFailure.accept(e);
+            }
+          });
+    }
+  }
+
+  private void recover(List<Segment> found, long snapshotIndex) throws IOException {
     found.sort(Comparator.comparingLong((Segment s) -> s.sequence).reversed());
     Segment newest = found.get(0);
     sequence = newest.sequence;
     firstIndex = newest.logStart;
     long endIndex = Long.MAX_VALUE;
+    int covered = 0;
     for (Segment segment : found) {
       if (endIndex <= firstIndex || segment.firstIndex >= endIndex) {
         free(segment);
         continue;
       }
-      segment.recover(endIndex, this::noteConfiguration);
-      if (endIndex != Long.MAX_VALUE && segment.nextIndex() != endIndex) {
-        throw segment.damaged(segment.nextIndex());
+      if (endIndex <= snapshotIndex && ++covered > COVERED_FILES_AT_START) {
+        segment.recoverLater(endIndex);
+        unread.add(segment);
+      } else {
+        segment.recover(endIndex, this::noteConfiguration);
       }
       byFirstIndex.put(segment.firstIndex, segment);
       endIndex = segment.firstIndex;

@@ -36,6 +36,9 @@ final class Segment {
 
   private int count;
 
+  /** The index after its last entry while its entries have not been looked for, or else 0. */
+  private long unreadUntil;
+
   private Segment(
       Path path, FileChannel file, long sequence, long logStart, long firstIndex, long salt) {
     this.path = path;
@@ -74,11 +77,31 @@ final class Segment {
   }
 
   /**
-   * Finds the entries before {@code endIndex}, up to the first record that is not whole.
+   * Finds the entries before {@code endIndex}, which is {@code Long.MAX_VALUE} for the log's last
+   * segment. That one ends at the first record that is not whole.
    *
-   * @throws DamagedDiskException if a later record shows that the broken one had been synced
+   * @throws DamagedDiskException if an entry that had been synced is broken
    */
   void recover(long endIndex, Consumer<LogEntry> found) throws IOException {
+    findEntries(endIndex, found);
+    if (endIndex != Long.MAX_VALUE && nextIndex() != endIndex) {
+      throw damaged(nextIndex());
+    }
+  }
+
+  /** Leaves {@link #recover} to the first read, or to {@link #finishRecovery}. */
+  synchronized void recoverLater(long endIndex) {
+    unreadUntil = endIndex;
+  }
+
+  synchronized void finishRecovery() throws IOException {
+    if (unreadUntil != 0) {
+      recover(unreadUntil, entry -> {});
+      unreadUntil = 0;
+    }
+  }
+
+  private void findEntries(long endIndex, Consumer<LogEntry> found) throws IOException {
     ByteBuffer bytes = DiskFiles.read(file, 0, file.size());
     while (nextIndex() < endIndex) {
       int at = (int) bytesUsed();
@@ -148,6 +171,7 @@ final class Segment {
     long start;
     long end;
     synchronized (this) {
+      finishRecovery();
       start = offsets[(int) (index - firstIndex)];
       end = offsets[(int) (index - firstIndex) + 1];
     }

@@ -71,11 +71,7 @@ final class Shelf {
 
   /** Checks and returns the newest snapshot, and then deletes what a crash has left beside it. */
   @Nullable SnapshotFolder load() throws IOException {
-    List<Path> found =
-        Folders.list(folder).stream()
-            .filter(path -> nameOf(path).matches(PREFIX + "\\d{1,18}"))
-            .sorted(Comparator.comparingLong(Shelf::indexOf).reversed())
-            .toList();
+    List<Path> found = newestFirst(folder);
     discardDraft();
     if (found.isEmpty()) {
       return null;
@@ -96,7 +92,14 @@ final class Shelf {
     return snapshot;
   }
 
-  private static long indexOf(Path root) {
+  static List<Path> newestFirst(Path folder) throws IOException {
+    return Folders.list(folder).stream()
+        .filter(path -> nameOf(path).matches(PREFIX + "\\d{1,18}"))
+        .sorted(Comparator.comparingLong(Shelf::indexOf).reversed())
+        .toList();
+  }
+
+  static long indexOf(Path root) {
     return Long.parseLong(nameOf(root).substring(PREFIX.length()));
   }
 

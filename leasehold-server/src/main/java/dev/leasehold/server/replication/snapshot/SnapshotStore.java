@@ -69,6 +69,11 @@ public final class SnapshotStore implements SnapshotStorage {
     return new Status(KEPT_WITH_LOG, "the log is kept");
   }
 
+  /** Returns the index of the snapshot that {@link #load} will check, or 0 if there is none. */
+  public static long newestIndexIn(Path folder) throws IOException {
+    return Shelf.newestFirst(folder).stream().mapToLong(Shelf::indexOf).findFirst().orElse(0);
+  }
+
   /** Checks the newest snapshot and returns it, if there is one. */
   public @Nullable SnapshotFolder load() throws IOException {
     return shelf.load();

@@ -18,6 +18,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -39,7 +43,7 @@ class FileLogTest {
   void open() throws IOException {
     log =
         new FileLog(
-            root.resolve("log"), SEGMENT_BYTES, Runnable::run, failures::add, () -> nowNanos);
+            root.resolve("log"), SEGMENT_BYTES, 0, Runnable::run, failures::add, () -> nowNanos);
   }
 
   @AfterEach
@@ -50,6 +54,49 @@ class FileLogTest {
   private void reopen() throws IOException {
     close();
     open();
+  }
+
+  private void reopenWithSnapshotAt(long index, Executor background) throws IOException {
+    close();
+    log = new FileLog(root.resolve("log"), SEGMENT_BYTES, index, background, failures::add);
+  }
+
+  @Test
+  void entriesThatTheSnapshotCoversAreReadWhenTheyAreNeeded() throws IOException {
+    for (int i = 0; i < 100; i++) {
+      appendBatch(2, 1, 300);
+    }
+    reopenWithSnapshotAt(190, Runnable::run);
+    appendBatch(1, 2, 300);
+    assertThat(entriesFrom(1)).isEqualTo(written);
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void damageFarBeforeTheSnapshotIsFoundAfterTheStart() throws Exception {
+    for (int i = 0; i < 50; i++) {
+      appendBatch(2, 1, 300);
+    }
+    byte[] bytes = Files.readAllBytes(files().get(0));
+    bytes[Sector.BYTES + 100] ^= 1;
+    Files.write(files().get(0), bytes);
+
+    BlockingQueue<Runnable> background = new LinkedBlockingQueue<>();
+    Thread opener = Thread.currentThread();
+    reopenWithSnapshotAt(
+        95,
+        task -> {
+          if (Thread.currentThread().equals(opener)) {
+            task.run();
+          } else {
+            background.add(task);
+          }
+        });
+    assertThat(entriesFrom(90)).isEqualTo(written.subList(89, 100));
+    while (failures.isEmpty()) {
+      background.poll(1, TimeUnit.MINUTES).run();
+    }
+    assertThat(failures).singleElement().isInstanceOf(DamagedDiskException.class);
   }
 
   private static LogEntry entry(long index, long term, int bytes) {
