@@ -28,8 +28,13 @@ public interface Cargo {
   /** Whether the group has never served a key. */
   boolean isBlank();
 
-  /** Starts to read the records of some keys. */
+  /** Starts to read the records of some keys. It may ask which are wanted on any thread. */
   Scan scan(Predicate<Key> wanted);
+
+  /** The same, for a reader that needs no values. */
+  default Scan scanKeys(Predicate<Key> wanted) {
+    return scan(wanted);
+  }
 
   /** Tells the watcher of each later change to any record, or tells nobody. */
   void watch(@Nullable Consumer<Item> watcher);

@@ -1,6 +1,7 @@
 package dev.leasehold.server.reshape;
 
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.wire.Message;
@@ -272,7 +273,9 @@ final class Export {
     }
     session = answer.open();
     state = State.COPYING;
-    Predicate<Key> moving = key -> holdings.has(key) && move.takes(key);
+    // This try ends with any change of the map.
+    RangeMap map = holdings.map();
+    Predicate<Key> moving = key -> map.groupOf(key) == move.from() && move.takes(key);
     cargo.watch(
         item -> {
           if (moving.test(cargo.keyOf(item.key()))) {

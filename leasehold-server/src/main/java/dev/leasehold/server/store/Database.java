@@ -251,6 +251,11 @@ final class Database implements AutoCloseable {
       }
 
       @Override
+      public <T> T pass(byte[] to, Function<Storage.Cursor, T> reader) {
+        return read(new Range(new byte[0], to), pinned, false, reader::apply);
+      }
+
+      @Override
       public List<byte[]> borders() {
         return rocks.getLiveFilesMetaData().stream()
             .map(SstFileMetaData::smallestKey)

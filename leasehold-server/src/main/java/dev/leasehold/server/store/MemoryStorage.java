@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -61,31 +62,33 @@ public final class MemoryStorage implements Storage {
 
   @Override
   public <T> CompletableFuture<T> read(Function<Cursor, T> reader) {
-    return CompletableFuture.completedFuture(
-        reader.apply(
-            new Cursor() {
-              private byte @Nullable [] at;
+    return CompletableFuture.completedFuture(reader.apply(cursorOver(records)));
+  }
 
-              @Override
-              public void seek(byte[] key) {
-                at = records.ceilingKey(key);
-              }
+  private static Cursor cursorOver(NavigableMap<byte[], byte[]> records) {
+    return new Cursor() {
+      private byte @Nullable [] at;
 
-              @Override
-              public byte @Nullable [] key() {
-                return at;
-              }
+      @Override
+      public void seek(byte[] key) {
+        at = records.ceilingKey(key);
+      }
 
-              @Override
-              public byte[] value() {
-                return Objects.requireNonNull(records.get(at));
-              }
+      @Override
+      public byte @Nullable [] key() {
+        return at;
+      }
 
-              @Override
-              public void next() {
-                at = records.higherKey(at);
-              }
-            }));
+      @Override
+      public byte[] value() {
+        return Objects.requireNonNull(records.get(at));
+      }
+
+      @Override
+      public void next() {
+        at = records.higherKey(at);
+      }
+    };
   }
 
   @Override
@@ -145,6 +148,11 @@ public final class MemoryStorage implements Storage {
           @Override
           public List<Entry> get(List<byte[]> keys) {
             return Entry.found(keys, copy::get);
+          }
+
+          @Override
+          public <T> T pass(byte[] to, Function<Cursor, T> reader) {
+            return reader.apply(cursorOver(copy.headMap(to, false)));
           }
 
           @Override

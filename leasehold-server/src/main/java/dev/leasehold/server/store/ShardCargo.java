@@ -6,8 +6,6 @@ import dev.leasehold.server.reshape.Cargo;
 import dev.leasehold.server.reshape.Item;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Key;
-import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +93,12 @@ final class ShardCargo implements Cargo {
 
   @Override
   public Scan scan(Predicate<Key> wanted) {
-    return new ViewScan(wanted);
+    return new CargoScan(storage, env, wanted, true);
+  }
+
+  @Override
+  public Scan scanKeys(Predicate<Key> wanted) {
+    return new CargoScan(storage, env, wanted, false);
   }
 
   @Override
@@ -121,61 +124,5 @@ final class ShardCargo implements Cargo {
   @Override
   public boolean owesOutcomes() {
     return !state.summary.decided.isEmpty();
-  }
-
-  /** Records are not in the order of their keys' positions, so all of them are looked at. */
-  private final class ViewScan implements Scan {
-    private final Predicate<Key> wanted;
-    private Storage.View view = storage.view();
-    private byte @Nullable [] cursor = Records.KEYS;
-
-    ViewScan(Predicate<Key> wanted) {
-      this.wanted = wanted;
-    }
-
-    @Override
-    public void next(Consumer<List<Item>> page) {
-      byte[] from = Objects.requireNonNull(cursor);
-      Tasks.then(
-          view.scan(from, Records.endFrom(from)),
-          env,
-          entries -> {
-            if (!entries.isEmpty()) {
-              cursor = entries.get(entries.size() - 1).nextKey();
-            } else {
-              cursor = Records.hasReachedAttached(from) ? null : Records.ATTACHED;
-            }
-            page.accept(
-                entries.stream()
-                    .filter(this::isWanted)
-                    .map(entry -> new Item(entry.key(), entry.value()))
-                    .toList());
-          });
-    }
-
-    private boolean isWanted(Entry entry) {
-      return wanted.test(Records.keyOf(entry.key()));
-    }
-
-    @Override
-    public boolean isDone() {
-      return cursor == null;
-    }
-
-    @Override
-    public byte @Nullable [] frontier() {
-      return cursor;
-    }
-
-    @Override
-    public void refresh() {
-      view.close();
-      view = storage.view();
-    }
-
-    @Override
-    public void close() {
-      view.close();
-    }
   }
 }

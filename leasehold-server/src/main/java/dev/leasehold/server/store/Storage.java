@@ -185,6 +185,9 @@ public interface Storage extends AutoCloseable {
     /** Reads those of these records that exist. */
     List<Entry> get(List<byte[]> keys);
 
+    /** Gives a reader a cursor that ends before {@code to}, for a long pass through the records. */
+    <T> T pass(byte[] to, Function<Cursor, T> reader);
+
     /** Returns some keys, in order, that have tens of megabytes between them. None need exist. */
     List<byte[]> borders();
   }
