@@ -6,8 +6,8 @@ import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.store.Storage.Entry;
 import io.airlift.compress.MalformedInputException;
-import io.airlift.compress.zstd.ZstdCompressor;
-import io.airlift.compress.zstd.ZstdDecompressor;
+import io.airlift.compress.lz4.Lz4Compressor;
+import io.airlift.compress.lz4.Lz4Decompressor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,7 +21,7 @@ final class BackupFile implements Closeable {
   private static final String FORMAT = "Leasehold store backup";
 
   /**
-   * From version 3 on, each page is its length and a Zstandard frame. The first two are laid out
+   * From version 3 on, each page is its length and a block of LZ4. The first two are laid out
    * alike; a value of either may have an expiry header.
    */
   private static final int VERSION = 3;
@@ -59,7 +59,7 @@ final class BackupFile implements Closeable {
         new Buffer(page.stream().mapToInt(e -> 8 + e.key().length + e.value().length).sum() + 8);
     Wire.putList(plain, page, Entry::put);
     int length = plain.readableBytes();
-    ZstdCompressor compressor = new ZstdCompressor();
+    Lz4Compressor compressor = new Lz4Compressor();
     byte[] packed = new byte[Integer.BYTES + compressor.maxCompressedLength(length)];
     ByteBuffer.wrap(packed).putInt(length);
     int room = packed.length - Integer.BYTES;
@@ -69,9 +69,9 @@ final class BackupFile implements Closeable {
 
   private static Buffer unpack(Buffer block) {
     byte[] plain = new byte[block.readInt()];
-    byte[] frame = block.toArray();
+    byte[] packed = block.toArray();
     try {
-      if (new ZstdDecompressor().decompress(frame, 0, frame.length, plain, 0, plain.length)
+      if (new Lz4Decompressor().decompress(packed, 0, packed.length, plain, 0, plain.length)
           != plain.length) {
         throw new MalformedException("a page that is shorter than it says");
       }
