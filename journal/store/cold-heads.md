@@ -1,0 +1,52 @@
+# Cold keys: only the leader reads
+
+## The problem
+
+A commit is checked against its key's head: the epoch, the owner and the version. Memory holds the heads of a few million keys, and a game stores ten to thirty times as many as it has players online.
+On 0.11.1 a missing head cost three reads of RocksDB, one after another, on the thread that applies the log, on every replica and in every replay. A study on 3 to 8 busy cores found:
+
+| 0.11.1 | |
+|---|---|
+| Cold reads; cold writes, among 30 million rows | 11,000; 4,900 a second |
+| Followers, among 10 million rows | They fell behind unseen. Their backlog was bounded by bytes, and 32 MiB is 400,000 small commits |
+| Failover after 40 s of that | 20.5 s |
+| A leader, after all replicas were killed with cold files | 17 to 43 s. Loading heads was three quarters of the replay |
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Each replica reads an entry's heads side by side before it applies the entry | The study's trial: 29,000 writes a second on one replica, and failover in 0.1 s. Not built. Every replica still pays each read, warm commits wait behind cold ones, and a replay of 600,000 commits takes 10 s on a quick disk and 200 s at 3,000 reads a second |
+| The same with `multiGetAsList` | Unusable. Its Java binding returns "absent" for a block that is damaged |
+| A replay trusts that every commit in the log fitted | The study saved 2 s with it. It is wrong, since rejected commits are in the log too |
+| Each replica notes its own verdicts in a side file | Not built. It helps a replay and no follower, and a claim needs the old head and not just a verdict |
+| Heads in each snapshot | Not built. That is up to 512 MiB every 15 s |
+| **The leader reads heads before it proposes, and each batch carries them** | Chosen |
+
+## Why a logged head can be trusted
+
+The leader tells what it knows when it appends, and earlier entries may still be on their way. So the step names an index that the leader had applied. A replica's `Heads` sees every change of a head, and so knows an index
+since which no key outside its memory has changed. If the step's index is not older than that, a key outside memory is as the leader said. Otherwise the replica reads its disk, as it also does for the log of an earlier release.
+
+With that comparison taken out, all five seeds of `ColdKeysTest` fail in their first round. The simulation has too few keys to lose a head. So we ran 150 seeds once with memory for a handful of heads, with two of three reads put off,
+and with each logged head compared with the storage. Over 10,000 were used, and none differed.
+
+A head is one byte if it is what its commit suggests, and a follower decodes them only when it lacks one. They are sent for warm keys too, because after a restart every key is cold.
+
+## At the leader
+
+A write whose heads are missing waits in the queue that reads already had, so requests for other keys pass it. That queue now has 32 threads in place of 3. The role's thread still reads for itself while that is quick, but a read of over
+100 µs now costs it sixteen times its credit, so it waits for a disk at most 3% of the time.
+
+A frozen buffer used to void every fetch under way, whose reads then fell to the role's thread. With 1,000 keys out that would have been a stall at each scan. Now only the keys that the buffer holds are voided.
+
+## Followers that are slow anyway
+
+Timers still cost each replica a look-up. So a follower now takes on only what it has lately applied in half a second, and says that it is busy beyond that. The first version weighed each entry as it was queued.
+A role that turned slow had then already let 32 MiB in, which its test showed in one run of two. The queue is now weighed when the follower is asked.
+
+A single slow follower still falls behind in the log, and the leader does not wait for it. If the leader then dies, writes wait until that follower has caught up.
+
+## The rest of a restart
+
+A start read and checked the whole log, 3.6 GB for 30 million rows, though the snapshot covers nearly all of it. It now checks eight of the covered files, and the others at 32 MiB a second afterwards, or when a follower needs one.
