@@ -37,9 +37,9 @@ class SlowCallsTest extends Stage {
 
   SlowCallsTest() {
     cluster.services.forEach(this::table);
-    finished(table(a).prefer(KEY));
-    finished(table(b).put(KEY, 1L));
-    finished(table(c).get(KEY));
+    succeeds(table(a).prefer(KEY));
+    succeeds(table(b).put(KEY, 1L));
+    succeeds(table(c).get(KEY));
     world.runFor(SECOND);
     for (Service member : cluster.services) {
       member
@@ -66,6 +66,10 @@ class SlowCallsTest extends Stage {
     return Shop.open(member.leasehold()).async();
   }
 
+  private void succeeds(CompletableFuture<?> call) {
+    assertThat(finished(call)).isCompleted();
+  }
+
   private CompletableFuture<?> sell(Service member) {
     return table(member).apply(KEY, Shop.SELL, false);
   }
@@ -74,7 +78,7 @@ class SlowCallsTest extends Stage {
   private SlowCall timed(Supplier<CompletableFuture<?>> call) {
     long began = world.now();
     List<SlowCall> own = new ArrayList<>();
-    finished(call.get().handle((answer, failure) -> own.add(slow.get(slow.size() - 1))));
+    succeeds(call.get().handle((answer, failure) -> own.add(slow.get(slow.size() - 1))));
     long sum = own.get(0).phases().values().stream().mapToLong(Duration::toNanos).sum();
     assertThat(sum).isCloseTo(world.now() - began, withinPercentage(1));
     return own.get(0);
@@ -102,8 +106,8 @@ class SlowCallsTest extends Stage {
 
   @Test
   void aQuickCallIsNotReported() {
-    finished(sell(b));
-    finished(table(b).get(KEY));
+    succeeds(sell(b));
+    succeeds(table(b).get(KEY));
 
     assertThat(slow).isEmpty();
   }
@@ -199,17 +203,17 @@ class SlowCallsTest extends Stage {
 
   @Test
   void aKeyThatIsLent() {
-    finished(table(c).prefer("bo"));
+    succeeds(table(c).prefer("bo"));
     Table<Long> shop = Shop.open(c.leasehold());
     cluster.network.delay(p -> p.body() instanceof LoanEnd, PLANTED, SECOND);
-    finished(c.leasehold().transactAsync(Shop.BARTER, shop.key("bo"), shop.key(KEY), false));
+    succeeds(c.leasehold().transactAsync(Shop.BARTER, shop.key("bo"), shop.key(KEY), false));
 
     Stream<SlowCall> both =
         Stream.of(KEY, "bo")
             .map(
                 key -> {
                   slow.clear();
-                  finished(table(b).apply(key, Shop.SELL, false));
+                  succeeds(table(b).apply(key, Shop.SELL, false));
                   return slow.isEmpty() ? null : slow.get(0);
                 })
             .filter(Objects::nonNull);
