@@ -99,16 +99,14 @@ final class LocalRun {
   }
 
   /**
-   * Runs the code on a reserved value, sends the outcome to the owner, and returns the new value.
+   * Runs the code on a reserved value, and sends the outcome to the owner.
    *
    * @param moveAside see {@link dev.leasehold.internal.member.TurnGuard#run}
    */
-  Value runOn(
-      Member owner,
-      long name,
-      Value value,
+  void runOn(ReservedTurn turn,
       boolean endsReservation,
       Supplier<SideThread.Run> moveAside) {
+    Value value = turn.value();
     long beganNanos = router.context.now();
     Clock clock = router.context.env.clock();
     if (write.watch != null) {
@@ -119,31 +117,32 @@ final class LocalRun {
             ? effectOn(value, clock)
             : router.turnGuard.run(() -> effectOn(value, clock), moveAside);
     ranNanos = router.context.now() - beganNanos;
-    send(owner, name, value, effect, endsReservation);
-    return effect.values().get(0);
+    send(turn, effect, endsReservation);
   }
 
   /**
    * Returns a run that does as {@link #runOn}, but later, and as the last of its reservation.
    * {@code then} runs once this attempt is over.
    */
-  SideThread.Run setAside(Member owner, long name, Value value, Runnable then) {
+  SideThread.Run setAside(ReservedTurn turn, Runnable then) {
+    Value value = turn.value();
     write.await(Step.COMPUTING);
     long beganNanos = router.context.now();
     Clock now = router.context.env.clock().stopped();
     afterAttempt = then;
     if (outlastsReservation()) {
-      keepReserved(owner, then, beganNanos + 2 * ranNanos);
+      keepReserved(turn.owner, then, beganNanos + 2 * ranNanos);
     }
     Consumer<Effect> send =
         effect -> {
           write.goOnFrom(Step.COMPUTING);
           ranNanos = router.context.now() - beganNanos;
           if (router.context.joined()) {
-            send(owner, name, value, effect, true);
+            send(turn, effect, true);
           } else {
             write.attempt();
           }
+          turn.end();
         };
     return new SideThread.Run(
         write.invocation(),
@@ -180,19 +179,19 @@ final class LocalRun {
         : Effect.of(change.logic(), write.keys, List.of(change.codec()), List.of(value), clock);
   }
 
-  private void send(Member owner, long name, Value before, Effect effect, boolean endsReservation) {
+  private void send(ReservedTurn turn, Effect effect, boolean endsReservation) {
     Change change = write.change();
     Value left = effect.values().get(0);
     Value after =
         effect.outcome() == Receipt.Outcome.APPLIED
             ? left
             : Ask.Swap.unapplied(
-                !change.stamp().outlives(effect.cause()), before.expires() && !left.expires());
+                !change.stamp().outlives(effect.cause()), turn.value().expires() && !left.expires());
     dropSwap();
     swap =
         new Ask.Swap(
             change.stamp(),
-            name,
+            turn.name(),
             endsReservation,
             effect.outcome(),
             after,
@@ -200,6 +199,9 @@ final class LocalRun {
             change.cause(),
             effect.intents());
     cause = effect.cause();
-    router.send(write, owner, false);
+    router.send(write, turn.owner, false);
+    if (write.step() == Step.SENT) {
+      turn.sent(write, left, endsReservation);
+    }
   }
 }

@@ -1,6 +1,9 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.SlowCall.Phase;
+import dev.leasehold.internal.peer.PeerMessage.Forward;
+import dev.leasehold.internal.cluster.Peer;
+import org.jspecify.annotations.Nullable;
 import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
@@ -23,6 +26,9 @@ final class ReserveCall extends PendingCall {
 
   private final List<WriteCall> waiting = new ArrayList<>(1);
 
+  /** The lambda whose thread's earlier write the owner is to run first, if there is one. */
+  private @Nullable WriteCall follower;
+
   private ReserveCall(Router router, Key key) {
     super(router, key);
     watch = new Stopwatch(Phase.OTHER_FUNCTION, router.context.recentNanos());
@@ -41,6 +47,14 @@ final class ReserveCall extends PendingCall {
     }
   }
 
+  /**
+   * Whether a lambda may ask for its value while the write before it is still out. The request then
+   * follows that write at the owner, so it must be one that has yet to be sent.
+   */
+  static boolean mayFollow(Router router, WriteCall lambda) {
+    return !router.reserving.containsKey(lambda.key) && router.order.ahead(lambda) != null;
+  }
+
   static void join(Router router, WriteCall write) {
     write.await(Step.AWAITS_RESERVATION);
     ReserveCall reserve = router.reserving.get(write.key);
@@ -50,6 +64,7 @@ final class ReserveCall extends PendingCall {
     }
     reserve = new ReserveCall(router, write.key);
     reserve.add(write);
+    reserve.follower = router.order.earlier(write) == null ? null : write;
     router.reserving.put(write.key, reserve);
     router.start(reserve, write.deadlineNanos);
   }
@@ -69,48 +84,83 @@ final class ReserveCall extends PendingCall {
   }
 
   @Override
+  void forward(Member owner, @Nullable Peer at, boolean confirmed, long nowNanos) {
+    if (follower != null && (follower.hasEnded() || router.order.earlier(follower) == null)) {
+      follower = null;
+    }
+    WriteCall ahead = follower == null ? null : router.order.ahead(follower);
+    if (follower != null && (ahead == null || !owner.equals(ahead.callee()))) {
+      goOnWithoutFollower();
+      return;
+    }
+    boolean runsAside =
+        waiting.stream().anyMatch(write -> write.localRun().belongsAside(owner, Value.ABSENT));
+    long after = ahead == null ? 0 : ahead.number();
+    router.post(this, owner, at, confirmed, nowNanos, Forward.ANY_TIME, after, List.of(), runsAside);
+  }
+
+  /** Leaves that lambda to wait until the write before it has ended, or has been sent anew. */
+  private void goOnWithoutFollower() {
+    WriteCall lambda = Objects.requireNonNull(follower);
+    follower = null;
+    waiting.remove(lambda);
+    if (!lambda.hasEnded() && router.order.earlier(lambda) != null) {
+      lambda.goOnFrom(Step.AWAITS_RESERVATION);
+      lambda.await(Step.BLOCKED);
+    } else if (!lambda.hasEnded()) {
+      add(lambda);
+    }
+    if (waiting.isEmpty()) {
+      router.end(this);
+    } else {
+      attempt();
+    }
+  }
+
+  @Override
   void answered(Result result) {
+    if (result == Result.Plain.OUT_OF_ORDER) {
+      goOnWithoutFollower();
+      return;
+    }
     if (!(result instanceof Result.Reserved reserved)) {
       throw unexpected(result);
     }
     router.end(this);
     router.host.keys.table(key.table()).saw(reserved.value());
-    Member owner = Objects.requireNonNull(callee());
+    ReservedTurn turn = new ReservedTurn(this, reserved);
     List<WriteCall> chain = chain();
-    long name = reserved.lastWrite();
-    Value value = reserved.value();
     long bytes = 0;
     for (int i = 0; i < chain.size(); i++) {
       WriteCall write = chain.get(i);
-      if (!router.context.joined() || bytes > MAX_CHAIN_BYTES || write.localRun().isBarred()) {
+      LocalRun run = write.localRun();
+      boolean aside = run.belongsAside(turn.owner, turn.value());
+      // Code that runs aside is slow, or may be a repeat, whose result would void all that follow.
+      if (!router.context.joined() || bytes > MAX_CHAIN_BYTES || run.isBarred() || (aside && !turn.isLast())) {
+        turn.end();
         tryAgain(chain, i);
         return;
       }
       write.goOnFrom(write.step() == Step.BLOCKED ? Step.BLOCKED : Step.AWAITS_RESERVATION);
-      Supplier<SideThread.Run> setAside = endingAside(chain, i, owner, name, value);
-      if (write.localRun().belongsAside(owner, value)) {
+      Supplier<SideThread.Run> setAside = endingAside(chain, i, turn);
+      if (aside) {
         router.sideThread.run(setAside.get(), false);
         return;
       }
-      bytes += value.size();
-      boolean last = i == chain.size() - 1 || bytes > MAX_CHAIN_BYTES;
-      Value after = write.localRun().runOn(owner, name, value, last, setAside);
-      if (write.step() == Step.SENT) {
-        name = write.number();
-        value = after;
-      }
+      bytes += turn.value().size();
+      run.runOn(turn, i == chain.size() - 1 || bytes > MAX_CHAIN_BYTES, setAside);
     }
+    turn.end();
   }
 
   /** Returns what ends a chain with a write whose code runs aside. */
-  private Supplier<SideThread.Run> endingAside(
-      List<WriteCall> chain, int index, Member owner, long name, Value value) {
+  private Supplier<SideThread.Run> endingAside(List<WriteCall> chain, int index, ReservedTurn turn) {
     return () -> {
       // Until that write is through, another reservation would get the value from before it.
       ReserveCall next = new ReserveCall(router, key);
       router.reserving.put(key, next);
       SideThread.Run run =
-          chain.get(index).localRun().setAside(owner, name, value, next::startIfWanted);
+          chain.get(index).localRun().setAside(turn, next::startIfWanted);
       tryAgain(chain, index + 1);
       return run;
     };
@@ -134,7 +184,7 @@ final class ReserveCall extends PendingCall {
     List<WriteCall> chain = new ArrayList<>(waiting.size());
     for (WriteCall first : waiting) {
       int size = chain.size();
-      int end = size + WriteOrder.MOST_OUT_IN_A_LANE;
+      int end = size + (first.hasEnded() ? 0 : WriteOrder.roomFrom(first));
       for (WriteCall write = first;
           write != null && chain.size() < end && !write.hasEnded() && write.canRunHere();
           write = router.order.blockedBehind(write)) {

@@ -27,7 +27,7 @@ final class WriteOrder implements Lines.Line {
   static final long WAIT = -1;
 
   /** An owner that turns a write away turns away all that follow it, and all are sent again. */
-  static final int MOST_OUT_IN_A_LANE = 1024;
+  private static final int MOST_OUT_IN_A_LANE = 1024;
 
   /**
    * Each transaction on other keys than the last keeps one more lent. If many queue at one owner,
@@ -243,6 +243,31 @@ final class WriteOrder implements Lines.Line {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns the write just before a lambda, if the lambda's reservation can follow it at another
+   * member. Here there is no trip to save, and a lambda that waits can still end as not applied.
+   * A lane that is nearly full would take only a few results from each reservation.
+   */
+  @Nullable WriteCall ahead(WriteCall lambda) {
+    Place place = lambda.places[0].earlier;
+    WriteCall earlier = place == null ? null : place.write;
+    return earlier != null
+            && earlier.step() == Step.SENT
+            && earlier.peer() != null
+            && earlier.key.equals(lambda.key)
+            && !lambda.missed.contains(earlier.number())
+            && roomFrom(lambda) >= MOST_OUT_IN_A_LANE / 2
+        ? earlier
+        : null;
+  }
+
+  /** Returns how many more writes of its thread may be sent, from this write to one key on. */
+  static int roomFrom(WriteCall write) {
+    Place place = write.places[0];
+    // One that has been sent before is counted, and so are those that were sent behind it.
+    return MOST_OUT_IN_A_LANE - (place.lane == null || place.counted ? 0 : place.lane.out);
   }
 
   /** Returns the write that waits just behind a write to one key. */

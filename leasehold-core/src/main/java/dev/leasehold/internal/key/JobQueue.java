@@ -1,6 +1,8 @@
 package dev.leasehold.internal.key;
 
 import dev.leasehold.SlowCall.Phase;
+import java.util.HashMap;
+import java.util.Map;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import java.util.ArrayDeque;
@@ -19,6 +21,12 @@ public final class JobQueue {
 
   /** Reads that came while the value could not be shown. */
   private List<Job> reads = List.of();
+
+  /** Each member's latest request for a reservation; null if none has had to wait. */
+  private @Nullable Map<Long, Job> reserving;
+
+  /** The requests that have left the queue to share the present reservation, if any have. */
+  public @Nullable Relay relay;
 
   private long passed;
   private int borrowers;
@@ -45,7 +53,16 @@ public final class JobQueue {
     } else {
       borrowers += job.ask().borrows() ? 1 : 0;
       jobs.add(job);
+      if (job.ask() == Ask.Plain.RESERVE) {
+        reserving = reserving != null ? reserving : new HashMap<>();
+        reserving.put(job.forward.fromMember(), job);
+      }
     }
+  }
+
+  /** Returns a member's latest request for a reservation that has waited here. */
+  public @Nullable Job reservationAskedBy(long member) {
+    return reserving == null ? null : reserving.get(member);
   }
 
   /** Puts back a job that was away. */
@@ -197,6 +214,12 @@ public final class JobQueue {
       all.addAll(results);
     }
     all.addAll(jobs);
+    if (relay != null) {
+      for (Relay.Turn turn : relay.untaken()) {
+        all.add(turn.request);
+        all.addAll(turn.earlyResults);
+      }
+    }
     return all;
   }
 }

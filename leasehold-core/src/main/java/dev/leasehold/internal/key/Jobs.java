@@ -136,12 +136,12 @@ public final class Jobs {
     count(job, 1);
     if (job.ask() instanceof Ask.Write) {
       writes.put(forward.call(), job);
-      if (forward.after() != 0) {
-        follow(job, forward.after());
-      }
-      for (int i = 0; i < forward.alsoAfter().size(); i++) {
-        follow(job, forward.alsoAfter().get(i));
-      }
+    }
+    if (forward.after() != 0) {
+      follow(job, forward.after());
+    }
+    for (int i = 0; i < forward.alsoAfter().size(); i++) {
+      follow(job, forward.alsoAfter().get(i));
     }
     if (job.ask() instanceof Ask.Run run && !run.loans().isEmpty()) {
       for (Loan loan : run.loans()) {
@@ -324,15 +324,7 @@ public final class Jobs {
     }
     // A repeat is told its first try's outcome, which may be durable while the write before is not.
     boolean mayBeFollowed = result.isOutcome() && job.leavesReceipt() && job.earlierHaveEnded();
-    Runnable cancelWait = job.cancelWait();
-    leaveWaiting(job, mayBeFollowed ? Stage.ENDED : Stage.TURNED_AWAY);
-    job.earlier = List.of();
-    job.batch = null;
-    if (cancelWait != null) {
-      cancelWait.run();
-    }
-    count(job, -1);
-
+    end(job, mayBeFollowed ? Stage.ENDED : Stage.TURNED_AWAY);
     if (job.ask() instanceof Ask.Write) {
       writes.remove(job.forward.call());
       if (job.stage() == Stage.ENDED) {
@@ -344,6 +336,24 @@ public final class Jobs {
     }
     context.respond(job.from, job.forward.call(), result, job.waitedNanos, spentOn(job));
     onAnswer.accept(job);
+  }
+
+  /** Ends a request for a reservation that another member has answered. */
+  public void dismiss(Job job) {
+    if (!job.isAnswered()) {
+      end(job, Stage.TURNED_AWAY);
+    }
+  }
+
+  private void end(Job job, Stage last) {
+    Runnable cancelWait = job.cancelWait();
+    leaveWaiting(job, last);
+    job.earlier = List.of();
+    job.batch = null;
+    if (cancelWait != null) {
+      cancelWait.run();
+    }
+    count(job, -1);
   }
 
   private void leaveWaiting(Job job, Stage next) {

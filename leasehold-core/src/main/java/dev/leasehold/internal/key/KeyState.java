@@ -148,11 +148,11 @@ public final class KeyState extends Timer {
   // Holds.
 
   /** Returns when the reservation lapses. */
-  public long reserve(long member, long nowNanos, long resultDueNanos) {
+  public long reserve(long member, long request, long nowNanos, long resultDueNanos) {
     if (entry.reservation == null) {
       entry.reservation = new Reservation();
     }
-    entry.reservation.begin(member, nowNanos, resultDueNanos);
+    entry.reservation.begin(member, request, nowNanos, resultDueNanos);
     make(Transition.RESERVE);
     return entry.reservation.untilNanos();
   }

@@ -4,12 +4,21 @@ import dev.leasehold.internal.member.Tuning;
 
 /** A key's present or latest reservation for a caller's lambdas. Safety does not rest on it. */
 public final class Reservation {
+  /** A lapse doubles the length, so about one turn in 200 lapses however uneven the trips are. */
+  private static final int RESULTS_TO_SHRINK = 256;
+
+  /** When it began, and when the present member's turn in it did. */
   long sinceNanos;
 
   /** How long all of the key's reservations have lasted. */
   long heldNanos;
 
+  private long turnSinceNanos;
+
+  /** Whose turn it is, and the call with which that member asked for it. */
   private long member;
+
+  private long request;
   private long lengthNanos = Tuning.SHORTEST_RESERVATION_NANOS;
   private long resultDueNanos;
   private long extendedUntilNanos;
@@ -17,10 +26,17 @@ public final class Reservation {
   /** The callers that have been given the newest state, and have not sent a result. */
   private int awaited;
 
-  void begin(long caller, long nowNanos, long dueNanos) {
-    member = caller;
-    awaited++;
+  void begin(long caller, long call, long nowNanos, long dueNanos) {
     sinceNanos = nowNanos;
+    beginTurn(caller, call, nowNanos, dueNanos);
+  }
+
+  /** Waits for the results of the member that has asked with this call from now on. */
+  public void beginTurn(long caller, long call, long nowNanos, long dueNanos) {
+    member = caller;
+    request = call;
+    awaited++;
+    turnSinceNanos = nowNanos;
     extendedUntilNanos = nowNanos;
     resultDueNanos = Math.max(resultDueNanos, dueNanos);
   }
@@ -29,13 +45,17 @@ public final class Reservation {
     return member;
   }
 
+  public long request() {
+    return request;
+  }
+
   /** Returns how long other writers wait for the caller. */
   public long lengthNanos() {
     return lengthNanos;
   }
 
   public long untilNanos() {
-    return Math.max(sinceNanos + lengthNanos, extendedUntilNanos);
+    return Math.max(turnSinceNanos + lengthNanos, extendedUntilNanos);
   }
 
   /** Hears that the caller's lambda is still running. A reservation that has lapsed stays so. */
@@ -67,7 +87,7 @@ public final class Reservation {
   public void resultCame(boolean inTime) {
     lengthNanos =
         inTime
-            ? Math.max(Tuning.SHORTEST_RESERVATION_NANOS, lengthNanos - lengthNanos / 32)
+            ? Math.max(Tuning.SHORTEST_RESERVATION_NANOS, lengthNanos - lengthNanos / RESULTS_TO_SHRINK)
             : Math.min(Tuning.LONGEST_RESERVATION_NANOS, 2 * lengthNanos);
   }
 }

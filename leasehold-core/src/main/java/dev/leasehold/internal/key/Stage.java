@@ -30,6 +30,8 @@ public enum Stage {
    * The same, for a lambda's result that keeps its place in the queue so that no write passes it.
    */
   QUEUED_FOR_RECEIPT,
+  /** It is a request for a reservation or a lambda's result, and waits in its key's {@link Relay}. */
+  AWAITS_RELAY,
   /** Its code must not run in the present turn, which a caller's thread has taken. */
   AWAITS_ENGINE,
   /** Its code is on the side thread, or in line for it. */
@@ -71,7 +73,7 @@ public enum Stage {
 
   boolean mayFollow(Stage last) {
     return switch (this) {
-      case ACTIVE -> last == RESUMED || last == QUEUED || last == AWAITS_ROOM;
+      case ACTIVE -> last == RESUMED || last == QUEUED || last == AWAITS_ROOM || last == AWAITS_RELAY;
       case QUEUED -> last == ACTIVE || last == QUEUED_FOR_RECEIPT;
       case QUEUED_FOR_RECEIPT -> last == AWAITS_RECEIPT;
       case AWAITS_ROOM,
@@ -79,6 +81,7 @@ public enum Stage {
           TRIES_LOANS,
           AWAITS_LOAN,
           AWAITS_RECEIPT,
+          AWAITS_RELAY,
           AWAITS_ENGINE,
           COMPUTING,
           AWAITS_BATCH,

@@ -43,6 +43,7 @@ final class Dispatcher {
   private final ColdKeys coldKeys;
   private final CopyGrants copyGrants;
   private final Alarms alarms;
+  private final Reservations reservations;
 
   Dispatcher(
       Context context,
@@ -54,6 +55,7 @@ final class Dispatcher {
       Lender lender,
       Borrower borrower,
       Writer writer,
+      Reservations reservations,
       Evictor evictor,
       ColdKeys coldKeys,
       CopyGrants copyGrants,
@@ -71,6 +73,7 @@ final class Dispatcher {
     this.lender = lender;
     this.borrower = borrower;
     this.writer = writer;
+    this.reservations = reservations;
   }
 
   /** Puts a job in line, for the first time or after it has been away. */
@@ -123,7 +126,7 @@ final class Dispatcher {
     if (!lender.needsNoGrant(job)) {
       ownership.wantGrant(state);
     }
-    if (job.ask() instanceof Ask.Swap swap && swap.after() != 0 && takeResult(job, swap, state)) {
+    if (job.ask() instanceof Ask.Swap swap && swap.after() != 0 && reservations.takeResult(job, state)) {
       return;
     }
     if (job.holds(state)
@@ -135,7 +138,7 @@ final class Dispatcher {
       start(job, state);
     } else {
       if (job.ask() == Ask.Plain.RESERVE) {
-        dropEarlierReserve(job, state);
+        reservations.dropEarlierRequest(job, state);
       }
       // A hold that it still has is on an entry that has since been dropped.
       jobs.unhold(job);
@@ -176,52 +179,6 @@ final class Dispatcher {
   /** One that only waited for its thread's earlier write does not queue again behind borrowers. */
   private static boolean keepsItsTurn(Job job, KeyState state) {
     return job.gathering().turns() > 0 && state.lent() == null && job.missingLoans().isEmpty();
-  }
-
-  /** Runs a lambda's result at once, and returns true, if the key is reserved for its caller. */
-  private boolean takeResult(Job job, Ask.Swap swap, KeyState state) {
-    Reservation reservation = state.reservation();
-    if (reservation == null) {
-      return false;
-    }
-    if (swap.after() == state.draft().name && !job.wasResumed()) {
-      reservation.resultOnNewestState();
-    }
-    boolean inTime =
-        state.hold() == Hold.RESERVED && reservation.member() == job.forward.fromMember();
-    Batch open = state.open();
-    boolean runs =
-        inTime
-            && !writer.startsLookUp(job, state)
-            && !state.queue.startsWithResult()
-            && (open == null || !open.isFull());
-    if (runs && jobs.isInOrder(job)) {
-      writer.run(job, state);
-    } else if (inTime && !runs) {
-      // Any write that passed it would void it and the rest of its chain, even during a look-up.
-      state.queue.addAfterResults(job);
-    }
-    if (swap.endsReservation()) {
-      reservation.resultCame(inTime);
-      if (inTime) {
-        state.endReservation(context.now());
-      }
-    }
-    return inTime;
-  }
-
-  /**
-   * A member has one request for a reservation out on a key, so an earlier one has been given up.
-   * It would hold the key in its turn for a caller that no longer listens.
-   */
-  private void dropEarlierReserve(Job job, KeyState state) {
-    for (Job queued : state.queue.all()) {
-      if (queued.ask() == Ask.Plain.RESERVE
-          && queued.forward.fromMember() == job.forward.fromMember()
-          && queued.forward.call() < job.forward.call()) {
-        jobs.answer(queued, Result.Plain.EXPIRED);
-      }
-    }
   }
 
   /** Whether {@link #advance} has anything to look at. */
@@ -271,20 +228,7 @@ final class Dispatcher {
   }
 
   void timeOut(KeyState state, long nowNanos) {
-    Reservation reservation = state.reservation();
-    if (reservation != null) {
-      if (state.hold() == Hold.RESERVED && nowNanos >= reservation.untilNanos()) {
-        state.endReservation(nowNanos);
-      }
-      if (nowNanos >= reservation.resultDueNanos()) {
-        reservation.stopAwaiting();
-      }
-      if (state.hold() == Hold.RESERVED) {
-        agenda.lookBy(state, reservation.untilNanos());
-      } else if (reservation.resultDueNanos() != 0) {
-        agenda.lookBy(state, reservation.resultDueNanos());
-      }
-    }
+    reservations.timeOut(state, nowNanos);
     state.queue.prune();
     if (state.queue.hasReads()) {
       agenda.lookAgainAfter(state, nowNanos + Tuning.DIRECT_READ_NANOS);
@@ -384,7 +328,7 @@ final class Dispatcher {
       return;
     }
     switch ((Ask.Plain) job.ask()) {
-      case RESERVE -> reserve(job, state);
+      case RESERVE -> reservations.reserve(job, state);
       case BORROW, TRY_BORROW -> jobs.answer(job, lender.answer(job, state));
       case TAKE -> take(job, state);
       case RELEASE -> {
@@ -442,19 +386,5 @@ final class Dispatcher {
       ownership.handOver(state, job.caller(), Reason.PREFERRED);
       jobs.answer(job, new Result.Redirect(job.caller(), false, false));
     }
-  }
-
-  private void reserve(Job job, KeyState state) {
-    long nowNanos = context.now();
-    Reservation last = state.reservation();
-    if (last != null
-        && nowNanos + 2 * last.lengthNanos() > job.expiresNanos()
-        && state.queue.size() > 0) {
-      // A long queue's head is always about to time out, and would hold the key for nothing.
-      jobs.answer(job, Result.Plain.EXPIRED);
-      return;
-    }
-    agenda.lookBy(state, state.reserve(job.forward.fromMember(), nowNanos, job.expiresNanos()));
-    jobs.answer(job, new Result.Reserved(state.draft().name, state.draft().value));
   }
 }

@@ -70,6 +70,7 @@ public final class Host implements Directory.Listener {
   private final Jobs jobs;
   private final Procedures procedures;
   private final Dispatcher dispatcher;
+  private final Reservations reservations;
   private final Committer committer;
   private final Recorder recorder;
   private boolean leaving;
@@ -120,6 +121,7 @@ public final class Host implements Directory.Listener {
             recorder,
             timers,
             new DueValues(context.env.clock(), removals));
+    reservations = new Reservations(context, agenda, jobs, writer);
     dispatcher =
         new Dispatcher(
             context,
@@ -131,6 +133,7 @@ public final class Host implements Directory.Listener {
             lender,
             new Borrower(jobs, loans),
             writer,
+            reservations,
             evictor,
             coldKeys,
             copyGrants,
@@ -381,6 +384,14 @@ public final class Host implements Directory.Listener {
     Reservation reservation = state == null ? null : state.reservation();
     if (reservation != null && reservation.member() == keep.member()) {
       reservation.extend(nowNanos);
+    }
+  }
+
+  public void receive(PeerMessage.TurnOver over) {
+    Entry entry = keys.get(over.key());
+    KeyState state = entry == null ? null : entry.state();
+    if (state != null) {
+      reservations.turnIsOver(over.request(), state);
     }
   }
 

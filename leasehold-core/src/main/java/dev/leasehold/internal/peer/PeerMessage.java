@@ -66,7 +66,8 @@ public sealed interface PeerMessage extends Message {
    * @param after the call of an earlier write, which must run before this one; 0 if there is none
    * @param startByMillis the receiver's steady clock at which a write must have started, however
    *     long it was on its way. A sender that does not know that clock gives 0, and learns it.
-   * @param retry whether an earlier try may have hung the member that ran its code
+   * @param retry whether an earlier try may have hung the member that ran its code. For a
+   *     reservation, whether its code will run aside for that or another reason
    * @param alsoAfter as {@code after}, for a transaction whose keys have different earlier writes
    */
   record Forward(
@@ -287,6 +288,14 @@ public sealed interface PeerMessage extends Message {
   /** Tells an owner that the lambda for which it has reserved a key is still running. */
   @Tag(40)
   record KeepReserved(Key key, long member) implements PeerMessage {}
+
+  /**
+   * Ends a member's turn in a reservation, if it has no last result that could say so.
+   *
+   * @param request the call that asked for the reservation
+   */
+  @Tag(400)
+  record TurnOver(Key key, @Fixed long request) implements PeerMessage {}
 
   /**
    * Asks a caller to look a key up, for a member that gets no answer from the directory. That may

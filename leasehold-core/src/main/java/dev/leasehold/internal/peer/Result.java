@@ -38,7 +38,7 @@ public sealed interface Result {
     return switch (kind) {
       case Found.KIND -> new Found(Value.get(in));
       case Done.KIND -> new Done(Encodings.getOutcome(in), Value.get(in), null);
-      case Reserved.KIND -> new Reserved(in.readLong(), Value.get(in));
+      case Reserved.KIND -> new Reserved(in.readLong(), Value.get(in), Wire.getList(in, NextInLine::get));
       case Lent.KIND -> new Lent(Loan.get(in));
       case Reused.KIND -> new Reused(Encodings.getOutcome(in));
       case ResultGone.KIND -> new ResultGone(Value.get(in));
@@ -112,13 +112,32 @@ public sealed interface Result {
     }
   }
 
-  /** The newest value, and the name of the write that made it. */
-  record Reserved(long lastWrite, Value value) implements Result {
+  /**
+   * The newest value, and the name of the write that made it. It comes from the owner, or from the
+   * member whose lambdas have just run.
+   *
+   * @param line the members whose lambdas run next. The receiver answers the first with the value
+   *     that its own leave
+   */
+  record Reserved(long lastWrite, Value value, List<NextInLine> line) implements Result {
     static final int KIND = 66;
 
     @Override
     public void put(Buffer out) {
       Value.put(out.writeByte(KIND).writeLong(lastWrite), value);
+      Wire.putList(out, line, NextInLine::put);
+    }
+  }
+
+  /** A member's request for a reservation, which another member is to answer. */
+  record NextInLine(Member member, long call) {
+    static void put(Buffer out, NextInLine next) {
+      Member.put(out, next.member);
+      out.writeLong(next.call);
+    }
+
+    static NextInLine get(Buffer in) {
+      return new NextInLine(Member.get(in), in.readLong());
     }
   }
 

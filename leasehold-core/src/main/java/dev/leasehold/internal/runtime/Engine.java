@@ -180,6 +180,8 @@ public final class Engine implements Actor {
       host.lender.extend(extension);
     } else if (message instanceof PeerMessage.KeepReserved keep) {
       host.receive(keep, nowNanos);
+    } else if (message instanceof PeerMessage.TurnOver over) {
+      host.receive(over);
     } else if (message instanceof PeerMessage.Invitation invitation) {
       host.meetings.receive(invitation, nowNanos);
     } else if (message instanceof PeerMessage.Offer offer) {

@@ -80,7 +80,7 @@ class KeyStateTest {
     steps.put("standIn", state -> state.standIn(6));
     steps.put("outbid", KeyState::outbid);
     steps.put("load", this::load);
-    steps.put("reserve", state -> state.reserve(2, 1, 2));
+    steps.put("reserve", state -> state.reserve(2, 1, 1, 2));
     steps.put("unreserve", state -> state.endReservation(1));
     steps.put(
         "lend", state -> state.lend(new KeyState.Lent(1, new Member(1, SELF.address()), 1, 0)));

@@ -23,6 +23,7 @@ public final class Network {
   private final List<Consumer<Packet>> watchers = new ArrayList<>();
   private final Buffer buffer = new Buffer(256);
   private Weather weather = Weather.CALM;
+  private long distanceNanos;
 
   public Network(World world, Message.Reader reader) {
     this.world = world;
@@ -96,6 +97,11 @@ public final class Network {
     world.after(nanos, () -> rules.remove(rule));
   }
 
+  /** Adds to the round trip of every link. Unlike a {@link #delay}, it keeps messages in order. */
+  public void addRoundTrip(long nanos) {
+    distanceNanos += nanos / 2;
+  }
+
   public boolean reaches(Machine from, Machine to) {
     for (Cut cut : cuts) {
       if (!from.equals(to) && cut.from.contains(from) && cut.to.contains(to)) {
@@ -137,7 +143,7 @@ public final class Network {
       if (!weather.shuffled && delayNanos < weather.usualNanos) {
         delayNanos = sender.lastArrivals.merge(to, sentNanos + delayNanos, Math::max) - sentNanos;
       }
-      world.after(delayNanos, () -> arrive(sender, to, decode(tag, bytes), sentNanos));
+      world.after(distanceNanos + delayNanos, () -> arrive(sender, to, decode(tag, bytes), sentNanos));
     } while (world.chance(weather.repeated));
   }
 
