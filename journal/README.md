@@ -24,6 +24,8 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Shared loans: two hot keys, and many keys at once](calls/shared-loans.md)
 - [Transactions: lending, and the order of keys](calls/transactions.md)
 - [One thread's writes keep their order](calls/write-order.md)
+- [A write's waits have names](calls/named-states.md)
+- [Lambdas on a hot key pass the value on](calls/lambda-relay.md)
 
 ## Leases, owners and the directory
 

@@ -103,9 +103,7 @@ final class LocalRun {
    *
    * @param moveAside see {@link dev.leasehold.internal.member.TurnGuard#run}
    */
-  void runOn(ReservedTurn turn,
-      boolean endsReservation,
-      Supplier<SideThread.Run> moveAside) {
+  void runOn(ReservedTurn turn, boolean endsReservation, Supplier<SideThread.Run> moveAside) {
     Value value = turn.value();
     long beganNanos = router.context.now();
     Clock clock = router.context.env.clock();
@@ -186,7 +184,8 @@ final class LocalRun {
         effect.outcome() == Receipt.Outcome.APPLIED
             ? left
             : Ask.Swap.unapplied(
-                !change.stamp().outlives(effect.cause()), turn.value().expires() && !left.expires());
+                !change.stamp().outlives(effect.cause()),
+                turn.value().expires() && !left.expires());
     dropSwap();
     swap =
         new Ask.Swap(

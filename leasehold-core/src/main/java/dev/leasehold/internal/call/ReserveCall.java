@@ -3,9 +3,9 @@ package dev.leasehold.internal.call;
 import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.cluster.Peer;
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Stopwatch;
@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches a key's newest value for the lambdas that are waiting for it. They all run on that one
@@ -96,7 +97,8 @@ final class ReserveCall extends PendingCall {
     boolean runsAside =
         waiting.stream().anyMatch(write -> write.localRun().belongsAside(owner, Value.ABSENT));
     long after = ahead == null ? 0 : ahead.number();
-    router.post(this, owner, at, confirmed, nowNanos, Forward.ANY_TIME, after, List.of(), runsAside);
+    router.post(
+        this, owner, at, confirmed, nowNanos, Forward.ANY_TIME, after, List.of(), runsAside);
   }
 
   /** Leaves that lambda to wait until the write before it has ended, or has been sent anew. */
@@ -136,7 +138,10 @@ final class ReserveCall extends PendingCall {
       LocalRun run = write.localRun();
       boolean aside = run.belongsAside(turn.owner, turn.value());
       // Code that runs aside is slow, or may be a repeat, whose result would void all that follow.
-      if (!router.context.joined() || bytes > MAX_CHAIN_BYTES || run.isBarred() || (aside && !turn.isLast())) {
+      if (!router.context.joined()
+          || bytes > MAX_CHAIN_BYTES
+          || run.isBarred()
+          || (aside && !turn.isLast())) {
         turn.end();
         tryAgain(chain, i);
         return;
@@ -154,13 +159,13 @@ final class ReserveCall extends PendingCall {
   }
 
   /** Returns what ends a chain with a write whose code runs aside. */
-  private Supplier<SideThread.Run> endingAside(List<WriteCall> chain, int index, ReservedTurn turn) {
+  private Supplier<SideThread.Run> endingAside(
+      List<WriteCall> chain, int index, ReservedTurn turn) {
     return () -> {
       // Until that write is through, another reservation would get the value from before it.
       ReserveCall next = new ReserveCall(router, key);
       router.reserving.put(key, next);
-      SideThread.Run run =
-          chain.get(index).localRun().setAside(turn, next::startIfWanted);
+      SideThread.Run run = chain.get(index).localRun().setAside(turn, next::startIfWanted);
       tryAgain(chain, index + 1);
       return run;
     };

@@ -222,7 +222,8 @@ public final class WriteCall extends PendingCall {
       router.backOff(this);
 
     } else if (earlier != null
-        && ((runsHere && !borrowsAll() && !ReserveCall.mayFollow(router, this)) || !router.order.areEarlierSent(this))) {
+        && ((runsHere && !borrowsAll() && !ReserveCall.mayFollow(router, this))
+            || !router.order.areEarlierSent(this))) {
       await(Step.BLOCKED);
     } else if (borrowsAll()) {
       router.send(this, router.context.self(), true);

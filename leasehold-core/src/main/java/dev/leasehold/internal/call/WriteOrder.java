@@ -247,8 +247,8 @@ final class WriteOrder implements Lines.Line {
 
   /**
    * Returns the write just before a lambda, if the lambda's reservation can follow it at another
-   * member. Here there is no trip to save, and a lambda that waits can still end as not applied.
-   * A lane that is nearly full would take only a few results from each reservation.
+   * member. Here there is no trip to save, and a lambda that waits can still end as not applied. A
+   * lane that is nearly full would take only a few results from each reservation.
    */
   @Nullable WriteCall ahead(WriteCall lambda) {
     Place place = lambda.places[0].earlier;

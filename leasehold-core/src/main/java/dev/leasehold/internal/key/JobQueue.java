@@ -8,7 +8,9 @@ import dev.leasehold.internal.peer.Ask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs that wait for one key. A job that has been answered stays until it is reached. */

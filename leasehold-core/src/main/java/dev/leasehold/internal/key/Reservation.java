@@ -87,7 +87,8 @@ public final class Reservation {
   public void resultCame(boolean inTime) {
     lengthNanos =
         inTime
-            ? Math.max(Tuning.SHORTEST_RESERVATION_NANOS, lengthNanos - lengthNanos / RESULTS_TO_SHRINK)
+            ? Math.max(
+                Tuning.SHORTEST_RESERVATION_NANOS, lengthNanos - lengthNanos / RESULTS_TO_SHRINK)
             : Math.min(Tuning.LONGEST_RESERVATION_NANOS, 2 * lengthNanos);
   }
 }

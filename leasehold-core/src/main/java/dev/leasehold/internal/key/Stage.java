@@ -30,7 +30,9 @@ public enum Stage {
    * The same, for a lambda's result that keeps its place in the queue so that no write passes it.
    */
   QUEUED_FOR_RECEIPT,
-  /** It is a request for a reservation or a lambda's result, and waits in its key's {@link Relay}. */
+  /**
+   * It is a request for a reservation or a lambda's result, and waits in its key's {@link Relay}.
+   */
   AWAITS_RELAY,
   /** Its code must not run in the present turn, which a caller's thread has taken. */
   AWAITS_ENGINE,
@@ -73,7 +75,8 @@ public enum Stage {
 
   boolean mayFollow(Stage last) {
     return switch (this) {
-      case ACTIVE -> last == RESUMED || last == QUEUED || last == AWAITS_ROOM || last == AWAITS_RELAY;
+      case ACTIVE ->
+          last == RESUMED || last == QUEUED || last == AWAITS_ROOM || last == AWAITS_RELAY;
       case QUEUED -> last == ACTIVE || last == QUEUED_FOR_RECEIPT;
       case QUEUED_FOR_RECEIPT -> last == AWAITS_RECEIPT;
       case AWAITS_ROOM,

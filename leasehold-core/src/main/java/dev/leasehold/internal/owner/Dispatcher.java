@@ -12,7 +12,6 @@ import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.Jobs;
 import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.key.Ownership;
-import dev.leasehold.internal.key.Reservation;
 import dev.leasehold.internal.key.Stage;
 import dev.leasehold.internal.key.Transition.Hold;
 import dev.leasehold.internal.member.Budgets;
@@ -126,7 +125,9 @@ final class Dispatcher {
     if (!lender.needsNoGrant(job)) {
       ownership.wantGrant(state);
     }
-    if (job.ask() instanceof Ask.Swap swap && swap.after() != 0 && reservations.takeResult(job, state)) {
+    if (job.ask() instanceof Ask.Swap swap
+        && swap.after() != 0
+        && reservations.takeResult(job, state)) {
       return;
     }
     if (job.holds(state)

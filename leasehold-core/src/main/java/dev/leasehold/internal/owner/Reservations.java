@@ -1,45 +1,30 @@
 package dev.leasehold.internal.owner;
 
-import dev.leasehold.internal.peer.PeerMessage.Forward;
-import java.util.ArrayList;
-import java.util.List;
-import dev.leasehold.internal.member.SideThread;
-import dev.leasehold.internal.key.Relay;
-import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.cluster.Hints;
-import dev.leasehold.internal.copy.CopyGrants;
-import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Agenda;
-import dev.leasehold.internal.key.Alarms;
 import dev.leasehold.internal.key.Batch;
-import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.Jobs;
 import dev.leasehold.internal.key.KeyState;
-import dev.leasehold.internal.key.Ownership;
+import dev.leasehold.internal.key.Relay;
 import dev.leasehold.internal.key.Reservation;
 import dev.leasehold.internal.key.Stage;
 import dev.leasehold.internal.key.Transition.Hold;
-import dev.leasehold.internal.member.Budgets;
-import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
-import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.peer.Result;
-import dev.leasehold.internal.placement.ColdKeys;
-import dev.leasehold.internal.placement.Evictor;
-import dev.leasehold.internal.txn.Borrower;
-import dev.leasehold.internal.txn.Lender;
-import dev.leasehold.internal.value.Value;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a key for lambdas, which run in their callers' processes, and takes their results.
  *
  * <p>The value has to visit each such process in turn. So the requests that are next to each other
- * in the queue share a {@link Relay}, in which each visit takes one trip and not two. The key's other
- * writes go on between relays. Safety rests on none of this, since a result commits only on the
- * state that it names. See journal/calls/lambda-relay.md.
+ * in the queue share a {@link Relay}, in which each visit takes one trip and not two. The key's
+ * other writes go on between relays. Safety rests on none of this, since a result commits only on
+ * the state that it names. See journal/calls/lambda-relay.md.
  */
 final class Reservations {
   /** Other writes wait for one trip more than this. */
@@ -63,7 +48,8 @@ final class Reservations {
     if (mayHold(request, state, nowNanos)) {
       List<Result.NextInLine> line = lineUp(request, state, nowNanos);
       long member = request.forward.fromMember();
-      agenda.lookBy(state, state.reserve(member, request.forward.call(), nowNanos, request.expiresNanos()));
+      agenda.lookBy(
+          state, state.reserve(member, request.forward.call(), nowNanos, request.expiresNanos()));
       jobs.answer(request, new Result.Reserved(state.draft().name, state.draft().value, line));
     }
   }
@@ -82,13 +68,17 @@ final class Reservations {
   }
 
   /**
-   * Moves the requests at the front of the queue into a relay, and returns them. Nobody waits behind
-   * one whose code will run aside.
+   * Moves the requests at the front of the queue into a relay, and returns them. Nobody waits
+   * behind one whose code will run aside.
    */
   private List<Result.NextInLine> lineUp(Job first, KeyState state, long nowNanos) {
     List<Result.NextInLine> line = new ArrayList<>();
-    // Code on a large value takes longer than its trips, and a key that is to move should do so soon.
-    int most = SideThread.isLarge(state.draft().value.size()) || state.heir() != null ? 1 : MOST_IN_A_RELAY;
+    // Code on a large value takes longer than its trips, and a key that is to move should do so
+    // soon.
+    int most =
+        SideThread.isLarge(state.draft().value.size()) || state.heir() != null
+            ? 1
+            : MOST_IN_A_RELAY;
     Job last = first;
     while (line.size() + 1 < most && !last.forward.retry()) {
       Job next = state.queue.first();
@@ -109,8 +99,8 @@ final class Reservations {
 
   /**
    * A member has one request out on a key, and none while it computes. So one that is older than
-   * this request or result has been given up, or answered by a relay that has lapsed since. It would
-   * hold the key in its turn for a caller that no longer listens.
+   * this request or result has been given up, or answered by a relay that has lapsed since. It
+   * would hold the key in its turn for a caller that no longer listens.
    */
   void dropEarlierRequest(Job job, KeyState state) {
     Job earlier = state.queue.reservationAskedBy(job.forward.fromMember());

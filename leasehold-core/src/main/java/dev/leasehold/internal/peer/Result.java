@@ -38,7 +38,8 @@ public sealed interface Result {
     return switch (kind) {
       case Found.KIND -> new Found(Value.get(in));
       case Done.KIND -> new Done(Encodings.getOutcome(in), Value.get(in), null);
-      case Reserved.KIND -> new Reserved(in.readLong(), Value.get(in), Wire.getList(in, NextInLine::get));
+      case Reserved.KIND ->
+          new Reserved(in.readLong(), Value.get(in), Wire.getList(in, NextInLine::get));
       case Lent.KIND -> new Lent(Loan.get(in));
       case Reused.KIND -> new Reused(Encodings.getOutcome(in));
       case ResultGone.KIND -> new ResultGone(Value.get(in));

@@ -143,7 +143,8 @@ public final class Network {
       if (!weather.shuffled && delayNanos < weather.usualNanos) {
         delayNanos = sender.lastArrivals.merge(to, sentNanos + delayNanos, Math::max) - sentNanos;
       }
-      world.after(distanceNanos + delayNanos, () -> arrive(sender, to, decode(tag, bytes), sentNanos));
+      world.after(
+          distanceNanos + delayNanos, () -> arrive(sender, to, decode(tag, bytes), sentNanos));
     } while (world.chance(weather.repeated));
   }
 
