@@ -1,7 +1,6 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.SlowCall.Phase;
-import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.peer.Ask;

@@ -1,14 +1,12 @@
 package dev.leasehold.internal.key;
 
 import dev.leasehold.SlowCall.Phase;
-import java.util.HashMap;
-import java.util.Map;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

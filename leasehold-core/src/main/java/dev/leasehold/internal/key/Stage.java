@@ -68,6 +68,7 @@ public enum Stage {
       case TRIES_LOANS, AWAITS_LOAN -> Phase.LOAN;
       case AWAITS_RECEIPT, QUEUED_FOR_RECEIPT -> Phase.RECEIPT;
       case COMPUTING -> Phase.FUNCTION;
+      case AWAITS_RELAY -> Phase.OTHER_FUNCTION;
       case AWAITS_ROOM, AWAITS_BATCH, COMMITTING -> Phase.EARLIER_COMMIT;
       case AWAITS_RECEIVERS -> Phase.STORE;
     };
