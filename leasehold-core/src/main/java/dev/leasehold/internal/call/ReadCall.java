@@ -6,6 +6,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.key.Entry;
+import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.member.TimerWheel;
@@ -217,6 +218,9 @@ public final class ReadCall extends PendingCall {
     } else if (!askedOwner && stored == null && router.flow.outageOf(key).isCrowded()) {
       // Every read waits as long, and to ask about each would overrun the directory as well.
       askOtherNanos = TimerWheel.looselyAfter(nowNanos + Tuning.RESEND_NANOS);
+    } else if (!askedOwner && stored == null && isOnlyWrittenHere()) {
+      // This member could answer only after a grant and a claim, which the store is slower at.
+      askOtherNanos = TimerWheel.looselyAfter(nowNanos + Tuning.LATE_LOOK_NANOS);
     } else if (!askedOwner) {
       askOtherNanos = Long.MAX_VALUE;
       if (stored == null) {
@@ -227,6 +231,12 @@ public final class ReadCall extends PendingCall {
     } else if (nowNanos >= askOtherNanos) {
       askOtherNanos = askStore() ? Long.MAX_VALUE : nowNanos + Tuning.DIRECT_READ_NANOS / 4;
     }
+  }
+
+  private boolean isOnlyWrittenHere() {
+    Entry entry = table.entries.get(key.name());
+    KeyState state = entry == null ? null : entry.state();
+    return state != null && state.isOnlyWritten();
   }
 
   /** A store that is slow to read would be slower to claim, so only an owner can help. */

@@ -43,7 +43,7 @@ public final class UnownedWrites {
   private final Ownership ownership;
   private final SilentOwners silentOwners;
   private long lostOwnerNanos = Long.MIN_VALUE;
-  private long wokeKeysNanos = Long.MIN_VALUE;
+  private long recoveringNanos = Long.MIN_VALUE;
   private long lateRowNanos = Long.MIN_VALUE;
 
   UnownedWrites(Context context, Ownership ownership, SilentOwners silentOwners) {
@@ -70,7 +70,7 @@ public final class UnownedWrites {
         table.vacant.isLikely() || expectsOrphans(nowNanos) || !context.hearsCoordinator(nowNanos);
     if (!reads || !table.named.isLikely()) {
       look(state);
-    } else if (isRecovering(nowNanos)) {
+    } else if (expectsOrphans(nowNanos)) {
       ownership.awaits(state, Tuning.SLOW_SERVER_NANOS);
     } else if (lateRowNanos < nowNanos - Tuning.UNHEALTHY_NANOS) {
       ownership.awaits(state, Tuning.DIRECT_READ_NANOS);
@@ -87,9 +87,9 @@ public final class UnownedWrites {
     return lostOwnerNanos > nowNanos - Tuning.ORPHANS_NANOS;
   }
 
-  /** Whether so many keys have lost their owners that some have waited here, until just now. */
+  /** Whether orphans have just been written that had waited here, or that met a queue. */
   public boolean isRecovering(long nowNanos) {
-    return wokeKeysNanos > nowNanos - Tuning.RECOVERING_NANOS;
+    return recoveringNanos > nowNanos - Tuning.RECOVERING_NANOS;
   }
 
   /** Makes a key that is only written wait for a silent owner, here or at the directory. */
@@ -137,7 +137,7 @@ public final class UnownedWrites {
       } else if (state.queue.isIdle()) {
         ownership.sendTo(state, null);
       } else {
-        wokeKeysNanos = context.now();
+        recoveringNanos = context.now();
         goOn(state);
       }
     }
@@ -231,6 +231,11 @@ public final class UnownedWrites {
       }
     } else if (context.roster().isOver(reading)) {
       taking.formerEpoch = reading.epoch();
+      if (reading.owner() != Store.Reading.NOBODY
+          && expectsOrphans(context.now())
+          && context.storeQueuedNanos() + context.env.queuedNanos() > Tuning.STARVED_NANOS) {
+        recoveringNanos = context.now();
+      }
       state.table.vacant.tried(true);
       standIn(state, reading, false);
     } else if (silent != null) {

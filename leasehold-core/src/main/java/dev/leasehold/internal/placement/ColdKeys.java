@@ -17,8 +17,9 @@ import java.util.List;
  * behind the call, on its second use; or on its first if the table's keys tend to be used again. So
  * a key that is used once, or has no value, costs no grant and no claim.
  *
- * <p>While many orphans are being written, none is taken on its first use, and few on their second.
- * The rest follow as they are used again, so their grants are spread as their calls are.
+ * <p>While many orphans are being written, callers wait for those writes and not for grants. So no
+ * key is taken then. They follow as they are used again, and their grants are spread as their calls
+ * are.
  */
 public final class ColdKeys {
   /** One key in this many always waits for its second use, to show how often that comes. */
@@ -29,8 +30,6 @@ public final class ColdKeys {
 
   /** Taking is optional, so it yields while this many keys are being taken. */
   private static final int MOST_UNDER_WAY = 1024;
-
-  private static final int MOST_WHILE_RECOVERING = 64;
 
   private final Context context;
   private final OwnedKeys keys;
@@ -69,11 +68,11 @@ public final class ColdKeys {
     if (hints.uses(key) >= 0) {
       // Its row has just named an owner.
       return;
-    } else if (usedAgain(key, table)) {
-      want(key);
-      return;
     } else if (ownership.unowned.isRecovering(context.now())) {
       hints.markRead(key, false);
+      return;
+    } else if (usedAgain(key, table)) {
+      want(key);
       return;
     }
     boolean sampled = present && ++firstReads > UNSAMPLED_READS && isSample(key);
@@ -129,10 +128,8 @@ public final class ColdKeys {
       rounds.joinAfter(Tuning.SLOW_SERVER_NANOS);
       return;
     }
-    int most =
-        ownership.unowned.isRecovering(context.now()) ? MOST_WHILE_RECOVERING : MOST_UNDER_WAY;
     for (Key key : wanted) {
-      if (ownership.takes() < most && keys.get(key) == null && hints.uses(key) < 0) {
+      if (ownership.takes() < MOST_UNDER_WAY && keys.get(key) == null && hints.uses(key) < 0) {
         ownership.take(key, null);
       }
     }

@@ -102,6 +102,25 @@ class OrphansTest {
   }
 
   @Test
+  void readsThatASlowStoreHoldsUpBesideThemAskForNoGrant() {
+    a.crash();
+    world.runFor(SECOND);
+    callAll(b, Kind.COMMAND);
+    world.runFor(1200 * MILLISECOND);
+    cluster.slowStore(300 * MILLISECOND, 2 * SECOND);
+
+    List<Answer> reads = new ArrayList<>();
+    for (int tenth = 0; tenth < 10; tenth++) {
+      b.call(request(Kind.GET, KEYS - 1 - tenth), null, reads::add);
+      world.runFor(100 * MILLISECOND);
+    }
+    world.runFor(3 * SECOND);
+
+    assertThat(reads).hasSize(10).allMatch(Answer::settled);
+    assertThat(keysOf(b)).isEqualTo(AT_DIRECTORY);
+  }
+
+  @Test
   void aLostNoticeIsMadeUpForByTheNextRenewal() {
     cluster.network.delay(
         packet -> packet.body() instanceof RosterNews, 60 * SECOND, 3100 * MILLISECOND);
