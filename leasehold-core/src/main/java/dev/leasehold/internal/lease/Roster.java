@@ -51,6 +51,11 @@ public final class Roster {
     return members.get(member);
   }
 
+  /** Returns how many members are known to have a lease. */
+  public int size() {
+    return members.size();
+  }
+
   /** Returns how often leases have been found to have ended, since the first news. */
   public int endings() {
     return endings.get();

@@ -31,6 +31,12 @@ public final class ColdKeys {
   /** Taking is optional, so it yields while this many keys are being taken. */
   private static final int MOST_UNDER_WAY = 1024;
 
+  /**
+   * A larger fleet takes turns, with larger batches. So however many members start, a partition
+   * gets no more than 4,000 packets of these requests a second.
+   */
+  private static final int MEMBERS_PER_ROUND = 40;
+
   private final Context context;
   private final OwnedKeys keys;
 
@@ -119,7 +125,11 @@ public final class ColdKeys {
   private void want(Key key) {
     if (wanted.size() < MOST_UNDER_WAY) {
       wanted.add(key);
-      rounds.joinNext();
+      if (context.joined()) {
+        rounds.joinOneIn(1 + context.roster().size() / MEMBERS_PER_ROUND, context.self().id());
+      } else {
+        rounds.joinNext();
+      }
     }
   }
 

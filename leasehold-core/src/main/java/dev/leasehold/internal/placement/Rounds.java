@@ -26,10 +26,17 @@ final class Rounds {
   }
 
   void joinNext() {
+    joinOneIn(1, 0);
+  }
+
+  /** Takes part in only one round of so many. Members with different numbers take turns. */
+  void joinOneIn(int rounds, long number) {
     if (!timer.isSet()) {
-      long intoRoundMillis = Math.floorMod(context.env.clock().wallMillis(), millis);
+      long cycleMillis = rounds * millis;
+      long intoCycleMillis =
+          Math.floorMod(context.env.clock().wallMillis() + number % rounds * millis, cycleMillis);
       context.timers.set(
-          timer, context.now() + (millis - intoRoundMillis) * Timing.MILLISECOND_NANOS);
+          timer, context.now() + (cycleMillis - intoCycleMillis) * Timing.MILLISECOND_NANOS);
     }
   }
 }
