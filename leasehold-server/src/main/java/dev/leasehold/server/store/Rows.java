@@ -54,7 +54,7 @@ final class Rows {
   /** Hears that a move has written or deleted a record. */
   void replaced(byte[] recordKey) {
     if (recordKey[0] == Records.KEYS[0]) {
-      heads.forget(Records.claimKey(Records.keyOf(recordKey)));
+      heads.forget(Records.firstOf(recordKey));
     }
   }
 
