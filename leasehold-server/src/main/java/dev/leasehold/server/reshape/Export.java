@@ -125,6 +125,10 @@ final class Export {
     return state == State.ENDED;
   }
 
+  boolean isCopying() {
+    return state == State.COPYING;
+  }
+
   long copied() {
     return copied;
   }

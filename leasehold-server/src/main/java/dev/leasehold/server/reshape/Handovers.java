@@ -285,6 +285,10 @@ public final class Handovers {
       sweep.end();
       sweep = null;
     }
+    if (export != null && export.isCopying()) {
+      // This move leaves more to sweep, and one pass through all records will do for both.
+      sweepNanos = now + SWEEP_DELAY_NANOS;
+    }
     if (sweep == null && holdings.sweepDue() != 0 && now >= sweepNanos) {
       sweep = new Sweep(holdings, cargo, leader);
     }

@@ -9,8 +9,8 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /**
- * Divides the records that backups carry, so that several threads can read them. No stretch and no
- * page ends between a row and its patch.
+ * Divides the records that backups and moves carry, so that several threads can read them. No
+ * stretch and no page ends between a row and its patch.
  */
 final class Stretches {
   private static final int MOST = 256;
