@@ -155,6 +155,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Saying what went wrong](features/diagnosis.md)
 - [Looking into a running cluster](features/inspection.md)
 - [Latencies, outcomes, the dashboard and the alerts](features/metrics.md)
+- [Every slow call says where its time went](features/slow-calls.md)
 
 ## Connections and messages
 

@@ -35,6 +35,11 @@ These are single runs of `tidewater` with 4 members and 3,200 calls a second, on
 Leasehold's `wire` threads took 0.11 cores in the same run. Part of that is the system call for the write, which the engine then no longer makes. So with a round trip, an engine's own thread
 looks somewhat cheaper than it is, and the sum somewhat dearer. Compare figures only with others that have the same option.
 
+## The two false alarms of 0.11.1's last check
+
+Both are mended, and each has a test that fails without its fix. A large tuned fleet now rehearses on keys of its own (`LauncherTest`). The simulation's check of a feed allows a last value to expire
+after its history was read (`HandledTest`). Seed 10704647699 fails on the baseline without that fix, and passes with it.
+
 ## Smaller decisions
 
 - **A slow process** is stopped and continued by signals, for 90 and 10 ms. A cgroup's quota needs privileges, and leaves a process that wants less than a tenth of a core untouched. The signals make every call that meets it wait, up to 90 ms.

@@ -22,6 +22,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,6 +105,21 @@ class CallMetersTest {
     // One place is taken from the start.
     assertThat(calls(registry, CallMeters.OTHER)).isEqualTo(21);
     assertThat(calls(registry, "match-0")).isEqualTo(2);
+  }
+
+  @Test
+  void theTimeOfSlowCallsIsAddedUpByPhase() {
+    gold.update(
+        "ada",
+        value -> {
+          for (long end = System.nanoTime() + 50_000_000; System.nanoTime() < end; ) {
+            LockSupport.parkNanos(end - System.nanoTime());
+          }
+          return 1L;
+        });
+
+    assertThat(registry.get("leasehold.slow.seconds").tag("phase", "function").counter().count())
+        .isGreaterThan(0.049);
   }
 
   @Test

@@ -274,12 +274,14 @@ class LabTest {
 
     assertThat(execute("lab run tidewater --folder ~ --keys 100 --stored 99")).isOne();
     assertThat(execute("lab run tidewater --folder ~ --ids 101")).isOne();
+    assertThat(execute("lab run tidewater --folder ~ --upgrade-from ~ --history")).isOne();
     assertThat(execute("lab run tidewater --folder ~ --backend valkey --round-trip-ms 1")).isOne();
 
     assertThat(errors.toString())
         .contains(
             "--stored must be",
             "--ids must be",
+            "takes no --history",
             "leasehold or floor",
             "--keys must be",
             "more --members",

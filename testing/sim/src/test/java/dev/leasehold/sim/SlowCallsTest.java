@@ -13,6 +13,7 @@ import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.Table;
 import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.peer.PeerMessage.LoanEnd;
+import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
 import dev.leasehold.sim.game.Shop;
 import dev.leasehold.sim.world.Machine;
 import java.time.Duration;
@@ -199,6 +200,25 @@ class SlowCallsTest extends Stage {
     world.runFor(20 * MILLISECOND);
 
     blames(Phase.OTHER_FUNCTION, () -> sell(b));
+  }
+
+  @Test
+  void anEarlierWriteOfItsThread() {
+    b.hangNextFunction(PLANTED);
+    var unused = table(b).update(KEY, gold -> gold);
+
+    blames(Phase.EARLIER_WRITE, () -> sell(b));
+  }
+
+  @Test
+  void aSlowLookUpOfItsId() {
+    for (int i = 0; i < 100; i++) {
+      succeeds(table(b).put(KEY, 3L, order("order-" + i)));
+      world.runFor(SECOND / 10);
+    }
+    delay(a, FindReceipt.class, PLANTED, SECOND);
+
+    blames(Phase.RECEIPT, () -> table(b).put(KEY, 3L, order("order-0")));
   }
 
   @Test

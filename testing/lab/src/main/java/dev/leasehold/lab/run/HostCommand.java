@@ -135,6 +135,9 @@ public final class HostCommand implements Callable<Integer> {
               + TimeUnit.MILLISECONDS.toNanos(beginMillis - System.currentTimeMillis()));
       Span span = driver.offer(load.rate, load.warmUp(), load.seconds, faults);
       Json.write(result, begun.with(before.covering(measureClock(say)), span));
+      if (index == 0 && reach.config != null) {
+        SlowCalls.print(reach.config, span);
+      }
       // To a host that is behind, the end of this one's members would be a fault.
       fleet.meetHosts(PATIENCE);
       if (reach.isFloor()) {

@@ -17,6 +17,7 @@ import dev.leasehold.lab.load.Backend;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.measure.Figures;
 import dev.leasehold.lab.measure.Owners;
+import dev.leasehold.lab.measure.Span;
 import dev.leasehold.lab.member.Connector;
 import dev.leasehold.lab.member.MemberProcess;
 import dev.leasehold.lab.member.Visit;
@@ -178,6 +179,12 @@ final class LocalRun implements AutoCloseable {
       }
     } catch (NoSuchFileException deleted) {
       // The servers are running, and a file that they have deleted needs no sync.
+    }
+  }
+
+  void printSlowCalls(Span span) {
+    if (cluster != null && build.equals(Build.OWN)) {
+      SlowCalls.print(cluster.path(), span);
     }
   }
 

@@ -40,6 +40,10 @@ public final class RunCommand implements Callable<Integer> {
       if (options.build != null) {
         throw new IllegalArgumentException("Give --build or --upgrade-from, not both");
       }
+      if (load.history || options.feed || options.timers) {
+        throw new IllegalArgumentException(
+            "--upgrade-from takes no --history, --feed or --timers. The lab sets those up as a member, and an earlier release refuses it");
+      }
       options.build = upgradeFrom;
       faults.addUpgrade();
     }
@@ -55,6 +59,7 @@ public final class RunCommand implements Callable<Integer> {
       }
       span = run.start().offer(load.rate, load.warmUp(), load.seconds, faults);
       figures = new Figures(span);
+      run.printSlowCalls(span);
       run.requireAnswers(figures);
       findings = run.check();
     }
