@@ -41,8 +41,8 @@ The log keeps sums of all slow calls, and the eight slowest of each ten seconds.
 ## Does it name the cause?
 
 `SlowCallsTest` plants a delay of 200 ms in the simulation, and wants over 90% of the call under the right phase, and a sum within 1% of the simulated time. It does so for a slow command, a slow lambda,
-a slow link to the owner and to the store, slow disks (also with a resend), a busy shard, a busy owner, a busy caller, the key's earlier commit, its thread's earlier write, another caller's function, a slow look-up of its id, and a store that is away.
-For a lent key and a crashed owner it wants the right phase to be the longest. `callback`, `retry-pause` and `read-copies` have no planted test.
+a slow link to the owner and to the store, slow disks (also with a resend), a busy shard, a busy owner, a busy caller, the key's earlier commit, its thread's earlier write, another caller's function, a slow look-up of its id, a read copy, and a store that is away.
+For a lent key and a crashed owner it wants the right phase to be the longest. `callback` is planted on real threads, and `retry-pause` has no planted test.
 
 On real processes, three keys of 900 KB were written 27 times a second each, beside eight of 200 B at 99 a second. The small keys' slowest calls had 35 of their 39 ms in `shard-queue`. `hot-keys` listed the small keys first by calls,
 and the three large ones first by bytes and by time, at 1,200 and 90 times the next.

@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -305,6 +307,16 @@ class InspectCommandsTest {
     calls.join();
 
     assertThat(first).containsExactly("ranked/busy", "ranked/large", "ranked/slow");
+  }
+
+  @Test
+  void anAnswersWaitForItsCallbacksThreadIsItsOwnPhase() {
+    Executor late = CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS);
+    Table<String> table =
+        cluster.member(builder -> builder.callbackExecutor(late)).table("t", Codecs.string());
+    var unused = table.async().put("late", "x");
+
+    TestCluster.until(() -> cluster.json("slow-calls").at("/phases/callback").asDouble() >= 49);
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.SlowCall;
 import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.Table;
+import dev.leasehold.internal.copy.CopyMessage;
 import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.peer.PeerMessage.LoanEnd;
 import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
@@ -219,6 +220,17 @@ class SlowCallsTest extends Stage {
     delay(a, FindReceipt.class, PLANTED, SECOND);
 
     blames(Phase.RECEIPT, () -> table(b).put(KEY, 3L, order("order-0")));
+  }
+
+  @Test
+  void aReadCopyThatIsSlowToBeDropped() {
+    for (int i = 0; i < 2000 && c.leasehold().stats().copyReads() == 0; i++) {
+      succeeds(table(b).get(KEY));
+      succeeds(table(c).get(KEY));
+    }
+    delay(a, CopyMessage.Revoke.class, PLANTED, SECOND);
+
+    blames(Phase.READ_COPIES, () -> sell(a));
   }
 
   @Test
