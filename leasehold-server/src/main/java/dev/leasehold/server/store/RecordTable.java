@@ -212,18 +212,20 @@ final class RecordTable {
   }
 
   /**
-   * Sorts records' places, whose keys agree up to {@code depth}, by putting the next four bytes of
+   * Sorts records' places, whose keys agree in so many bytes, by putting the next four bytes of
    * each key in the high half of its item. So it makes no object, and reads each key seldom.
    */
-  private void sort(long[] order, int from, int to, int depth) {
+  private void sort(long[] order, int from, int to, int agreed) {
+    int depth = sharedLength(order, from, to, agreed);
     boolean longer = false;
     for (int i = from; i < to; i++) {
       long slot = order[i];
       int length = field(slot, KEY_LENGTH);
+      byte[] slab = slab(slot);
+      int start = offset(slot) + KEY;
       int digits = 0;
       for (int at = depth; at < depth + Integer.BYTES; at++) {
-        digits =
-            digits << Byte.SIZE | (at < length ? slab(slot)[offset(slot) + KEY + at] & 0xFF : 0);
+        digits = digits << Byte.SIZE | (at < length ? slab[start + at] & 0xFF : 0);
       }
       order[i] = (long) (digits ^ Integer.MIN_VALUE) << Integer.SIZE | (slot & PLACE_MASK);
       longer |= length > depth + Integer.BYTES;
@@ -237,6 +239,24 @@ final class RecordTable {
         sort(order, start, end, depth + Integer.BYTES);
       }
     }
+  }
+
+  /** Returns how many bytes all of these keys start with. Those of a period share about 35. */
+  private int sharedLength(long[] order, int from, int to, int agreed) {
+    byte[] first = from < to ? key(order[from]) : new byte[0];
+    int shared = first.length;
+    // From the end, since a key that differs early is likeliest there, and ends the search.
+    for (int i = to - 1; i > from && shared > agreed; i--) {
+      int start = offset(order[i]) + KEY;
+      shared = Math.min(shared, field(order[i], KEY_LENGTH));
+      int differs =
+          shared <= agreed
+              ? -1
+              : Arrays.mismatch(
+                  first, agreed, shared, slab(order[i]), start + agreed, start + shared);
+      shared = differs < 0 ? shared : agreed + differs;
+    }
+    return Math.max(agreed, shared);
   }
 
   private int find(byte[] key, int hash) {
