@@ -62,6 +62,8 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [A bulk load and the server's heap](store/heap-under-load.md)
 - [What a commit costs a shard](store/commit-cost.md)
 - [Commits that span shards](store/cross-shard-commit.md)
+- [Keeping what expires apart from what lasts](store/expiring-records.md)
+- [One keeper for each kind of attached record](store/kinds.md)
 - [Patches: writing less to the store's disk](store/patches.md)
 - [Changing the shape under load](store/reshaping.md)
 - [Our code against RocksDB's and Netty's source](store/rocksdb-and-netty.md)
