@@ -71,6 +71,9 @@ So bounded memory makes a look-up two to three times as dear, which was the firs
 the shared family, whose filters are always hot. Look-ups therefore had to leave the leader's thread. The study's trial had gained little since that thread still made every read afterwards.
 Now other threads only say which records exist, and the leader reads just the rare hit. A closed period of receipts is merged into one run.
 
+The second wrong guess was that replicas may differ in where a receipt lies. After the upgrade each replays another part of the old log, and at first filed those receipts in the new form. Look-ups agreed, so that seemed harmless.
+But a backup can now go on at another replica, and a tester showed that it then missed half of them. Replicas must have the same records, and not only the same answers.
+
 Two things in RocksDB's Java binding were found by reading it:
 
 - **`multiGetAsList` reports a damaged or unreadable block as an absent key.** A retry would then run twice. It is not used, and the table shows that batches would gain little.
@@ -97,13 +100,29 @@ One replica with ids and history, both kept for 90 s, at full load. Times are CP
 
 The cache alone made the leader slower, since names were still looked up there. Skipping the bytes that a buffer's keys share then cut the writer's sort from 2.7 to 2.1 µs a write.
 
-BENCH
+## The result
+
+One shard of three replicas had 8 cores of a quiet machine, and the study's driver four others. It kept 6,000 writes under way on a million keys, with ids and history both kept for 30 s.
+The two builds took turns, three runs each. The figures are of the 36 s after expiry had begun. The later build also has the other changes of 0.12.0 up to then.
+
+| | 0.11.1 | Now | Wanted |
+|---|---|---|---|
+| Writes a second | 55,900, 69,900, 72,100 | 108,400, 109,500, 115,800 | 150,000 |
+| The same in the 32 s before, with cold compilers | 88,800 to 105,700 | 95,800 to 115,400 | |
+| The leader's thread, µs | 13.5 to 17.3 | 7.2 to 7.8 | |
+| All three replicas, µs | 66 to 81 | 54 to 57 | |
+| RocksDB's flushes and merges, B for each write and replica | 370 to 630 | 145 to 180 | |
+| With the log's 278 B, as the study counted them | 650 to 900 | 425 to 460 | 700 |
+| Kept, B | 217, in the study | about 86: 42 for a receipt and 44 for history | 90 |
+
+**The rate misses its target by a quarter.** It no longer falls when expiry begins, but these runs are short. A period that lasts for hours is merged three or four times more, which should add 300 B.
+The kernel counts about 970 B for each write, since it charges each sync of the log a whole large page. `./leasehold lab shard --history-seconds 30 --receipt-seconds 30` offers the same load.
 
 ## What stands in the way
 
-- **Look-ups of new names** take more CPU than any other part. A filter of our own in front of RocksDB's would answer in about 0.2 µs. It would need its own share of memory, and minutes of reading after each
-  restart, during which the present path must serve anyway. It was not built.
-- **The leader's thread** has no one large cost left: buffers 20%, encoding keys and steps 15%, digests and copies 10%.
+- **Look-ups of new names** take more CPU than any other part. A filter of our own in front of RocksDB's would answer in about 0.2 µs. It would save 11 of the 55 µs. But it needs its own share of memory, and is empty after each
+  restart, so a shard would still have to be sized for the present path. It was not built.
+- **The leader's thread** is 85% busy, and would allow 130,000. It has no one large cost left: buffers 20%, encoding keys and steps 15%, digests and copies 10%.
 - **An erasure rewrites whole periods,** at most every 16 hours, and not only the files that hold the key. Universal compaction ignores a range, and one small file of deletions spans all of the period's files.
   With a thousand active players erased a day, a shard would rewrite all of its history daily. Ingesting each key's deletions as a narrow file would let `compactFiles` take only what overlaps.
 - **The log** holds each id twice, in the receipt and in history's record, and is now over half of all bytes written.

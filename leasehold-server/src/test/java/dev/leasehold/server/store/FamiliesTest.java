@@ -3,6 +3,7 @@ package dev.leasehold.server.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.RequestId;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.store.Database.Range;
 import dev.leasehold.server.store.Storage.Entry;
@@ -311,5 +312,30 @@ class FamiliesTest {
     }
     Files.delete(largest(files()));
     assertThatThrownBy(() -> open(BUFFER_BYTES, CACHE_BYTES)).isInstanceOf(IOException.class);
+  }
+
+  /** To take the name for a new one would run its request again. */
+  @Test
+  void aDamagedPeriodFailsALookUp() throws IOException {
+    Path snapshot = Files.createDirectory(folder.resolve("snapshot"));
+    List<byte[]> keys =
+        IntStream.range(0, 200)
+            .mapToObj(
+                i ->
+                    ReceiptLayout.receiptKey(1, new Key("t", "k"), new RequestId("n" + i, 0, 0, 1)))
+            .toList();
+    try (Storage rocks = new RocksStorage(folder.resolve("work"), BUFFER_BYTES, BUFFER_BYTES)) {
+      keys.forEach(key -> rocks.put(key, noise(100)));
+      rocks.snapshot().writeTo(snapshot);
+    }
+    Path table = largest(Folders.list(snapshot).stream().filter(Database::isImmutable).toList());
+    byte[] bytes = Files.readAllBytes(table);
+    bytes[100] ^= 1;
+    Files.write(table, bytes);
+
+    try (Storage rocks = new RocksStorage(folder.resolve("work"), BUFFER_BYTES, BUFFER_BYTES)) {
+      rocks.restore(snapshot);
+      assertThatThrownBy(() -> rocks.whichMayExist(keys).join()).hasMessageContaining("checksum");
+    }
   }
 }
