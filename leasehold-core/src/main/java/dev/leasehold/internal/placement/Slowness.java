@@ -54,6 +54,8 @@ final class Slowness extends Timer {
   }
 
   int grade() {
-    return (int) (lateNanos / GRADE_NANOS) + (calls < WARM_CALLS ? COLD_GRADES : 0);
+    // With a sharp step, the first member to pass it would get the busy keys of all the others.
+    int cold = Math.min(COLD_GRADES, 2 * COLD_GRADES * (WARM_CALLS - calls) / WARM_CALLS);
+    return (int) (lateNanos / GRADE_NANOS) + cold;
   }
 }
