@@ -148,6 +148,14 @@ public final class Traffic {
     other.voteToStay(1);
   }
 
+  /**
+   * Counts a transaction that ran at another key and wrote this one. Members differ in the key at
+   * which they run theirs, so one of them could otherwise seem to be this key's only caller.
+   */
+  public void partnerFor(long member) {
+    lead = member == candidate ? lead : Math.max(0, lead - 1);
+  }
+
   /** Returns how busy the busiest key is that it has lately met here, itself included. */
   public int company(long nowNanos) {
     fade(nowNanos);
@@ -210,10 +218,14 @@ public final class Traffic {
   /**
    * Whether it has led for so long that its first calls have faded. No burst can do that, and calls
    * that were held up come in bursts from one member. A transaction votes only at its lead, so the
-   * vote says nothing of a key that is mostly a partner.
+   * vote says nothing of a key that is mostly a partner. One that meets busier keys would only be
+   * invited back.
    */
   public boolean hasLastingMajority(long member) {
-    return hasMajority(member) && lead > 2L * recentCalls && meetings <= 2L * recentCalls;
+    return hasMajority(member)
+        && lead > 2L * recentCalls
+        && meetings <= 2L * recentCalls
+        && company <= meetings;
   }
 
   /**

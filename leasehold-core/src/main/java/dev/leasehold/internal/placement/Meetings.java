@@ -78,6 +78,7 @@ public final class Meetings {
       partner.addCredit(1);
       Traffic other = Mover.trafficOf(partner, nowNanos);
       other.written(context.settings.readsBeforeCopies(), nowNanos);
+      other.partnerFor(job.forward.fromMember());
       traffic.ranWith(other, nowNanos);
     }
     for (int i = 0; i < job.loans().size(); i++) {
