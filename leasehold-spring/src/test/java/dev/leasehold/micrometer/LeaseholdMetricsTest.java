@@ -21,12 +21,14 @@ class LeaseholdMetricsTest {
       MeterRegistry registry = new SimpleMeterRegistry();
       new LeaseholdMetrics(member).bindTo(registry);
       Table<Long> gold = member.table("gold", Codecs.int64());
+      long opening = member.stats().writes(); // A new table's entry is written too.
       gold.put("ada", 1L);
       gold.put("ada", 2L);
       gold.put("bo", 3L);
 
       assertThat(registry.get("leasehold.ready").gauge().value()).isEqualTo(1);
-      assertThat(registry.get("leasehold.writes").functionCounter().count()).isEqualTo(3);
+      assertThat(registry.get("leasehold.writes").functionCounter().count())
+          .isEqualTo((double) opening + 3);
 
       member.close(); // so that the figures stand still
       assertThat(registry.get("leasehold.ready").gauge().value()).isZero();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.RequestId;
+import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.localpostgres.Launcher;
 import dev.leasehold.localpostgres.LocalPostgres;
@@ -69,7 +70,8 @@ class InspectOnPostgresTest {
     assertThat(run("erase", "u/a", database)).contains("was erased");
     assertThat(run("keys", "u", database).lines()).containsExactly("u/b");
     assertThat(run("put", "uu/a", "axe", database)).contains("has no keys yet");
-    assertThat(run("tables", database).lines()).containsExactly("t", "u", "uu");
+    assertThat(run("tables", database).lines())
+        .containsExactly("leasehold.schemas", "t", "u", "uu");
   }
 
   private void askAboutAPurchase(Address coordinator, LocalPostgres postgres) {
@@ -79,7 +81,9 @@ class InspectOnPostgresTest {
             .store(PostgresStore.at(postgres.url()))
             .start()) {
       RequestId id = RequestId.of("order-17", Instant.now());
-      member.table("t", Codecs.string()).put("a", "sword", id);
+      Table<String> table = member.table("t", Codecs.string());
+      long opening = member.stats().claims(); // A new table's entry is claimed too.
+      table.put("a", "sword", id);
 
       assertThat(run("status")).contains("is healthy", "store is external");
       assertThat(run("evict", "t/a")).contains("gave up t/a");
@@ -93,7 +97,7 @@ class InspectOnPostgresTest {
                   "order-17@" + Instant.ofEpochSecond(id.issuedAtMillis() / 1000)))
           .contains(id.toString());
       assertThat(run("explain", "t/a")).contains("Nobody owns it", "an operator evicted it");
-      assertThat(member.stats().claims()).isOne();
+      assertThat(member.stats().claims()).isEqualTo(opening + 1);
     }
   }
 }
