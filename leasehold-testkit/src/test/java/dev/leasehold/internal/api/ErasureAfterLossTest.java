@@ -122,10 +122,12 @@ class ErasureAfterLossTest {
               Store.class.getClassLoader(),
               new Class<?>[] {Store.class},
               (proxy, method, arguments) -> {
-                if (arguments != null && ADA.equals(arguments[0])) {
-                  arguments[0] = LOST;
-                } else if (arguments != null && arguments[0] instanceof Commit commit) {
-                  arguments[0] = astray(commit);
+                for (int i = 0; arguments != null && i < arguments.length; i++) {
+                  if (ADA.equals(arguments[i])) {
+                    arguments[i] = LOST;
+                  } else if (arguments[i] instanceof Commit commit) {
+                    arguments[i] = astray(commit);
+                  }
                 }
                 return method.invoke(store, arguments);
               });
