@@ -80,7 +80,7 @@ public final class RegistryCalls implements AutoCloseable {
 
   private Optional<Registration> call(RegistryCall call) throws IOException {
     String otherwise =
-        "%s is registered with the coordinator, which did not answer. That needs a leader. So start or rebuild its servers first, and run this command again"
+        "%s is registered with the coordinator, which did not answer. The coordinators need a leader for that, so start or rebuild them first, and run this command again"
             .formatted(call.group());
     return ((Registered) leases.call(call, PATIENCE, otherwise)).groups().stream().findFirst();
   }
