@@ -58,6 +58,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Cold rows: what a key's first touch costs a shard](store/cold-rows.md)
 - [Cold keys: only the leader reads](store/cold-heads.md)
 - [Compactions, snapshots' checks and timers on a small disk](store/background-work.md)
+- [Backups and moves of a large shard](store/backups-and-moves.md)
 - [Scans and deleted keys](store/deleted-keys.md)
 - [A bulk load and the server's heap](store/heap-under-load.md)
 - [What a commit costs a shard](store/commit-cost.md)
