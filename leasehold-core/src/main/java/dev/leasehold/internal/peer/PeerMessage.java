@@ -8,7 +8,6 @@ import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Fixed;
-import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -24,16 +23,19 @@ public sealed interface PeerMessage extends Message {
 
   private static @Nullable Message read(int tag, Buffer in) {
     return switch (tag) {
-      case Forward.TAG, Forward.SHORT_TAG, Forward.LONG_TAG -> inForm(tag, Forward.get(in, tag));
+      case Forward.TAG, Forward.SHORT_TAG, Forward.LONG_TAG ->
+          Messages.inForm(tag, Forward.get(in, tag));
       case Response.TAG -> new Response(in.readLong(), Result.get(in), Wire.getNumber(in));
       case Response.QUEUED_TAG ->
-          new Response(
-              in.readLong(),
-              Result.get(in),
-              Wire.getNumber(in),
-              QueueTime.received(Wire.getNumber(in)),
-              QueueTime.received(Wire.getNumber(in)),
-              Spent.get(in));
+          Messages.inForm(
+              tag,
+              new Response(
+                  in.readLong(),
+                  Result.get(in),
+                  Wire.getNumber(in),
+                  QueueTime.received(Wire.getNumber(in)),
+                  QueueTime.received(Wire.getNumber(in)),
+                  Spent.get(in)));
       case LoanEnd.TAG ->
           new LoanEnd(
               Encodings.getKey(in),
@@ -44,13 +46,6 @@ public sealed interface PeerMessage extends Message {
       case Settled.TAG -> new Settled(Encodings.getKey(in), Encodings.getRequestId(in));
       default -> null;
     };
-  }
-
-  private static Message inForm(int tag, Message message) {
-    if (message.tag() != tag) {
-      throw new MalformedException("message " + tag + " without the fields that it is for");
-    }
-    return message;
   }
 
   /**

@@ -115,15 +115,15 @@ public final class Spent {
     Wire.putNumber(out, spent.valueBytes);
   }
 
-  /** A phase of a later release is skipped, and so counts as the asker's own wait. */
+  /** A phase of a later release counts as one of which nothing is known. */
   public static Spent get(Buffer in) {
     int[] micros = new int[PHASES.size()];
     for (long present = Wire.getNumber(in); present != 0; present &= present - 1) {
       int phase = Long.numberOfTrailingZeros(present);
-      int time = bounded(Wire.getNumber(in));
-      if (phase < micros.length) {
-        micros[phase] = time;
-      }
+      add(
+          micros,
+          phase < micros.length ? phase : Phase.NO_ANSWER.ordinal(),
+          1000L * bounded(Wire.getNumber(in)));
     }
     return new Spent(micros, bounded(Wire.getNumber(in)));
   }

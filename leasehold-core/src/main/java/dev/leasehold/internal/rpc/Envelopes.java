@@ -31,12 +31,14 @@ public final class Envelopes {
           case Reply.MARKED_TAG ->
               new Reply(in.readLong(), Messages.get(in, inner), LogMark.get(in));
           case Reply.TIMED_TAG ->
-              new Reply(
-                  in.readLong(),
-                  Messages.get(in, inner),
-                  in.readBoolean() ? LogMark.get(in) : null,
-                  QueueTime.received(Wire.getNumber(in)),
-                  Spent.get(in));
+              Messages.inForm(
+                  tag,
+                  new Reply(
+                      in.readLong(),
+                      Messages.get(in, inner),
+                      in.readBoolean() ? LogMark.get(in) : null,
+                      QueueTime.received(Wire.getNumber(in)),
+                      Spent.get(in)));
           case NotLeader.TAG ->
               new NotLeader(in.readLong(), in.readBoolean() ? Address.get(in) : null);
           case Busy.TAG -> new Busy(in.readLong());

@@ -85,4 +85,12 @@ public final class Messages {
     }
     return e.getCause() instanceof RuntimeException thrown ? thrown : new IllegalStateException(e);
   }
+
+  /** Returns a message that was read under a tag, unless it would be written under another. */
+  public static Message inForm(int tag, Message message) {
+    if (message.tag() != tag) {
+      throw new MalformedException("message " + tag + " without the fields that it is for");
+    }
+    return message;
+  }
 }
