@@ -64,6 +64,9 @@ the code for a slow call runs so seldom that its use makes the JVM compile the c
 [`TimingCost`](../programs/TimingCost.java) does only the added work of a forwarded write that has a commit to itself, in all three processes. That took 0.7 to 0.9 µs on a busy machine, and 0.8 to 1.0 µs for a write that is logged as slow.
 A third of `tidewater`'s calls leave the heap, and reads cost less than writes. So the sum is under 0.3 µs of the 49 µs that a call takes in those runs, or 0.6%.
 
+A workload of writes alone was not measured, and may miss the aim: a transfer in `market` takes about 12 µs, of which half of that added work would be 3%. If a profile confirms it,
+keep an answer's `Spent` unsplit at the caller until the call proves slow, and let a job hand over its array without a copy.
+
 ## What it still cannot say
 
 - A pause of a whole process shows as `network` at its callers, because nobody saw the message arrive.
