@@ -128,3 +128,11 @@ The kernel counts about 970 B for each write, since it charges each sync of the 
 - **The log** holds each id twice, in the receipt and in history's record, and is now over half of all bytes written.
 - **Feeds still hold whole values.** A shard cannot fix that alone, since the member's commit already carries the whole value in the entry's body. The member would send the patch, the store would keep a base for each key and
   period, and a page would bring the bases that its reader lacks. PostgreSQL needs the same.
+
+## What was not measured
+
+- A run of twelve minutes or an hour, the p99 at half of the load, the public API's rate, and PostgreSQL under this load.
+- What reads pay. History and feeds now come in Zstandard blocks of 16 KiB, and a period younger than 16 hours may have eight runs, so a key's history is probably slower to read than the manual's 0.5 ms.
+  Rows and timers now pass through the cache. `HistoryBench`, `FeedBench`, `TimerBench` and `ShardBench` will tell, and the manual's figures from them are still 0.11.1's.
+- The 42 B of a receipt are the prototype's, and the 44 B of history come from one reading of a metric.
+- A shard whose filters really outgrow its cache. The manual's 800 million receipts are arithmetic.
