@@ -16,12 +16,14 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the due timers of one range of keys from one of the store's two queues, and keeps a limited
  * number of them under way. Each pass starts at the earliest, since a timer may be set for the
- * past, and one whose run was lost is still there.
+ * past, and one whose run was lost is still there. While a pass is amid one key's backlog, a {@link
+ * LookAhead} finds the other keys' timers behind it.
  */
 final class DueLane extends dev.leasehold.internal.member.Timer {
   private static final int PAGE = 256;
@@ -47,6 +49,11 @@ final class DueLane extends dev.leasehold.internal.member.Timer {
   private final Context context;
   private final BiConsumer<Timer, Runnable> starter;
   private final Queue<Timer> unstarted = new ArrayDeque<>();
+
+  /** What the look-ahead has found. These start first, and the backlog leaves them a window. */
+  private final Queue<Timer> passing = new ArrayDeque<>();
+
+  private final LookAhead ahead = new LookAhead();
 
   /** When each run that counts against the window began, the oldest first. */
   private final Map<Id, Long> young = new LinkedHashMap<>();
@@ -114,7 +121,7 @@ final class DueLane extends dev.leasehold.internal.member.Timer {
     while (hasRoomToStart() && nextStartNanos <= nowNanos) {
       nextStartNanos =
           Math.max(nextStartNanos, nowNanos - Tuning.FIRST_PAUSE_NANOS) + START_GAP_NANOS;
-      start(unstarted.remove(), nowNanos);
+      start((passing.isEmpty() ? unstarted : passing).remove(), nowNanos);
     }
     boolean wantsPage = reading == null && unstarted.size() <= WINDOW;
     if (wantsPage && (after != null || nowNanos >= nextPassNanos)) {
@@ -122,14 +129,21 @@ final class DueLane extends dev.leasehold.internal.member.Timer {
     } else if (wantsPage) {
       context.timers.setBy(this, nextPassNanos);
     }
-    if (!unstarted.isEmpty()) {
+    lookAheadIfDue(nowNanos);
+    if (hasUnstarted()) {
       context.timers.setBy(
           this, hasRoomToStart() ? nextStartNanos : nowNanos + Tuning.DUE_POLL_NANOS);
     }
   }
 
   private boolean hasRoomToStart() {
-    return !unstarted.isEmpty() && young.size() < WINDOW && bytesUnderWay < MOST_BYTES_UNDER_WAY;
+    return hasUnstarted()
+        && young.size() < (passing.isEmpty() ? WINDOW : 2 * WINDOW)
+        && bytesUnderWay < MOST_BYTES_UNDER_WAY;
+  }
+
+  private boolean hasUnstarted() {
+    return !unstarted.isEmpty() || !passing.isEmpty();
   }
 
   private void start(Timer timer, long nowNanos) {
@@ -143,7 +157,7 @@ final class DueLane extends dev.leasehold.internal.member.Timer {
           young.remove(id);
           ended.add(id);
           bytesUnderWay -= bytes;
-          if (!stopped && !unstarted.isEmpty()) {
+          if (!stopped && hasUnstarted()) {
             context.timers.setBy(this, context.now());
           }
         });
@@ -156,30 +170,64 @@ final class DueLane extends dev.leasehold.internal.member.Timer {
       nextPassNanos = (nowNanos / gapNanos + 1) * gapNanos;
       untilMillis = context.env.clock().expiryMillis();
     }
+    read(untilMillis, after, PAGE, this::heard);
+  }
+
+  private void lookAheadIfDue(long nowNanos) {
+    if (reading != null || !ahead.isOn() || passing.size() > WINDOW) {
+      return;
+    } else if (nowNanos < ahead.dueNanos()) {
+      context.timers.setBy(this, ahead.dueNanos());
+      return;
+    }
+    read(
+        context.env.clock().expiryMillis(),
+        ahead.after(),
+        LookAhead.PAGE,
+        page -> {
+          take(ahead.othersIn(page, context.now()), passing);
+          due(context.now());
+        });
+  }
+
+  /** Only one read is out at a time, so that it shows no run that had ended before it. */
+  private void read(
+      long byMillis, byte @Nullable [] from, int limit, Consumer<TimerQuery.Page> then) {
     ended.forEach(taken::remove);
     ended.clear();
-    readNanos = nowNanos;
+    readNanos = context.now();
     TimerQuery query =
-        new TimerQuery.Due(range.failing, range.from, range.to, untilMillis, after, PAGE);
-    reading = context.store().readTimers(query, this::heard);
-    context.reach.awaits(shard(), nowNanos);
+        new TimerQuery.Due(range.failing, range.from, range.to, byMillis, from, limit);
+    reading =
+        context
+            .store()
+            .readTimers(
+                query,
+                page -> {
+                  reading = null;
+                  if (!stopped && !context.isAbandoned()) {
+                    context.reach.heard(shard());
+                    then.accept(page);
+                  }
+                });
+    context.reach.awaits(shard(), readNanos);
+  }
+
+  private void take(List<Timer> timers, Queue<Timer> into) {
+    for (Timer timer : timers) {
+      if (taken.add(idOf(timer))) {
+        into.add(timer);
+      }
+    }
   }
 
   private void heard(TimerQuery.Page page) {
-    reading = null;
-    if (stopped || context.isAbandoned()) {
-      return;
-    }
-    context.reach.heard(shard());
     after = page.next();
+    ahead.passCameTo(page);
     List<Timer> timers = page.timers();
     lateMillis =
         timers.isEmpty() ? 0 : context.env.clock().expiryMillis() - timers.get(0).dueMillis();
-    for (Timer timer : timers) {
-      if (taken.add(idOf(timer))) {
-        unstarted.add(timer);
-      }
-    }
+    take(timers, unstarted);
     context.timers.setBy(this, timers.isEmpty() && after == null ? nextPassNanos : context.now());
   }
 
