@@ -159,6 +159,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Looking into a running cluster](features/inspection.md)
 - [Latencies, outcomes, the dashboard and the alerts](features/metrics.md)
 - [Every slow call says where its time went](features/slow-calls.md)
+- [One fetch for many watches, and timers that pass a backlog](features/shared-watches.md)
 
 ## Connections and messages
 

@@ -9,6 +9,7 @@ import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.watch.FoundState;
 import dev.leasehold.internal.watch.Watcher;
 import dev.leasehold.store.Key;
 import java.util.Optional;
@@ -55,9 +56,9 @@ final class EntryWatch implements Watcher {
   }
 
   @Override
-  public void found(Value value) {
+  public void found(FoundState state) {
     outdated = false;
-    byte[] stored = value.bytes();
+    byte[] stored = state.value.bytes();
     if (stored == null) {
       seekCopy();
     } else {

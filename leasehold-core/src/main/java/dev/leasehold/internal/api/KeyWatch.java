@@ -6,6 +6,7 @@ import dev.leasehold.Watch;
 import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.watch.FoundState;
 import dev.leasehold.internal.watch.Watcher;
 import dev.leasehold.store.Key;
 import java.time.Duration;
@@ -298,8 +299,9 @@ final class KeyWatch<V> implements Watch<V>, Watcher {
   }
 
   @Override
-  public void found(Value value) {
-    byte[] digest = WatchedStates.digest(value);
+  public void found(FoundState state) {
+    Value value = state.value;
+    byte[] digest = state.digest();
     List<WatchWait<?>> given;
     synchronized (this) {
       kept = rereading || (kept != null && states.hasNews()) ? value : null;

@@ -1,8 +1,5 @@
 package dev.leasehold.internal.api;
 
-import dev.leasehold.internal.value.Value;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.List;
 
@@ -13,7 +10,6 @@ import java.util.List;
  */
 final class WatchedStates {
   private static final byte[] NONE = {};
-  private static final byte[] ABSENT = {0};
 
   private byte[] newest = NONE;
 
@@ -22,15 +18,6 @@ final class WatchedStates {
 
   private List<Audience> audiences = List.of();
   private byte[] before = NONE;
-
-  static byte[] digest(Value state) {
-    byte[] bytes = state.bytes();
-    try {
-      return bytes == null ? ABSENT : MessageDigest.getInstance("SHA-256").digest(bytes);
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("Every JDK has SHA-256", e);
-    }
-  }
 
   void found(byte[] digest) {
     newest = digest;

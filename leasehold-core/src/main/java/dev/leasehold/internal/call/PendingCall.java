@@ -289,6 +289,14 @@ public abstract class PendingCall extends Timer {
   /** Hears that the member which has the last copy has fallen silent. */
   void calleeIsSilent(Member silent) {}
 
+  /**
+   * Hears of the answer to a copy that was slow and has been sent again, and returns whether that
+   * answer holds for every copy.
+   */
+  boolean takesLateAnswer(Result result) {
+    return result instanceof Result.Done;
+  }
+
   /** Takes an answer from the key's owner. */
   abstract void answered(Result result);
 

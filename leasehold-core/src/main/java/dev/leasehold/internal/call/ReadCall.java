@@ -49,8 +49,10 @@ public final class ReadCall extends PendingCall {
 
   private @Nullable Call lookup;
 
-  /** The forward whose alarm rang before its answer came, or 0. */
-  long rungNumber;
+  /** Whether a forward's alarm rang before its answer came. */
+  boolean hasRung;
+
+  private boolean tookLateAnswer;
 
   /** The store's value, and when no owner can still be showing the one before it. */
   private @Nullable Value stored;
@@ -79,12 +81,12 @@ public final class ReadCall extends PendingCall {
 
   /** Returns the name of the alarm that the owner's answer came with. */
   public long alarm() {
-    return lastNumber();
+    return tookLateAnswer ? slowNumber : lastNumber();
   }
 
   /** Whether that alarm has rung already. */
   public boolean hasRung() {
-    return foundByOwner && rungNumber == alarm();
+    return foundByOwner && hasRung;
   }
 
   boolean isForWatch() {
@@ -143,6 +145,13 @@ public final class ReadCall extends PendingCall {
   @Override
   Ask ask(Member owner) {
     return ask;
+  }
+
+  /** Each copy was sent during the call, so what any of them found will do. */
+  @Override
+  boolean takesLateAnswer(Result result) {
+    tookLateAnswer = result instanceof Result.Found;
+    return tookLateAnswer;
   }
 
   @Override
@@ -228,6 +237,8 @@ public final class ReadCall extends PendingCall {
       } else if (!sparesOwner) {
         attempt();
       }
+    } else if (nowNanos >= askOtherNanos && isInLineAtOwner(nowNanos)) {
+      askOtherNanos = nowNanos + Tuning.BACKED_UP_LINK_NANOS;
     } else if (nowNanos >= askOtherNanos) {
       askOtherNanos = askStore() ? Long.MAX_VALUE : nowNanos + Tuning.DIRECT_READ_NANOS / 4;
     }
@@ -237,6 +248,16 @@ public final class ReadCall extends PendingCall {
     Entry entry = table.entries.get(key.name());
     KeyState state = entry == null ? null : entry.state();
     return state != null && state.isOnlyWritten();
+  }
+
+  /** Whether it is a watch's, and its owner is only busy sending the value to all who watch. */
+  private boolean isInLineAtOwner(long nowNanos) {
+    Peer owner = peer();
+    long ageNanos = nowNanos - admittedNanos;
+    return isForWatch()
+        && owner != null
+        && ageNanos < Tuning.WATCH_READ_NANOS / 2
+        && (refusal == Result.Plain.OVERLOADED || router.context.env.isBackedUp(owner.address));
   }
 
   /** A store that is slow to read would be slower to claim, so only an owner can help. */

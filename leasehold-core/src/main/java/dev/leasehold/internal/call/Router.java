@@ -276,9 +276,8 @@ public final class Router {
 
   public void receive(PeerMessage.Response response, long nowNanos) {
     PendingCall call = out.get(response.call());
-    // A copy that was only slow may still bring the outcome, which holds for every copy.
     if (call == null
-        || (response.call() != call.number() && !(response.result() instanceof Result.Done))) {
+        || (response.call() != call.number() && !call.takesLateAnswer(response.result()))) {
       if (response.result() instanceof Result.Found found) {
         flow.cameLate(found.value());
       }
@@ -327,8 +326,8 @@ public final class Router {
 
   /** Hears that an alarm has rung. That can pass the answer which set it, if the value is large. */
   public void rang(long alarm) {
-    if (out.get(alarm) instanceof ReadCall read && read.number() == alarm) {
-      read.rungNumber = alarm;
+    if (out.get(alarm) instanceof ReadCall read) {
+      read.hasRung = true;
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.key;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
@@ -8,6 +9,7 @@ import dev.leasehold.internal.peer.AlarmMessages.Check;
 import dev.leasehold.internal.peer.AlarmMessages.Ring;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,7 +41,16 @@ public final class Alarms {
     }
   }
 
+  private record Sent(int bytes, long nanos) {}
+
+  private static final int MOST_UNCONFIRMED_BYTES = 4 << 20;
+
   private final Context context;
+
+  /** The large values that are on their way to watchers, by call. A {@link Check} confirms one. */
+  private final Map<Long, Sent> unconfirmed = new LinkedHashMap<>();
+
+  private long unconfirmedBytes;
   private final Releases releases;
   private final Map<Long, Alarm> byCall = new LinkedHashMap<>();
   private final Map<Key, Set<Long>> byKey = new HashMap<>();
@@ -52,6 +63,35 @@ public final class Alarms {
   public Alarms(Context context) {
     this.context = context;
     releases = new Releases(context);
+  }
+
+  /**
+   * Returns whether a forward may be shown this value now. If not, it is a watch's, and must ask
+   * again. All watchers ask at once, and their copies of a large value would fill this member's
+   * heap and its link, until its callers took it for dead.
+   */
+  public boolean admits(Address from, PeerMessage.Forward forward, Value value) {
+    if (forward.ask() != Ask.Plain.WATCH
+        || !Budgets.isLarge(value.size())
+        || context.isSelf(from)) {
+      return true;
+    }
+    long nowNanos = context.now();
+    for (Iterator<Sent> oldest = unconfirmed.values().iterator();
+        oldest.hasNext();
+        oldest.remove()) {
+      Sent sent = oldest.next();
+      if (nowNanos - sent.nanos < Tuning.RESEND_NANOS) {
+        break;
+      }
+      unconfirmedBytes -= sent.bytes;
+    }
+    if (unconfirmedBytes >= MOST_UNCONFIRMED_BYTES) {
+      return false;
+    }
+    unconfirmed.put(forward.call(), new Sent(value.size(), nowNanos));
+    unconfirmedBytes += value.size();
+    return true;
   }
 
   /** Sets an alarm, if a forward that has just been shown its key's value asks for one. */
@@ -101,6 +141,8 @@ public final class Alarms {
         context.joined() && context.incarnation().lease().leftNanos(context.env.clock()) > 0;
     List<Long> gone = new ArrayList<>();
     for (Long call : check.alarms()) {
+      Sent arrived = unconfirmed.remove(call);
+      unconfirmedBytes -= arrived == null ? 0 : arrived.bytes;
       Alarm alarm = leased ? byCall.get(call) : null;
       if (alarm == null) {
         gone.add(call);

@@ -181,6 +181,9 @@ public final class Tuning {
   /** The least time between two reads of one watch. */
   public static final long WATCH_GAP_NANOS = 4 * MS;
 
+  /** The timeout of such a read. A large value may take long to reach all who watch it. */
+  public static final long WATCH_READ_NANOS = 30_000 * MS;
+
   /** How often a watcher asks each owner whether its alarms still stand. */
   public static final long ALARM_CHECK_NANOS = 2000 * MS;
 

@@ -243,7 +243,9 @@ final class Dispatcher {
     if (value != null || !state.entry.isLeased(clock)) {
       Result result = value == null ? Result.Plain.NO_LEASE : new Result.Found(value);
       for (Job job : state.queue.takeReads()) {
-        if (value != null && !job.isAnswered()) {
+        if (value != null && !job.isAnswered() && !alarms.admits(job.from, job.forward, value)) {
+          jobs.answer(job, Result.Plain.OVERLOADED);
+        } else if (value != null && !job.isAnswered()) {
           alarms.shown(job.from, job.forward);
         }
         jobs.answer(job, result);

@@ -177,6 +177,9 @@ public final class Host implements Directory.Listener {
     Value value = takesCall(forward, local) ? entry.peek(context.env.clock()) : null;
     if (value == null) {
       return false;
+    } else if (!alarms.admits(from, forward, value)) {
+      context.respond(from, forward.call(), Result.Plain.OVERLOADED);
+      return true;
     }
     account(from, forward, entry, local, nowNanos);
     context.respond(from, forward.call(), new Result.Found(value));

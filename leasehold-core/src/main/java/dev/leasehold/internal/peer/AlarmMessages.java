@@ -16,7 +16,10 @@ public final class AlarmMessages {
   @Tag(32)
   public record Ring(@Fixed List<Long> alarms) implements Message {}
 
-  /** The watcher counts on these alarms. It is answered by a {@link Ring}, if only an empty one. */
+  /**
+   * The watcher counts on these alarms. It is answered by a {@link Ring}, if only an empty one. It
+   * also says that the values which came with them have arrived.
+   */
   @Tag(33)
   public record Check(@Fixed List<Long> alarms) implements Message {}
 }

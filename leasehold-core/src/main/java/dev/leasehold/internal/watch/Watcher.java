@@ -1,6 +1,5 @@
 package dev.leasehold.internal.watch;
 
-import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 
 /** One open watch, as the engine sees it. Its caller's threads change it too. */
@@ -19,5 +18,5 @@ public interface Watcher {
   void lostTrack();
 
   /** Takes a state that was read after every one before it. It may be the same as the last. */
-  void found(Value value);
+  void found(FoundState state);
 }
