@@ -38,6 +38,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +50,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * histories, reach their consumers in a rising order, and have their timers run: P11 to P13.
  */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("long")
 class RepairsTest extends ServersOnFolders {
   private static final Duration KEPT = Duration.ofDays(30);
   private static final List<String> KEYS = IntStream.range(0, 12).mapToObj(i -> "p" + i).toList();

@@ -26,12 +26,14 @@ import javax.net.ssl.SSLServerSocketFactory;
 import javax.net.ssl.SSLSessionContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Which certificates of the authorities' file count, and until when. */
 @Timeout(120)
+@Tag("long")
 class TlsTrustTest {
   /** Long enough for a few handshakes on a busy machine. */
   private static final Duration SHORT_LIFE = Duration.ofSeconds(10);

@@ -13,9 +13,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Timers whose command never returns for their argument. */
+@Tag("long")
 class HungTimersTest {
   private static final int HUNG = 4;
   private static final long HANGS = -1;

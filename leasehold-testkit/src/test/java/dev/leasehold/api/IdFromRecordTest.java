@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * The library's id from one key's record names a new request on another key. Either key of a
  * transfer may be the one that has its receipt, so each case is tried both ways round.
  */
+@Tag("long")
 class IdFromRecordTest extends ClusterTest {
   /** Where the transfer's receipt is when its id is used again. */
   enum Kept {

@@ -26,11 +26,13 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Legal calls that are too many, too large or never end. */
+@Tag("long")
 class LimitsOfWorkTest extends ClusterTest {
   private static final Duration PATIENT = Duration.ofMinutes(2);
 

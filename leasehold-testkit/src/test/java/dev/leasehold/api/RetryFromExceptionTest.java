@@ -27,9 +27,11 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** {@code retry()}, after the answer to each kind of write has been lost. */
+@Tag("long")
 class RetryFromExceptionTest extends ClusterTest {
   private static final Duration SHORT = Duration.ofMillis(500);
 

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands on keys work on the file's own cluster, and exit with 0 only if all is as said. */
 @Timeout(180)
+@Tag("long")
 class CheckedAnswersTest {
   private static TestCluster cluster;
   private static Leasehold game;

@@ -17,11 +17,13 @@ import dev.leasehold.store.Key;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
+@Tag("long")
 class EntryCopiesTest {
   private static final List<String> COPIES = EntryCopies.namesOf("players");
   private static final Duration IMPATIENCE = Duration.ofSeconds(1);

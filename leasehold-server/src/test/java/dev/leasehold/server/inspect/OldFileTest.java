@@ -10,11 +10,13 @@ import dev.leasehold.server.process.Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("long")
 class OldFileTest {
   @Test
   void aReplacedServerThatStillRunsDoesNotStandInForItsSuccessor(@TempDir Path folder)

@@ -12,12 +12,14 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Keys whose rows the store has purged, and whose history is still there. */
 @Timeout(120)
+@Tag("long")
 class PurgedKeyTest {
   /** The last record of each key but one, which was written again. */
   private static final String DELETION = "2.0";

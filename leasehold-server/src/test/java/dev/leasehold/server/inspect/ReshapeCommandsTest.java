@@ -21,10 +21,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The commands that change the shape, on real servers and disks, while a member writes. */
+@Tag("long")
 class ReshapeCommandsTest {
   /** Enough for a copy of several pages. */
   private static final int KEYS = 5000;

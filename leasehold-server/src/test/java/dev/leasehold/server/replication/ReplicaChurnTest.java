@@ -19,11 +19,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random faults under a steady stream of writes. -Dchurn.faults and -Dchurn.seed run others. */
+@Tag("long")
 class ReplicaChurnTest {
   private static final int FAULTS = Integer.getInteger("churn.faults", 6);
 

@@ -14,12 +14,14 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Replicas that are slow to store a vote, the log or their state. */
+@Tag("long")
 class SlowDiskTest {
   /** Longer than a round of votes is open. */
   private static final long SYNC_MILLIS = 700;

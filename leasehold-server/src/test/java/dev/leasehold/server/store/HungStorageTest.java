@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A replica whose storage is stalled gives way; {@code SlowDiskTest} shows that. */
 @Timeout(120)
+@Tag("long")
 class HungStorageTest {
   @Test
   void aTaskThatHangsOnAnyThreadStallsItWhileItsBuffersHaveRoom(@TempDir Path folder)
