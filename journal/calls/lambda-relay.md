@@ -62,6 +62,8 @@ A lambda on the member's own key still waits for the earlier commit. Following i
 
 ## What stands in the way
 
+- The relay has not been compared with 0.11.1 under an even lack of CPU. With interpreted members both collapsed, and the relay answered 54 writes a second against 133 without it. Measure that first.
+- No workload but `hotkey` has been run with a round trip added, so what loans suffer is not known.
 - One trip for each member's turn: about 180 turns a second at 9 ms. Past that, each member waits for a round of all the others, though it then runs all of its lambdas at once.
 - A repeat whose id is under a second old, or a result that waits for a look-up of its id, still breaks or holds up its relay.
 - A relay makes members connect to each other that may not have met. The first such trip can lapse, and the owner then answers that member itself.

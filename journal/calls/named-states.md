@@ -26,6 +26,8 @@ The reads' short path reads the clock less often, and was checked by the scenari
 
 I expected the new checks to find jobs that were resumed twice. None did. The step `AWAITS_RESERVATION` closes one hole that I found by reading: a slow copy's answer could pause a write that a reservation was about to send.
 
+The CPU for each call was not measured before and after. Neither was the gain of the reads' short path.
+
 ## For batches
 
 - A stage belongs to a job, so a batch can be one job whose calls share every stage up to `COMMITTING`. Order (`earlier`, `later`), receipts (`archived`) and `result` are what must then be kept for each call.

@@ -40,4 +40,5 @@ In `TimerBacklogTest` the other keys' timers now run within 1.1 s of their time,
 ## What stands in the way
 
 - A watch that the store answers has no alarm, and fetches the whole value again twice a second until an owner answers. A read that names the version that it has would end that.
+- A scenario in which a value of 4 MiB fills a simulated owner's memory saw the second watcher served later than expected. That was not explained, and the limit is tested by `AlarmsTest` alone.
 - The look-ahead must still read a backlog once, and a flood that is spread over many keys is no backlog to it.
