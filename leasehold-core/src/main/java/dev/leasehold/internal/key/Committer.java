@@ -221,7 +221,7 @@ public final class Committer {
     }
     recorder.answered(commit, landed);
     if (landed) {
-      ownership.storePace.answered(batch.jobs.get(0).shard, batch.sentNanos);
+      context.reach.wrote(batch.jobs.get(0).shard, batch.sentNanos);
       landed(batch, values, commit.writes());
     } else {
       // It may have waited for another shard that is down, which says nothing of the pace.
@@ -274,7 +274,7 @@ public final class Committer {
     Batch sent = state.sent();
     if (sent != null
         && nowNanos - sent.sentNanos
-            > Tuning.LONGEST_LOAN_NANOS + 2 * ownership.storePace.slowestNanos(nowNanos)) {
+            > Tuning.LONGEST_LOAN_NANOS + 2 * context.reach.slowestWriteNanos(nowNanos)) {
       Chain chain = Chain.of(sent);
       if (chain.owned().size() > 1 && chain.holdsUpCalls()) {
         ownership.fence(state);

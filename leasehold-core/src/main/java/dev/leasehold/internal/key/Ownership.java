@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class Ownership {
   public final Departures departures;
   public final UnownedWrites unowned;
-  public final StorePace storePace;
   private final Context context;
   private final OwnedKeys keys;
   private final Agenda agenda;
@@ -73,7 +72,6 @@ public final class Ownership {
     this.hints = hints;
     this.budgets = budgets;
     departures = new Departures(context);
-    storePace = new StorePace(context);
     silentOwners = new SilentOwners(context, peers);
     unowned = new UnownedWrites(context, this, silentOwners);
     releases = new Releases(context);
@@ -252,7 +250,7 @@ public final class Ownership {
     }
     Taking taking = taking(state);
     endClaim(state, taking);
-    storePace.answered(state.shard, taking.claimedNanos);
+    context.reach.wrote(state.shard, taking.claimedNanos);
     Row row = claim.row();
     if (row == null) {
       boolean awaitsGrant = state.entry.standsIn();

@@ -3,7 +3,9 @@ package dev.leasehold.internal.member;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,12 @@ public final class Reach {
   /** By their shards' numbers. */
   private final List<Contact> contacts = new ArrayList<>();
 
+  /** The slowest writes of this period and of the one before, at any shard. */
+  private long slowestNanos;
+
+  private long slowestBeforeNanos;
+  private long period;
+
   Reach(Context context) {
     this.context = context;
   }
@@ -38,12 +46,36 @@ public final class Reach {
   }
 
   /** Hears the answer to a claim, or to a commit that has landed. */
-  public void wrote(int shard, long sentNanos, long nowNanos) {
+  public void wrote(int shard, long sentNanos) {
+    long nowNanos = context.now();
     Contact contact = contact(shard);
     if (nowNanos - sentNanos < Tuning.SLOW_SERVER_NANOS) {
       contact.quickWriteNanos = Math.max(contact.quickWriteNanos, sentNanos);
     }
     contact.heard();
+    beginPeriod(nowNanos);
+    // An answer that came too late for any caller is the end of an outage.
+    if (nowNanos - sentNanos < context.settings.timeoutNanos()) {
+      slowestNanos = Math.max(slowestNanos, nowNanos - sentNanos);
+    }
+  }
+
+  /**
+   * Returns the time of the slowest such answer in the last one or two timeouts. Whoever gives up
+   * on a commit allows for that, since fencing or moving a key only adds further slow answers.
+   */
+  public long slowestWriteNanos(long nowNanos) {
+    beginPeriod(nowNanos);
+    return Math.max(slowestNanos, slowestBeforeNanos);
+  }
+
+  private void beginPeriod(long nowNanos) {
+    long present = nowNanos / context.settings.timeoutNanos();
+    if (present > period) {
+      slowestBeforeNanos = present == period + 1 ? slowestNanos : 0;
+      slowestNanos = 0;
+      period = present;
+    }
   }
 
   /** Whether a shard has come back from being lost since then, and has finished a write quickly. */
@@ -66,6 +98,19 @@ public final class Reach {
     contact.listeners.add(action);
     contact.probe();
     return () -> contact.listeners.remove(action);
+  }
+
+  /** Runs an action now if the shard has just answered, or else once it does, if that is soon. */
+  public void ifAnswering(int shard, Runnable action) {
+    long nowNanos = context.now();
+    if (heardSince(shard, nowNanos - Tuning.SHARD_HEARD_NANOS)) {
+      action.run();
+      return;
+    }
+    // It runs from a timer, since the answer may be one that a key is in the middle of taking.
+    Timer run = Timer.of(unused -> action.run());
+    Call wait = whenHeard(shard, () -> context.timers.set(run, context.now()));
+    context.timers.set(Timer.of(unused -> wait.cancel()), nowNanos + Tuning.SLOW_SERVER_NANOS);
   }
 
   public boolean heardSince(int shard, long nanos) {
@@ -120,7 +165,7 @@ public final class Reach {
 
   private final class Contact extends Timer {
     final int shard;
-    final List<Runnable> listeners = new ArrayList<>();
+    final Set<Runnable> listeners = new LinkedHashSet<>();
     long heardNanos = Long.MIN_VALUE;
     long owedNanos = NEVER;
     @Nullable Call probe;

@@ -62,7 +62,6 @@ public final class Mover {
   private final Ownership ownership;
   private final Rounds rounds;
   private final Slowness slowness;
-  private final ShardProbes probes;
 
   /** The keys that leave in the next round, and for whom. */
   private final Map<Key, Member> earned = new LinkedHashMap<>();
@@ -97,7 +96,6 @@ public final class Mover {
     this.ownership = ownership;
     rounds = new Rounds(context, Tuning.ROUND_MILLIS, this::handOverEarned);
     slowness = new Slowness(context);
-    probes = new ShardProbes(context);
   }
 
   /** Returns the load to report with a call. */
@@ -202,9 +200,13 @@ public final class Mover {
     whenLoadable(key, entry -> bequeath(key, entry, gatherer, Reason.TRAFFIC));
   }
 
+  /**
+   * Holds back a move that only reads have earned until the key's shard answers. Reads do not show
+   * that the shard is down, and the heir could not load a key which this member can still serve.
+   */
   private void whenLoadable(Key key, Consumer<Entry> move) {
-    probes.whenAnswering(
-        key,
+    context.reach.ifAnswering(
+        context.shards.of(key),
         () -> {
           Entry entry = keys.get(key);
           if (entry != null

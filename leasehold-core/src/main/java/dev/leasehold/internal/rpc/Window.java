@@ -7,6 +7,10 @@ import dev.leasehold.internal.protocol.Timing;
  * nothing. A thousand members that each repeat thousands of refused calls would leave the leader no
  * time for anything but refusing them.
  *
+ * <p>It narrows when the leader refuses a request, or says that one has queued for a second or more.
+ * Such answers often come after their callers have left, so nothing above this hears them. A cut for
+ * a queue ends with the first answer that met none, so a pause costs one round trip.
+ *
  * <p>A request keeps its place after its caller has given up, since the leader still has to work
  * through it. Otherwise a leader whose answers come too late would be sent more for each of them.
  */
@@ -21,11 +25,21 @@ final class Window {
   /** A refused call is sent again well within this. */
   private static final long UNREFUSED_NANOS = Timing.SECOND_NANOS;
 
+  private static final long LONG_QUEUE_NANOS = Timing.SECOND_NANOS;
+  private static final long NO_QUEUE_NANOS = 20 * Timing.MILLISECOND_NANOS;
+  private static final long REMEMBERED_NANOS = 30 * Timing.SECOND_NANOS;
+  private static final int LEAST_BEHIND_A_QUEUE = 2;
+
   private final int least;
-  private final Overrun overrun = new Overrun();
-  private int size = MOST;
-  private int replies;
+  private double size = MOST;
   private long cutNanos = Long.MIN_VALUE;
+  private boolean wasCutForQueue;
+
+  /** The long queue that the last answer reported, when it has passed, and until when it counts. */
+  private long queueNanos;
+
+  private long drainedNanos;
+  private long queueUntilNanos = Long.MIN_VALUE;
 
   /** The requests that nobody waits for any more, and when the newest of them was sent. */
   private int abandoned;
@@ -37,16 +51,16 @@ final class Window {
   }
 
   int size() {
-    return size;
+    return (int) size;
   }
 
   boolean hasRoom(int callsOut) {
-    return callsOut + abandoned < Math.min(size, overrun.limit());
+    return callsOut + abandoned < size();
   }
 
-  /** See {@link Overrun#queueNanos}. */
+  /** Returns the queue that the last answer reported if that was long, and otherwise 0. */
   long overrunNanos(long nowNanos) {
-    return overrun.queueNanos(nowNanos);
+    return nowNanos < queueUntilNanos ? queueNanos : 0;
   }
 
   void abandoned(long sentNanos) {
@@ -56,10 +70,13 @@ final class Window {
     }
   }
 
-  /** Hears that no call waits for the leader. */
+  /**
+   * Hears that no call waits for the leader. A queue that has had time to pass then explains no
+   * later silence, which may be that of a leader that has failed.
+   */
   void idle(long nowNanos) {
-    if (abandoned == 0) {
-      overrun.idle(nowNanos);
+    if (abandoned == 0 && nowNanos > drainedNanos) {
+      queueUntilNanos = Long.MIN_VALUE;
     }
   }
 
@@ -72,13 +89,39 @@ final class Window {
     if (sentNanos > abandonedSentNanos) {
       abandoned = 0;
     }
-    overrun.answeredWithin(nowNanos - sentNanos);
+    answeredWithin(nowNanos - sentNanos);
   }
 
-  /** Hears how long a request has queued at the leader. */
+  private void answeredWithin(long nanos) {
+    if (nanos < NO_QUEUE_NANOS && wasCutForQueue) {
+      forgetQueue();
+    }
+  }
+
+  private void forgetQueue() {
+    size = wasCutForQueue ? MOST : size;
+    wasCutForQueue = false;
+    queueUntilNanos = Long.MIN_VALUE;
+  }
+
+  /** Hears how long a request has queued. Once in a round, the window is cut to fit a long queue. */
   void queued(long queuedNanos, int callsOut, long nowNanos) {
-    if (yields()) {
-      overrun.reported(queuedNanos, callsOut + abandoned, nowNanos);
+    if (!yields()) {
+      return;
+    } else if (queuedNanos < LONG_QUEUE_NANOS) {
+      queueUntilNanos = Long.MIN_VALUE;
+      widen(wasCutForQueue ? 1 - (double) queuedNanos / LONG_QUEUE_NANOS : 0);
+      answeredWithin(queuedNanos);
+      return;
+    }
+    queueNanos = queuedNanos;
+    drainedNanos = nowNanos + queuedNanos;
+    queueUntilNanos = nowNanos + REMEMBERED_NANOS + 2 * queuedNanos;
+    if (!wasCutForQueue || nowNanos - queuedNanos > cutNanos) {
+      wasCutForQueue = true;
+      cutNanos = nowNanos;
+      double from = Math.min(size, Math.max(LEAST, callsOut + abandoned));
+      size = Math.max(LEAST_BEHIND_A_QUEUE, from * LONG_QUEUE_NANOS / (2 * queuedNanos));
     }
   }
 
@@ -87,9 +130,11 @@ final class Window {
   }
 
   void answered() {
-    if (size < MOST && ++replies % REPLIES_PER_STEP == 0) {
-      size++;
-    }
+    widen(wasCutForQueue ? 0 : 1.0 / REPLIES_PER_STEP);
+  }
+
+  private void widen(double step) {
+    size = Math.min(MOST, size + step);
   }
 
   /**
@@ -99,7 +144,7 @@ final class Window {
    */
   void stalled(long probedNanos, long nowNanos) {
     if (nowNanos - probedNanos < PROMPT_NANOS && cutNanos < nowNanos - UNREFUSED_NANOS) {
-      size = Math.min(MOST, 2 * size);
+      widen(size);
     }
   }
 
@@ -107,14 +152,14 @@ final class Window {
   void refused(int callsOut, long sentNanos, long nowNanos) {
     if (sentNanos > cutNanos) {
       cutNanos = nowNanos;
-      size = Math.max(least, Math.min(size, callsOut) / 2);
+      size = Math.min(size, Math.max(least, Math.min(size(), callsOut) / 2));
     }
   }
 
   /** Starts small, since every member brings its backlog to a new leader at the same moment. */
   void restart() {
     abandoned = 0;
-    overrun.end();
+    forgetQueue();
     size = Math.max(least, Math.min(size, AT_A_NEW_LEADER));
   }
 }
