@@ -68,6 +68,9 @@ public final class Admission {
 
   /** Returns null if the read is refused. */
   public @Nullable Pass admitRead(Key key) {
+    if (leavesNoRoom(key)) {
+      return null;
+    }
     Lane lane = shortLane(key, Kind.READS, Kind.COLD_READS);
     if (lane == null) {
       return Pass.FREE;
@@ -79,7 +82,7 @@ public final class Admission {
   public @Nullable Pass admitWrite(List<Key> keys) {
     BusyKeys.Load load = busyKeys.judge(keys);
     Key key = keys.get(0);
-    if (load == BusyKeys.Load.OVERLOADED || flow.isOutageFull(key)) {
+    if (load == BusyKeys.Load.OVERLOADED || flow.isOutageFull(key) || leavesNoRoom(key)) {
       return null;
     }
     boolean busy = load == BusyKeys.Load.BUSY;
@@ -92,6 +95,11 @@ public final class Admission {
     }
     busyKeys.count(keys, 1);
     return new Pass(busyKeys, keys, busy, lane);
+  }
+
+  /** Calls on cold keys can be many and slow, as when a zone is lost. */
+  private boolean leavesNoRoom(Key key) {
+    return busyKeys.isNearlyFull() && !flow.hasKnownOwner(key);
   }
 
   private @Nullable Lane shortLane(Key key, Kind warm, Kind cold) {

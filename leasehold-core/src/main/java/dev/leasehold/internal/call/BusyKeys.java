@@ -56,8 +56,8 @@ final class BusyKeys extends Timer {
     return load == Load.BUSY && isNearlyFull() ? Load.OVERLOADED : load;
   }
 
-  /** Busy keys leave the last sixteenth of this process's room to the others. */
-  private boolean isNearlyFull() {
+  /** Busy and cold keys leave the last sixteenth of this process's room to the others. */
+  boolean isNearlyFull() {
     int most = context.settings.maxInFlight();
     return callers.inFlight() >= most - most / 16;
   }

@@ -86,6 +86,11 @@ final class FlowControl {
     return owner == null || router.peers.isKnownSilent(owner);
   }
 
+  private boolean isOrphan(Key key) {
+    Member owner = router.hints.peek(key);
+    return owner != null && router.peers.isKnownSilent(owner) && !router.host.keys.serves(key);
+  }
+
   /** Guesses at the opposite of {@link #isCold}. Any thread may ask. */
   boolean hasKnownOwner(Key key) {
     return router.hints.uses(key) >= 0
@@ -262,10 +267,9 @@ final class FlowControl {
   /** Refuses a call that the gate has taken for another kind, such as one on an orphaned key. */
   @SuppressWarnings("ReferenceEquality")
   private void offerNew(PendingCall call, Lane lane) {
-    if (lane.room() <= 0
-        && call.pass != null
-        && call.pass.lane != lane
-        && !Budgets.isLarge(call.bytes())) {
+    if (call.pass != null
+        && ((lane.room() <= 0 && call.pass.lane != lane && !Budgets.isLarge(call.bytes()))
+            || (busyKeys.isNearlyFull() && isOrphan(call.key)))) {
       router.giveUp(call, Router.OVERLOADED);
     } else {
       offer(call, lane);

@@ -22,49 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Busy keys are offered more than they can do, while other calls go to quiet keys of all members.
- * Each member has one core, on which a message takes 100 µs.
- */
-class OverloadTest {
-  private static final int MEMBERS = 4;
-  private static final int MAX_IN_FLIGHT = 4096;
-  private static final int ACCOUNTS = 200;
-  private static final int QUIET_KEYS = 200;
-  private static final int QUIET_RATE = 100;
-
-  private final World world = new World(1, null);
-  private final Cluster cluster =
-      new Cluster(world, Mix.plain(MEMBERS, ACCOUNTS, MovePolicy.ADAPTIVE, true));
-
-  private Offered quiet = new Offered(world);
-
-  OverloadTest() {
-    cluster.maxInFlight = MAX_IN_FLIGHT;
-    cluster.memoryBytes = 64 << 20;
-    for (Service member : List.copyOf(cluster.services)) {
-      member.crash();
-      assertThat(world.runUntil(cluster.replace(member, false)::up, 5 * SECOND)).isTrue();
-    }
-    for (int key = 0; key < ACCOUNTS; key++) {
-      Service member = cluster.services.get(key % MEMBERS);
-      cluster.await(member, cluster.request(Kind.PUT, Temper.WILLING, key), null);
-    }
-    for (int key = 0; key < QUIET_KEYS; key++) {
-      quiet.add(gold(key % MEMBERS).put("quiet" + key, 0L));
-      quiet.add(gold(key % MEMBERS).prefer("quiet" + key));
-    }
-    world.runFor(5 * SECOND);
-    for (Service member : cluster.services) {
-      member.machine().runOn(new Cores(world, 1, 20 * MICROSECOND, 100 * MICROSECOND), FOREVER);
-    }
-  }
-
-  @AfterEach
-  void close() {
-    cluster.close();
-  }
-
+/** Busy keys are offered more than they can do. */
+class OverloadTest extends SlowMembers {
   @ParameterizedTest
   @ValueSource(ints = {3, 10})
   void commandsOnOneKey(int times) {
@@ -154,6 +113,37 @@ class OverloadTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesToOrphansLeaveRoomForTheOthers(boolean callerKnowsOwner) {
+    int orphans = MAX_IN_FLIGHT * 3 / 2;
+    cluster.services.forEach(member -> member.machine().runOn(new Cores(world, 1, 0, 0), 0));
+    for (int member : callerKnowsOwner ? List.of(3, 0) : List.of(3)) {
+      for (int key = 0; key < orphans; key++) {
+        quiet.add(gold(member).put("orphan" + key, 1L));
+        if (member == 3) {
+          quiet.add(gold(member).prefer("orphan" + key));
+        }
+        world.runFor(200 * MICROSECOND);
+      }
+      world.runFor(SECOND);
+    }
+    cluster.services.get(3).machine().pause(60 * SECOND);
+
+    Offered toOrphans = new Offered(world);
+    Offered others = new Offered(world);
+    for (int key = 0; key < orphans; key++) {
+      toOrphans.add(gold(0).put("orphan" + key, 2L));
+      if (key % 20 == 0) {
+        others.add(gold(0).put("quiet" + MEMBERS * (key % 49), 2L));
+      }
+      world.runFor(200 * MICROSECOND);
+    }
+
+    assertThat(toOrphans.failed()).isPositive();
+    assertThat(others.failed()).isZero();
+  }
+
   @Test
   void aKeyThatAnswersNothingLeavesRoomForTheOthers() {
     cluster.network.delay(
@@ -162,34 +152,5 @@ class OverloadTest {
     offer(3000, 5, () -> gold(0).put("stuck", 1L));
 
     assertThat(quiet.failed()).isZero();
-  }
-
-  /** Makes calls at a rate, and starts a new count of those on quiet keys. */
-  private Offered offer(int rate, int seconds, Supplier<CompletableFuture<?>> call) {
-    Offered calls = new Offered(world);
-    quiet = new Offered(world);
-    for (int i = 0; i < rate * seconds; i++) {
-      calls.add(call.get());
-      if (i % (rate / QUIET_RATE) == 0) {
-        quiet.add(gold(anyMember()).put("quiet" + world.random().nextInt(QUIET_KEYS), 1L));
-      }
-      world.runFor(SECOND / rate);
-    }
-    return calls;
-  }
-
-  /** It commits a refusal, so that the values do not grow. */
-  private CompletableFuture<?> call(Kind kind, Integer... keys) {
-    return cluster
-        .request(kind, Temper.REFUSING, keys)
-        .call(cluster.services.get(anyMember()).leasehold(), null);
-  }
-
-  private int anyMember() {
-    return world.random().nextInt(MEMBERS);
-  }
-
-  private AsyncTable<Long> gold(int member) {
-    return cluster.services.get(member).leasehold().table("blob", Codecs.int64()).async();
   }
 }
