@@ -7,9 +7,9 @@ import dev.leasehold.internal.protocol.Timing;
  * nothing. A thousand members that each repeat thousands of refused calls would leave the leader no
  * time for anything but refusing them.
  *
- * <p>It narrows when the leader refuses a request, or says that one has queued for a second or more.
- * Such answers often come after their callers have left, so nothing above this hears them. A cut for
- * a queue ends with the first answer that met none, so a pause costs one round trip.
+ * <p>It narrows when the leader refuses a request, or says that one has queued for a second or
+ * more. Such answers often come after their callers have left, so nothing above this hears them. A
+ * cut for a queue ends with the first answer that met none, so a pause costs one round trip.
  *
  * <p>A request keeps its place after its caller has given up, since the leader still has to work
  * through it. Otherwise a leader whose answers come too late would be sent more for each of them.
@@ -104,7 +104,9 @@ final class Window {
     queueUntilNanos = Long.MIN_VALUE;
   }
 
-  /** Hears how long a request has queued. Once in a round, the window is cut to fit a long queue. */
+  /**
+   * Hears how long a request has queued. Once in a round, the window is cut to fit a long queue.
+   */
   void queued(long queuedNanos, int callsOut, long nowNanos) {
     if (!yields()) {
       return;
