@@ -99,8 +99,8 @@ final class KeyLimit {
     } else if (queues) {
       limit = Math.min(limit + 1, Math.max(fitting, limit / 2));
     } else {
-      double spare = (double) (allowedNanos - queuedNanos) / (otherNanos + allowedNanos);
-      limit = (int) Math.min(NONE / 2.0, limit * (1 + spare) + 1);
+      // Answers tell of the queue as it was, so a limit that rose past this would overshoot.
+      limit = (int) Math.max(limit, Math.min(fitting, 2L * limit));
     }
     begin(inFlight, nowNanos);
     return queues || isInForce();

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 final class Lanes {
   /** A kind of work. Each has a line and a window of its own, so none waits behind another. */
   enum Kind {
-    READS(Patience.USUAL),
+    /** They are many and quick, and would else take the CPU that the writes need. */
+    READS(Patience.YIELDING),
     WRITES(Patience.USUAL),
     /** Writes to a key that has many in flight. */
     BUSY_WRITES(Patience.YIELDING),

@@ -51,7 +51,7 @@ public final class Tuning {
   // Flow control.
 
   /** How long the calls of a wide window may queue. */
-  public static final long QUEUE_NANOS = 80 * MS;
+  public static final long QUEUE_NANOS = 25 * MS;
 
   /** A lone call may queue this much longer. The extra falls with the root of the calls' number. */
   public static final long LONE_QUEUE_NANOS = 800 * MS;
@@ -59,7 +59,7 @@ public final class Tuning {
   /** The same two for calls that yield to others. Their extra falls with their number itself. */
   public static final long YIELDING_QUEUE_NANOS = 10 * MS;
 
-  public static final long LONE_YIELDING_QUEUE_NANOS = 3000 * MS;
+  public static final long LONE_YIELDING_QUEUE_NANOS = 6000 * MS;
 
   /** How long the writes to an overloaded key may wait for it, besides the commits before them. */
   public static final long KEY_QUEUE_NANOS = 200 * MS;
