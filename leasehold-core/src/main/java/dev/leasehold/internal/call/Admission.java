@@ -99,7 +99,7 @@ public final class Admission {
 
   /** Calls on cold keys can be many and slow, as when a zone is lost. */
   private boolean leavesNoRoom(Key key) {
-    return busyKeys.isNearlyFull() && !flow.hasKnownOwner(key);
+    return busyKeys.isFullForColdKeys() && !flow.hasKnownOwner(key);
   }
 
   private @Nullable Lane shortLane(Key key, Kind warm, Kind cold) {

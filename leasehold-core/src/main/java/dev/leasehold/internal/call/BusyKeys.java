@@ -56,10 +56,19 @@ final class BusyKeys extends Timer {
     return load == Load.BUSY && isNearlyFull() ? Load.OVERLOADED : load;
   }
 
-  /** Busy and cold keys leave the last sixteenth of this process's room to the others. */
-  boolean isNearlyFull() {
+  /** Busy keys leave the last sixteenth of this process's room to the others. */
+  private boolean isNearlyFull() {
+    return leavesLessThan(16);
+  }
+
+  /** Cold keys may have half of that, since a quiet key is cold until its owner is known. */
+  boolean isFullForColdKeys() {
+    return leavesLessThan(32);
+  }
+
+  private boolean leavesLessThan(int part) {
     int most = context.settings.maxInFlight();
-    return callers.inFlight() >= most - most / 16;
+    return most >= part && callers.inFlight() >= most - most / part;
   }
 
   /** Counts a write, or with -1 its end. Any thread may. */

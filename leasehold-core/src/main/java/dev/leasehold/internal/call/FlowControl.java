@@ -269,7 +269,7 @@ final class FlowControl {
   private void offerNew(PendingCall call, Lane lane) {
     if (call.pass != null
         && ((lane.room() <= 0 && call.pass.lane != lane && !Budgets.isLarge(call.bytes()))
-            || (busyKeys.isNearlyFull() && isOrphan(call.key)))) {
+            || (busyKeys.isFullForColdKeys() && isOrphan(call.key)))) {
       router.giveUp(call, Router.OVERLOADED);
     } else {
       offer(call, lane);
