@@ -114,8 +114,8 @@ public final class LeaseholdBuilder {
 
   /**
    * Caps the calls in flight; one past it fails at once with {@link NotAppliedException}. A call
-   * counts once more for each 4 KiB that it carries. Calls on busy keys and on keys without an owner
-   * leave up to a sixteenth to the others. The default is 32,768.
+   * counts once more for each 4 KiB that it carries. Calls on busy keys and on keys without an
+   * owner leave up to a sixteenth to the others. The default is 32,768.
    */
   public LeaseholdBuilder maxInFlight(int value) {
     require(
