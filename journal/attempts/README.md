@@ -8,6 +8,7 @@ for the code of its time, so look for its base at or shortly before the commit t
 | [anchor-side-by-side.patch](anchor-side-by-side.patch) | 47e9994e | [anchor](../postgres/anchor.md) |
 | [blocked-time-as-queue.patch](blocked-time-as-queue.patch) | 0d8100e2 | [market](../calls/market.md) |
 | [check-in-each-value.patch](check-in-each-value.patch) | 61ac4f41 | [check-in-each-value](../values/check-in-each-value.md) |
+| [cold-ramp.patch](cold-ramp.patch) | 4fe673b1 | [gate](../overload/gate.md) |
 | [contacts.patch](contacts.patch) | 63c65420 | [large-writes-cost-election](../bugs/large-writes-cost-election.md) |
 | [details-programs.patch](details-programs.patch) | 2715c544 | [forms](../values/forms.md) |
 | [direct-commit.patch](direct-commit.patch) | 4e2a2dc4 | [direct-commit](../calls/direct-commit.md) |
@@ -22,7 +23,9 @@ for the code of its time, so look for its base at or shortly before the commit t
 | [late-fixes-programs.patch](late-fixes-programs.patch) | 1f60653e | [late-fixes-0.9.0](../releases/late-fixes-0.9.0.md) |
 | [late-transactions-make-way.patch](late-transactions-make-way.patch) | 0d8100e2 | [market](../calls/market.md) |
 | [legends-in-encode.patch](legends-in-encode.patch) | 92a94862 | [wrapped-json-read-in-new-sense](../bugs/wrapped-json-read-in-new-sense.md) |
+| [load-steps.patch](load-steps.patch) | 4fe673b1 | [gate](../overload/gate.md) |
 | [name-in-commit.patch](name-in-commit.patch) | 4e2a2dc4 | [names-in-the-commit](../calls/names-in-the-commit.md) |
+| [priority.patch](priority.patch) | 4fe673b1 | [gate](../overload/gate.md) |
 | [samples.patch](samples.patch) | 2faabc3c | [forms](../values/forms.md) |
 | [shard-time-leap.patch](shard-time-leap.patch) | 77098f23 | [first-leaders-slow-clock](../bugs/first-leaders-slow-clock.md) |
 | [thread-for-each-waiting-callback.patch](thread-for-each-waiting-callback.patch) | 190d5c52 | [waiting-callbacks](../calls/waiting-callbacks.md) |

@@ -1,5 +1,6 @@
 package dev.leasehold.sim;
 
+import static dev.leasehold.sim.KnownIssuesTest.expectedToFail;
 import static dev.leasehold.sim.world.World.FOREVER;
 import static dev.leasehold.sim.world.World.MICROSECOND;
 import static dev.leasehold.sim.world.World.MILLISECOND;
@@ -71,6 +72,18 @@ class OverloadTest extends SlowMembers {
     assertThat(quietLater.millis(99)).isLessThan(250);
     assertThat(afterwards.failed()).isZero();
     assertThat(afterwards.millis(99)).isLessThan(usual.millis(99) + 100);
+  }
+
+  /** An open bug of the known issues. */
+  @Test
+  void theFirstSecondsOfASuddenOverload() {
+    offer(2000, 2, () -> call(Kind.COMMAND, 0));
+    assertThat(quiet.millis(99)).isLessThan(250);
+
+    offer(40_000, 2, () -> call(Kind.COMMAND, 0));
+    world.runFor(3 * SECOND);
+
+    expectedToFail("quiet keys stay quick", quiet.failed() == 0 && quiet.millis(99) < 250);
   }
 
   @Test
