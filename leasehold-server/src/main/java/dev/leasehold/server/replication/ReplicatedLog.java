@@ -62,8 +62,8 @@ public interface ReplicatedLog<T> {
 
   /**
    * Returns what every replica can read, and so which entries may be appended. It rises soon after
-   * all have been seen at the new level, and never falls. {@link Role#apply} must not depend on it.
-   * A log that no other process reads is at this build's level.
+   * all have been seen at the new level, and never falls. During {@link Role#apply} it is the level
+   * at that entry. A log that no other process reads is at this build's level.
    */
   default Level level() {
     return Level.CURRENT;

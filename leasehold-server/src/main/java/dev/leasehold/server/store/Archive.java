@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,12 @@ final class Archive implements Keeper {
 
   final NameIndex names;
   final ReceiptPeriods periods;
+
+  /**
+   * What a release before 0.12.0 logged is filed as that release did. Another replica may have it
+   * so in its snapshot, and a backup and an erasure need each record at one place in all of them.
+   */
+  BooleanSupplier isReplayingEarlierLog = () -> false;
 
   private final Storage storage;
   private final Summary summary;
@@ -56,7 +63,15 @@ final class Archive implements Keeper {
     for (int i = 0; i < write.archive().size(); i++) {
       Receipt receipt = write.archive().get(i);
       RequestId id = receipt.id();
-      if (id.issuedAtMillis() > summary.horizonMillis) {
+      if (id.issuedAtMillis() <= summary.horizonMillis) {
+        continue;
+      }
+      if (isReplayingEarlierLog.getAsBoolean()) {
+        storage.put(
+            EarlierReceiptLayout.receiptKey(write.key(), id),
+            new StoredReceipt(receipt, version).toBytes());
+        names.add(write.key(), id);
+      } else {
         storage.put(
             ReceiptLayout.receiptKey(periods.open(id.issuedAtMillis()), write.key(), id),
             StoredReceipt.nameless(receipt, version).toBytes());

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 
 /**
  * How releases before 0.12.0 filed archived receipts. Those are read where they are until they
- * expire, and a move or a restore may still bring some.
+ * expire, and an old log, a move or a restore may still bring some.
  *
  * <pre>
  * 2 issue-time key request-id   a receipt; the expired ones form one range

@@ -41,7 +41,7 @@ final class NameIndex {
     this.env = env;
   }
 
-  private void add(Key key, RequestId id) {
+  void add(Key key, RequestId id) {
     long issuedMillis = id.issuedAtMillis();
     if (!id.generated() && issuedMillis > summary.horizonMillis) {
       storage.put(

@@ -15,6 +15,7 @@ import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.server.fence.FenceMessages;
@@ -114,6 +115,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
 
   private ShardState takeUpStorage() {
     ShardState stored = new ShardState(storage, founding, env, audit, storage.headBytes());
+    stored.keepers.get(Archive.class).isReplayingEarlierLog = () -> !log.level().has(Level.V0_12);
     stored.digest.onFound = this::report;
     return stored;
   }
