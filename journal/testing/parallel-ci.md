@@ -58,6 +58,28 @@ Neither was done. Split it first if CI nears 20 minutes again.
 On two cores the lanes run in a row, so expect more than their sum, which is 69 minutes on four cores each. No whole run was made there.
 On two shared cores, and not as root, the build (2:44), the examples (3:49) and the lab (7:33) passed, and so did three small modules.
 
+## A quick check, and what the full one waits for
+
+By 0.11.1 the full check took 25 minutes, mostly for 272 fault programs. A redesign needs all of them, so they stay, and `testing/check quick` stands beside it. On four cores the simulation's
+lane alone took over ten minutes, nearly all for 5,800 seeds and for the test of the checker's search. So the quick check runs a twentieth of the seeds, and leaves out classes that are tagged `long`.
+In the server's module 87 of 145 classes take under 3 s each, and 34 s together, while the whole takes 1,750 s.
+
+Each fault program also asked the launcher for its class path, and compiled itself. That took 1.3 s and 2.3 s, with 11 s of CPU. The check now asks once, and runs `javac` with the quick compiler, in 2.0 s with 3 s of CPU.
+
+One run, on a machine with a load of 60, recorded each lane's CPU. It does not count processes that were killed and never waited for.
+
+| Lane | Time | Cores used, of its four |
+|---|---|---|
+| `server` | 14:50 | 0.8 |
+| `postgres-tests` | 13:12 | 0.9 |
+| `upgrade` | 10:55 | 1.1 |
+| `compatibility` | 10:15 | 2.2 |
+| Fault programs of over a minute | | 0.3 to 1.1 |
+| Fault programs of under 20 s | | 0.7 to 2.0 |
+
+So the check mostly waits, and the way under 20 minutes is to run more at once: four JVMs in the first three lanes, or sets of three cores. Neither has been tried, since both change the conditions of tests that have timeouts,
+and that must be judged on a quiet machine. `LabTest` took 20 minutes in that run, in one JVM, and should be split first.
+
 ## The simulation's heap
 
 Before 0.9.0, the simulation's test JVMs reached 12 to 17 GB, and `SlowStoreTest` and `SlowingStoreTest` each overflowed a heap of 4 GB.
