@@ -9,6 +9,7 @@ A model that had not written the records of version 6 read their code, and ran r
 | [After the upgrade, a backup could lack receipts](../bugs/upgraded-replicas-filed-receipts-apart.md) | `UpgradedReplicasTest` | Fixed |
 | `lab run --upgrade-from` with `--history` waited two minutes and failed | None by this test | The lab now refuses that |
 | `docs/formats.md` named a wait for level 0.10 that had been removed | | Corrected |
+| `ReleasedDataTest` failed once on PostgreSQL: it expected `keys` to leave out an expired key, which is promised only with a view that has a time to live | The same | It now makes that view |
 
 ## What held
 

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -143,7 +144,9 @@ class ReleasedDataTest {
     assertThat(realm.gold.history().keptFor()).contains(Realm.HISTORY);
     assertThat(realm.gold.changes().keptFor()).contains(Realm.CHANGES);
     assertThat(realm.member.events(Realm.TRADES).keptFor()).contains(Realm.EVENTS);
-    assertThat(realm.heroes.keys("", null, 10).items()).containsExactly("ada", "guest");
+    // Without such a view, an expired key is listed until some member happens to sweep it.
+    assertThat(realm.heroes.expiringAfter(Duration.ofDays(1)).keys("", null, 10).items())
+        .containsExactly("ada", "guest");
     assertThat(realm.heroes.get("ada")).isEqualTo(new Hero("Ada", List.of("sword")));
     assertThat(realm.heroes.get("guest")).isEqualTo(new Hero("Guest", List.of()));
     assertThat(Stream.of("expired", "deleted", "erased").map(realm.heroes::get))
