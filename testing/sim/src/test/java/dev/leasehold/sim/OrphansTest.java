@@ -5,10 +5,13 @@ import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.MovePolicy;
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
 import dev.leasehold.internal.lease.DirectoryMessages.Look;
 import dev.leasehold.internal.lease.LeaseMessages.RosterNews;
+import dev.leasehold.internal.lease.Living;
 import dev.leasehold.internal.member.MemberSettings;
+import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
@@ -16,6 +19,8 @@ import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
+import dev.leasehold.sim.world.Machine;
+import dev.leasehold.sim.world.Node;
 import dev.leasehold.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -199,6 +204,23 @@ class OrphansTest {
     cluster.await(newcomer, request(Kind.GET, SEEN), null);
 
     assertThat(sentByB).contains(Look.class).doesNotContain(CommitWrites.class);
+  }
+
+  /** A retired coordinator may have had a member at this address, and its ids mean nothing here. */
+  @Test
+  void newsForAnotherLeaseIsIgnored() {
+    Node other =
+        new Node(world, cluster.network, new Machine(world, "old", 1), new Address("old", 0));
+    other.start(new Rpc(other));
+    Living nobody = Living.of(1000, 1, Long.MAX_VALUE, 1000, List.of());
+    RosterNews news = new RosterNews(0, nobody, 0, List.of(), List.of());
+    other.execute(() -> other.send(new Address(b.machine().name(), 0), news));
+    world.runFor(100 * MILLISECOND);
+
+    callAll(b, Kind.COMMAND);
+    world.runFor(SECOND);
+
+    assertThat(sentByB).doesNotContain(CommitWrites.class);
   }
 
   private Request request(Kind kind, int key) {
