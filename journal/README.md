@@ -38,6 +38,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [The directory](ownership/directory.md)
 - [A directory that is full](ownership/full-directory.md)
 - [Many owners at once, and a rolling restart](ownership/mass-takeover.md)
+- [A dead owner's keys, without the directory](ownership/orphans.md)
 
 ## Overload
 
