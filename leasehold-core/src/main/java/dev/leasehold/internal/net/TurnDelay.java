@@ -10,8 +10,10 @@ import dev.leasehold.internal.protocol.Timing;
 final class TurnDelay {
   private static final int SAMPLES = 8;
 
-  /** So that one pause, however long, does not pass for a lack of CPU. */
   private static final long LATEST_NANOS = 400 * Timing.MILLISECOND_NANOS;
+
+  /** Under the queue that callers allow, so that no one pause passes for a lack of CPU. */
+  private static final long LARGEST_STEP_NANOS = 20 * Timing.MILLISECOND_NANOS;
 
   private long wakesLateNanos;
   private long earlierTurnNanos;
@@ -25,7 +27,8 @@ final class TurnDelay {
    */
   void turnBegins(long restedNanos, long dueNanos, long nowNanos) {
     if (restedNanos < dueNanos && dueNanos <= nowNanos) {
-      wakesLateNanos += (Math.min(nowNanos - dueNanos, LATEST_NANOS) - wakesLateNanos) / SAMPLES;
+      long lateNanos = Math.min(nowNanos - dueNanos, LATEST_NANOS);
+      wakesLateNanos += Math.min((lateNanos - wakesLateNanos) / SAMPLES, LARGEST_STEP_NANOS);
     }
     // Had anything come during the last turn, the thread would not have slept.
     long lastTurnNanos = restedNanos - Math.min(beganNanos, restedNanos);
