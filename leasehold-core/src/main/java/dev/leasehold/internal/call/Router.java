@@ -333,14 +333,21 @@ public final class Router {
 
   private void follow(PendingCall call, Result.Redirect redirect) {
     call.redirects++;
-    // Hints can form a circle, so after a few of them only the directory is believed.
-    Member owner =
-        redirect.confirmed() || call.redirects <= HINTED_REDIRECTS ? redirect.owner() : null;
-    if (call.redirects % PROMPT_REDIRECTS == 0) {
-      hints.put(call.key, null);
-      backOff(call);
+    // Hints can form a circle, so after a few of them only the directory is believed, if it is up.
+    boolean believed =
+        redirect.confirmed()
+            || call.redirects <= HINTED_REDIRECTS
+            || !context.hearsCoordinator(context.now());
+    Member owner = believed ? redirect.owner() : null;
+    boolean pauses = call.redirects % PROMPT_REDIRECTS == 0;
+    if (owner == null || pauses) {
+      hints.markMissed(call.key);
     } else {
       hints.put(call.key, owner);
+    }
+    if (pauses) {
+      backOff(call);
+    } else {
       route(call, owner, redirect.confirmed());
     }
   }

@@ -21,10 +21,11 @@ public final class Hints {
   private static final int OWNERS = 1 << OWNER_BITS;
   private static final int PRINT_SHIFT = USE_BITS + OWNER_BITS;
 
-  /** The last two indexes name no owner. They mark a key that was read from the store. */
-  private static final int READ = OWNERS - 2;
+  /** The last three indexes name no owner. Two of them mark a key that was read from the store. */
+  private static final int READ = OWNERS - 3;
 
-  private static final int SAMPLED = OWNERS - 1;
+  private static final int SAMPLED = OWNERS - 2;
+  private static final int MISSED = OWNERS - 1;
 
   /** What is remembered of a key that has no known owner. */
   public enum Mark {
@@ -105,6 +106,21 @@ public final class Hints {
     if (findOwner(key) < 0) {
       put(mix(key), sampled ? SAMPLED : READ);
     }
+  }
+
+  /** Forgets a key's owner, and remembers that a call has looked for the key in vain. */
+  public void markMissed(Key key) {
+    put(mix(key), MISSED);
+  }
+
+  /** Returns, once, whether a call has looked for a key in vain since it last had an owner. */
+  public boolean takeMissed(Key key) {
+    int slot = find(mix(key));
+    boolean missed = slot >= 0 && indexAt(slot) == MISSED;
+    if (missed) {
+      hints[slot] = 0;
+    }
+    return missed;
   }
 
   /** Returns a key's mark. It is no sample afterwards. */

@@ -73,7 +73,7 @@ public final class Ownership {
     this.budgets = budgets;
     departures = new Departures(context);
     silentOwners = new SilentOwners(context, peers);
-    unowned = new UnownedWrites(context, this, silentOwners);
+    unowned = new UnownedWrites(context, this, silentOwners, hints);
     releases = new Releases(context);
   }
 
@@ -107,9 +107,9 @@ public final class Ownership {
     acquire(state, silent == null ? Directory.Terms.PLAIN : new Directory.Terms(0, 0, silent.id()));
   }
 
-  /** Ends a key that is not loaded, and sends its calls to the member that has it, if one has. */
+  /** Ends a key that is not loaded, and sends its calls to a member that may have it, if any. */
   void sendTo(KeyState state, @Nullable Member owner) {
-    drop(state.key, state.entry, owner, owner != null);
+    drop(state.key, state.entry, owner, false);
   }
 
   /** Turns away the calls that are queued on a key, which stays. */

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.internal.cluster.Hints;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Tuning;
@@ -42,22 +43,26 @@ public final class UnownedWrites {
   private final Context context;
   private final Ownership ownership;
   private final SilentOwners silentOwners;
+  private final Hints hints;
   private long lostOwnerNanos = Long.MIN_VALUE;
   private long recoveringNanos = Long.MIN_VALUE;
   private long lateRowNanos = Long.MIN_VALUE;
 
-  UnownedWrites(Context context, Ownership ownership, SilentOwners silentOwners) {
+  UnownedWrites(Context context, Ownership ownership, SilentOwners silentOwners, Hints hints) {
     this.context = context;
     this.ownership = ownership;
     this.silentOwners = silentOwners;
+    this.hints = hints;
   }
 
   /**
    * Starts to load a key that has no entry, for a write. The row is read if the key is likely to be
    * free, since the write will need it. The directory, whose answer costs less, is asked otherwise,
    * and also if the row is unlikely to name an owner, or to come soon.
+   *
+   * @param doubtsRow whether the row may name a member that has given the key up
    */
-  public void start(Key key, OwnedTable table) {
+  public void start(Key key, OwnedTable table, boolean doubtsRow) {
     // A read has no share of the budget for loads.
     if (Budgets.isLarge(table.likelyBytes())) {
       ownership.take(key, null);
@@ -68,7 +73,7 @@ public final class UnownedWrites {
     long nowNanos = context.now();
     boolean reads =
         table.vacant.isLikely() || expectsOrphans(nowNanos) || !context.hearsCoordinator(nowNanos);
-    if (!reads || !table.named.isLikely()) {
+    if (!reads || doubtsRow || !table.named.isLikely()) {
       look(state);
     } else if (expectsOrphans(nowNanos)) {
       ownership.awaits(state, Tuning.SLOW_SERVER_NANOS);
@@ -224,6 +229,8 @@ public final class UnownedWrites {
       if (taking.formerEpoch == 0 && context.roster().isOver(reading)) {
         taking.formerEpoch = reading.epoch();
         ownership.timeOut(state, context.now());
+      } else {
+        fallBackOn(state, reading);
       }
     } else if (taking.formerEpoch != 0) {
       if (!giveUpLapsedEpoch(state)) {
@@ -245,10 +252,26 @@ public final class UnownedWrites {
       }
     } else if (!taking.looked) {
       follow(state, reading);
+    } else {
+      fallBackOn(state, reading);
     }
   }
 
-  /** Goes to the member that a row names. If that does not have the key, it asks the directory. */
+  /** Notes the member that a row names, to which the calls go if the directory is away. */
+  private void fallBackOn(KeyState state, Store.Reading reading) {
+    Member owner = context.roster().find(reading.owner());
+    if (owner != null && !context.isSelf(owner.address())) {
+      hints.put(state.key, owner);
+      if (!context.hearsCoordinator(context.now())) {
+        ownership.timeOut(state, context.now());
+      }
+    }
+  }
+
+  /**
+   * Goes to the member that a row names. If that has given the key up, the calls come back, and the
+   * directory is asked.
+   */
   private void follow(KeyState state, Store.Reading reading) {
     Member owner = context.roster().find(reading.owner());
     if (owner == null || context.isSelf(owner.address())) {

@@ -259,7 +259,8 @@ public final class Host implements Directory.Listener {
     }
     if (entry == null && !job.borrowsAll() && context.joined()) {
       if (ask.borrows() || (context.isSelf(job.from) && ask.writes())) {
-        ownership.unowned.start(job.key(), job.table);
+        boolean listedHere = job.forward.confirmed() && !context.isSelf(job.from);
+        ownership.unowned.start(job.key(), job.table, hints.takeMissed(job.key()) || listedHere);
       } else {
         coldKeys.usedAgain(job.key(), job.table);
         Entry taken = ownership.take(job.key(), null).entry;

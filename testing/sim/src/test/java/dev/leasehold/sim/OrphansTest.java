@@ -28,10 +28,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Member A owns far more keys than may wait for it at the directory, and B comes to use them. */
 class OrphansTest {
   private static final int KEYS = 200;
+  private static final int LAST = KEYS - 1;
 
   /** The first keys are one of each table. */
   private static final int SEEN = 3;
@@ -221,6 +224,43 @@ class OrphansTest {
     world.runFor(SECOND);
 
     assertThat(sentByB).doesNotContain(CommitWrites.class);
+  }
+
+  /** The row goes on naming A, which cannot tell the store. */
+  @ParameterizedTest
+  @EnumSource(names = {"COMMAND", "LAMBDA"})
+  void aKeyIsNotSentBackToTheMemberThatGaveItUp(Kind kind) {
+    learnThatRowsNameOwners();
+    cluster.network.separate(List.of(a.machine()), cluster.servers.storeMachines, 60 * SECOND);
+    cluster.await(a, request(Kind.RELEASE, LAST), null);
+    world.runFor(SECOND);
+    long claims = a.leasehold().stats().claims();
+    long beganNanos = world.now();
+
+    Answer answer = cluster.await(b, request(kind, LAST), null);
+
+    assertThat(answer.outcome()).isEqualTo(Answer.Outcome.APPLIED);
+    assertThat(world.now() - beganNanos).isLessThan(50 * MILLISECOND);
+    assertThat(a.leasehold().stats().claims()).isEqualTo(claims);
+  }
+
+  /** B has read too few rows to rely on them, so it asks the directory too. */
+  @ParameterizedTest
+  @EnumSource(names = {"COMMAND", "LAMBDA"})
+  void theOwnerThatARowNamesIsReachedWhileTheCoordinatorIsDown(Kind kind) {
+    cluster.servers.coordinatorMachines.forEach(machine -> machine.pause(60 * SECOND));
+    world.runFor(5 * SECOND);
+
+    List<Answer> answers = callAll(b, kind);
+
+    assertThat(world.runUntil(() -> answers.size() == KEYS, SECOND)).isTrue();
+    assertThat(answers).allMatch(answer -> answer.outcome() == Answer.Outcome.APPLIED);
+  }
+
+  private void learnThatRowsNameOwners() {
+    for (int key = SEEN; key < KEYS / 2; key++) {
+      cluster.await(b, request(Kind.GET, key), null);
+    }
   }
 
   private Request request(Kind kind, int key) {
