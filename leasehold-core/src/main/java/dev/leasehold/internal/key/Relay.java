@@ -69,6 +69,11 @@ public final class Relay {
     return turn;
   }
 
+  /** Whether nothing shows yet that the value has reached the member whose turn it is. */
+  public boolean isUnconfirmed() {
+    return unconfirmed != null;
+  }
+
   /** Hears of a result in the present turn, and returns that turn's request if it is the first. */
   public @Nullable Job confirm() {
     Job request = unconfirmed;

@@ -14,6 +14,7 @@ import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +31,21 @@ final class Reservations {
   /** Other writes wait for one trip more than this. */
   private static final int MOST_IN_A_RELAY = 4;
 
+  /**
+   * Members that reach this one may not reach each other, and each such trip then holds its key
+   * until the turn lapses. So relays pause while that takes over one part in this many of the time.
+   */
+  private static final int TIME_PER_LAPSED_TIME = 16;
+
+  /** The time by which that is judged. A few lapses in it pause nothing. */
+  private static final long LAPSES_WINDOW_NANOS = 1000 * Timing.MILLISECOND_NANOS;
+
   private final Context context;
   private final Agenda agenda;
   private final Jobs jobs;
   private final Writer writer;
+
+  private long relaysFromNanos = Long.MIN_VALUE;
 
   Reservations(Context context, Agenda agenda, Jobs jobs, Writer writer) {
     this.context = context;
@@ -76,7 +88,9 @@ final class Reservations {
     // Code on a large value takes longer than its trips, and a key that is to move should do so
     // soon.
     int most =
-        SideThread.isLarge(state.draft().value.size()) || state.heir() != null
+        SideThread.isLarge(state.draft().value.size())
+                || state.heir() != null
+                || nowNanos < relaysFromNanos
             ? 1
             : MOST_IN_A_RELAY;
     Job last = first;
@@ -213,6 +227,13 @@ final class Reservations {
     state.endReservation(nowNanos);
   }
 
+  /** Many keys' turns can lapse at once, and that pauses relays no longer than one does. */
+  private void countLapse(Reservation reservation, long nowNanos) {
+    relaysFromNanos =
+        Math.min(nowNanos, Math.max(relaysFromNanos, nowNanos - LAPSES_WINDOW_NANOS))
+            + TIME_PER_LAPSED_TIME * reservation.lengthNanos();
+  }
+
   /** Ends a reservation that has lapsed, and stops waiting for a result that is overdue. */
   void timeOut(KeyState state, long nowNanos) {
     Reservation reservation = state.reservation();
@@ -220,6 +241,9 @@ final class Reservations {
       return;
     }
     if (state.hold() == Hold.RESERVED && nowNanos >= reservation.untilNanos()) {
+      if (state.queue.relay != null && state.queue.relay.isUnconfirmed()) {
+        countLapse(reservation, nowNanos);
+      }
       end(state, nowNanos);
     }
     if (nowNanos >= reservation.resultDueNanos()) {

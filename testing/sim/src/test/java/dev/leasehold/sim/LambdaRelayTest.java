@@ -93,6 +93,26 @@ class LambdaRelayTest {
     awaitApplied(4, SECOND / 4);
   }
 
+  /** Without relays a turn takes a round trip, so the owner could serve 440 in that time. */
+  @Test
+  void callersThatCannotReachEachOtherAreServedAboutAsWellAsWithoutRelays() {
+    List<Machine> callers = cluster.services.stream().skip(1).map(Service::machine).toList();
+    cluster.network.separate(callers, callers, 4 * SECOND);
+
+    for (int caller = 1; caller <= CALLERS; caller++) {
+      keepUpdating(member(caller), world.now() + 4 * SECOND);
+    }
+    world.runFor(4 * SECOND);
+
+    assertThat(answers)
+        .hasSizeGreaterThan(370)
+        .allMatch(a -> a.outcome() == Answer.Outcome.APPLIED);
+
+    world.runFor(2 * SECOND);
+    answers.clear();
+    eachMembersLambdaHoldsTheKeyForLessThanARoundTrip();
+  }
+
   @Test
   void thoseBehindAMemberThatDiesGoOn() {
     startOneRelay();
@@ -183,6 +203,18 @@ class LambdaRelayTest {
     for (int caller = first; caller <= last; caller++) {
       member(caller).call(request(Kind.LAMBDA), null, answers::add);
     }
+  }
+
+  private void keepUpdating(Service caller, long untilNanos) {
+    caller.call(
+        request(Kind.LAMBDA),
+        null,
+        answer -> {
+          answers.add(answer);
+          if (world.now() < untilNanos) {
+            keepUpdating(caller, untilNanos);
+          }
+        });
   }
 
   private void awaitApplied(int count, long nanos) {
