@@ -1,38 +1,28 @@
-# What a test of 0.12.0's store found
+# Testing 0.12.0's heads, scans, backups and moves
 
-A model that had not written the records of version 6 read their code, and ran real servers on four cores of a busy machine.
+A model that wrote none of the code tested 0ab3643e for 30 minutes, on four cores of a machine whose load average was 50 to 180. It found no loss, no wrong answer and no replica that differed.
 
-## Finds
+The simulation's few keys never leave a shard's table of heads, so **it does not use the heads in the log**. Of the tests, only `ColdKeysTest` sets a smaller `headBytes`.
+So some runs used a probe: a copy of `Heads` that forgets early, and compares each head that it takes from the log with its own storage. It would be worth giving the simulation's replicas small tables of different sizes.
 
-| Find | Test | State |
-|---|---|---|
-| [After the upgrade, a backup could lack receipts](../bugs/upgraded-replicas-filed-receipts-apart.md) | `UpgradedReplicasTest` | Fixed |
-| `lab run --upgrade-from` with `--history` waited two minutes and failed | None by this test | The lab now refuses that |
-| `docs/formats.md` named a wait for level 0.10 that had been removed | | Corrected |
-| `ReleasedDataTest` failed once on PostgreSQL: it expected `keys` to leave out an expired key, which is promised only with a view that has a time to live | The same | It now makes that view |
+| What was tried | Result |
+|---|---|
+| 450 fresh seeds with the probe and 2 to 7 heads in a generation: plain, with feeds, timers and expiry, with backups and history, and with snapshots | None failed |
+| Real servers with the probe, 450 MB heaps and 60,000 keys of 900 B. Puts, updates, patches, ids, history, erasures, runs of deletes and transfers went on beside scans. Leaders were killed and paused, a follower was wiped, a whole shard was killed, and a shard was added and removed | Over 500,000 heads from the log were right. Every scan matched the record for the keys that did not change during it |
+| Two backups under that load, one amid `add-shard` with its leader paused, each restored while a leader was killed | Each key had a value that it had during the backup, and the accounts added up |
+| A second backup during the first | The first failed and said why, and the second was written |
+| During one backup, a replica restarted from a later snapshot, another was wiped, and the first then led | It restored exactly as of the cut |
+| 80,000 keys written by 0.11.1: its killed folders opened by this build, and its backup restored. All keys were then updated, and leaders killed | Exact |
+| Values, arguments and results of 4 MiB, with history and a feed | Backed up and restored. The values were exact |
+| A backup of 24 MB over 10 Mbit/s | 26 s and 25 MB sent, against 23 s and 26 MB on 0.11.1, in one run each |
+| A backup that is cut short, or has a flipped bit | Refused, and the sound file then restored |
+| A damaged table in the snapshot of a shard's only replica | It started, and exited when the backup read the table. The backup failed |
+| A PostgreSQL database of 0.11.1, scanned under writes while `rows_with_values` was unfinished, through a restart, and after it was built | Every scan matched |
 
-## What held
+## What was seen and not pursued
 
-One member wrote 96 keys under its own ids, with arguments, results and events of 1 to 2 KB, so that periods got their own files and were dropped during each run.
-Receipts were kept for 90 or 150 s, and history and events for 80 s. It checked each result, and retries of any age, some under another time.
-It also checked each history that it read for gaps, the order of events, the count of sent commands, and that erased keys showed nothing.
+- With history on and writers that took all the CPU, `add-shard` needed 320 s for 656,000 records, and showed 0% near the end of that. History is not dropped during a move, so the copy chased it. Two or three other clusters shared the cores. It was not compared with 0.11.1.
+- A leader with a heap of 256 MB, an eighth of the documented least, ran out of it during `add-shard`. At 450 MB none did.
+- The first run took it for a fault that an `update`'s lambda ran again on its own result after an election, and those alarms filled its list, so that run does not count. The second had such a run write a mark. Of 33, none took effect.
 
-The times of erasing were shortened in a copy of the servers' classes: a segment of the log 4 s, its wiping 12 s, a snapshot 20 s, a full merge 25 s.
-
-| Run | Writes | Steps | Violations |
-|---|---|---|---|
-| New cluster | 265,000 or more | Kills of one replica or all, refills, `add-shard` with a refill during it, a backup of two shards restored into one | 0 |
-| From 0.11.1, killed; with the fix | 85,000 | `add-shard`, kills, refills, `trust-disk` on one whole disk, `remove-shard` | 0 |
-| Periods made busy a thousand times sooner, for about 300 column families; with the fix | 81,000 | 24 more tables with history and changes, `discard`, `shortenTo`, kills, refills | 0 |
-
-A minute after the first two runs, no file of any server held an erased value. Each table was read through RocksDB, and each file searched as bytes.
-
-In the third run, three quarters of the large histories' reads timed out. Four JVMs of the simulation shared its cores, so this was not looked into.
-
-A receipt may now replace another of its name. By reading: the second runs only if the first is older than it, and past the retention by the owner's clock.
-A retry of the first is then too old, or is told that the name was reused if the retention has been raised since. It does not run.
-
-## Not tried
-
-Releases before 0.11.1, transactions, several members, loss of power, pauses and partitions, `trust-disk` with a real loss, the limit of 512 families,
-erasing at its real times, and fresh seeds of the simulation. The backup that changes replicas ran only on scripted shards.
+Not tried: damage in the log's files that are checked after the start, a refill from a damaged snapshot, a restore into several shards with real processes, cut links, and default heaps with more keys than they hold.
