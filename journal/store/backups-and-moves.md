@@ -44,3 +44,14 @@ We took the "two scans" for the copy and the sweep. The command does not wait fo
 The next step would be for the source to write the wanted records to sorted files, which the target's replicas fetch and ingest, with only the files' names in the log. That would also let a move go on under a new leader.
 
 A move does not slow down for commits. We left that out on purpose: shards are added when they are overloaded, and a slower copy lets changes pile up until it gives up.
+
+## Measured
+
+One run on a quiet machine, with 10 million rows, cold files and no other load. The source's three replicas shared 8 cores with the command, and the new shard's had 8 more. 0.11.1 was not run beside it.
+
+| | 10 million rows | Three times that, inferred | The study of 0.11.1, at 30 million and one replica | Wanted |
+|---|---|---|---|---|
+| `backup` | 23 s; 1,482 MiB | Up to 69 s; 4.7 GB | 176 s; 18 GB | 45 s; 7 GB |
+| `add-shard`, with the new servers' start | 63 s, of which the second move's 9.2 million records took 33 | 130 to 190 s | 190 s | 60 s |
+
+**Both times miss their targets, and no gain in `add-shard` has been shown.** The second move ran at 280,000 records a second. We did not find out how the first 30 s divide between the servers' start, their leader's election and the first twelfth.

@@ -50,3 +50,25 @@ A single slow follower still falls behind in the log, and the leader does not wa
 ## The rest of a restart
 
 A start read and checked the whole log, 3.6 GB for 30 million rows, though the snapshot covers nearly all of it. It now checks eight of the covered files, and the others at 32 MiB a second afterwards, or when a follower needs one.
+
+## Measured
+
+One shard of three replicas on 8 cores of a quiet machine, with 10 million rows of 512 B that 0.11.1 had loaded. The tables were dropped from the operating system's cache every 0.5 s, and a driver on other cores sent to the shard directly,
+with 2,000 reads or 4,000 writes under way. These are three alternating runs of each build. The later one has all of 0.12.0's changes to the store, its block cache among them, so **no change was timed alone**.
+
+| | 0.11.1 | Now | Wanted, among 30 million rows |
+|---|---|---|---|
+| Reads a second, in seconds 1 to 4 | 10,400 to 12,900 | 33,600 to 35,500 | |
+| In seconds 5 to 8 | 14,400 to 16,500 | 49,100 to 66,100 | 60,000 |
+| Writes a second, in two spans of 7 s | 5,100 to 6,000 | 53,900 to 85,200 | 30,000 |
+| The leader's thread, for each write | 86 to 95 µs | 10 µs, and 60 on its readers | |
+| A follower's thread, and its disk reads | 64 to 70 µs; 4,000 B | 2.6 µs; 150 B | |
+| A new leader after that load; the longest write | 0.3 s; 1.2 to 1.7 s | 0.1 to 0.2 s; 0.9 s | 2 s |
+| A leader after all are killed, with cold files | 21.4 to 21.9 s | 7.2 to 7.8 s | 5 s |
+
+The study's failover of 20 s did not show on 0.11.1 here. Its load was longer, and of first writes, which that leader fetched on three threads.
+
+**The restart misses its target,** though it now replays over ten times as many commits. The JVM takes 2.5 s, about half of it to touch the heap, and the snapshot 1 s. The election and the replay take the other 4 s. Snapshots every 5 s
+would cut the replay, at the price of more merging. The readers' 60 µs, for three look-ups of which one waits for the disk, are what limits both rates. One seek for all three records would be the next thing to try.
+
+What the logged heads cost a warm commit was not measured.

@@ -32,3 +32,7 @@ an index already, and changes only when a key gains or loses its value. A migrat
 
 Both stores now keep a line for each table, and serve the lines in turn (`FairQueue`). A batch of 16 pages on a shard shares one allowance of steps, so a table's scan waits for at most two
 batches, however long another's line is.
+
+## Measured
+
+Listing 10 keys among 60,000 deleted ones, in pages of 100 and for the first time, took 3 pages and 0.7 s on the bundled store, and one page and 78 ms on PostgreSQL. That is one run, on a quiet machine.
