@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
@@ -105,6 +107,77 @@ class MovedFieldTest {
     }
   }
 
+  @Reinterpreted({"gold", "wallet"})
+  @JsonPropertyOrder({"gold", "wallet"})
+  static class ThirdThatKeepsAndAdds extends ThirdThatKeepsTheField {}
+
+  @Retired("gold")
+  @Reinterpreted("wallet")
+  static class ThirdWithConstructor extends WithWallet {
+    public String name;
+
+    @JsonCreator
+    ThirdWithConstructor(@JsonProperty("gold") long gold) {
+      wallet = new Wallet(gold);
+    }
+  }
+
+  @Retired("gold")
+  static class ThirdWithAnySetter extends WithWallet {
+    public String name;
+
+    @JsonAnySetter
+    void moveGold(String field, long gold) {
+      wallet = new Wallet(wallet.gold() + gold);
+    }
+  }
+
+  @Reinterpreted("wallet")
+  static class ThirdWithAnySetterThatAdds extends ThirdWithAnySetter {}
+
+  @Retired("gold")
+  static class Bag {
+    transient long formerGold;
+    public int slots;
+
+    @JsonSetter("gold")
+    void keepGold(long gold) {
+      formerGold = gold;
+    }
+  }
+
+  static class Carrier extends WithWallet {
+    private Bag bag = new Bag();
+
+    public Bag getBag() {
+      return bag;
+    }
+
+    public void setBag(Bag bag) {
+      this.bag = bag;
+      wallet = new Wallet(wallet.gold() + bag.formerGold);
+    }
+  }
+
+  /** A new level heals. */
+  @Reinterpreted("level")
+  static class Hero {
+    private int level;
+    public int health;
+
+    public int getLevel() {
+      return level;
+    }
+
+    public void setLevel(int level) {
+      this.level = Math.min(level, 50);
+      health = 10 * this.level;
+    }
+  }
+
+  @Reinterpreted({"level", "health"})
+  static class UncheckedHero extends Hero {}
+
   @BeforeEach
   void deployTwoBuilds() {
     for (Class<?> type : List.of(First.class, Second.class)) {
@@ -144,6 +217,53 @@ class MovedFieldTest {
           .hasMessageContainingAll("wallet", "@Reinterpreted", "is lost");
     }
     requireKept(ThirdThatAdds.class, WITH_BOTH_SET, 105);
+  }
+
+  @Test
+  void theWalletsOwnSetterDoesNotReplaceWhatWasMoved() {
+    requireKept(ThirdThatKeepsAndAdds.class, WITH_BOTH_SET, 105);
+  }
+
+  @Test
+  void aStoredWalletDoesNotReplaceWhatAConstructorHasMoved() {
+    requireKept(ThirdWithConstructor.class, STORED, 100);
+
+    store(WITH_BOTH_SET.get(0));
+    var players = cluster.member().table("player", Codecs.json(ThirdWithConstructor.class));
+    assertThatThrownBy(() -> players.get("ada")).hasMessageContaining("constructor take both");
+  }
+
+  @Test
+  void aSetterThatKeepsItsValueRunsInItsUsualTurn() {
+    byte[] json = "{\"level\":7,\"health\":30}".getBytes(UTF_8);
+
+    assertThat(Codecs.json(UncheckedHero.class).decode(json).health).isEqualTo(30);
+  }
+
+  @Test
+  void aSetterThatOnlyLimitsItsValueFillsNoOtherField() {
+    byte[] json = "{\"level\":70,\"health\":0}".getBytes(UTF_8);
+
+    assertThatThrownBy(() -> Codecs.json(Hero.class).decode(json)).hasMessageContaining("health");
+  }
+
+  @Test
+  void aClassThatJacksonReadsMovesTheGoldOnlyIfItSaysSo() {
+    store(STORED.get(1));
+    var players = cluster.member().table("player", Codecs.json(ThirdWithAnySetter.class));
+    assertThatThrownBy(() -> players.get("ada")).hasMessageContainingAll("@Reinterpreted");
+
+    requireKept(ThirdWithAnySetterThatAdds.class, STORED, 100);
+  }
+
+  @Test
+  void knownIssueAMoveOutOfAnInnerObjectLosesTheGold() {
+    String json = "{'bag':{'gold':100,'slots':1},'wallet':{'gold':0}}";
+
+    Carrier read = Codecs.json(Carrier.class).decode(json.replace('\'', '"').getBytes(UTF_8));
+    assertThat(read.getWallet().gold())
+        .as("This now holds, so take it off the known issues: the gold is kept")
+        .isZero();
   }
 
   private <V extends WithWallet> void requireKept(Class<V> type, List<String> values, long gold) {

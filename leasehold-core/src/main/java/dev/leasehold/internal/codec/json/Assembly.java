@@ -188,7 +188,7 @@ final class Assembly {
   void giveFormer(Property property, @Nullable Object value) throws IOException {
     converts = true;
     if (property.parameter >= 0) {
-      lastSetters().followCreator();
+      lastSetters().followCreator(property);
     } else {
       lastSetters().addFormer(property);
     }
@@ -199,6 +199,10 @@ final class Assembly {
   void giveLast(Property property, @Nullable Object value) throws IOException {
     if (property.parameter < 0 && settling != null) {
       lastSetters().add(property);
+      if (target != null) {
+        lastSetters()
+            .sortOut(property, value, new Rehearsal(shape, in, shape.creator.absent, null));
+      }
     }
     give(property, value);
   }
@@ -355,6 +359,14 @@ final class Assembly {
     if (left == 0 && !creator.ownership.alwaysCopies()) {
       return creator.create(arguments, stored);
     }
+    Object plain = null;
+    if (last != null) {
+      Rehearsal rehearsal = new Rehearsal(shape, in, arguments, stored);
+      for (int i = 0; i < values.length; i++) {
+        last.sortOut(shape.properties[i], valueOf(values[i]), rehearsal);
+      }
+      plain = last.unconverted(rehearsal);
+    }
     Object made = createToFill(arguments, stored);
     if (creation != null && creation.isShared(made)) {
       made = creation.copyIfOther(made, converts);
@@ -362,10 +374,17 @@ final class Assembly {
         return made;
       }
     }
+    BitSet filled = new BitSet();
+    for (Property property : shape.properties) {
+      Object each = values[property.index];
+      if (plain != null && each != null) {
+        filled.set(property.index, lastSetters().isFilled(property, valueOf(each), made, plain));
+      }
+    }
     for (int i = 0; i < values.length; i++) {
       Object each = values[i];
       Property.Setter setter = shape.properties[i].setter;
-      if (each != null && setter != null && !isLast(shape.properties[i])) {
+      if (each != null && setter != null && !isLast(shape.properties[i]) && !filled.get(i)) {
         made = setter.set(made, valueOf(each));
       }
     }

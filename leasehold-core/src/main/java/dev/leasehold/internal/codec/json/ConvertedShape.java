@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,9 @@ final class ConvertedShape extends Shape {
   /** Whether a scalar is the id of an object that is stored, and checked, in another place. */
   private final boolean refers;
 
+  /** Its class's code gets these last, so that no stored field replaces what it has moved. */
+  private final List<String> retired;
+
   /** Finds what it holds. That is only asked once a table is opened. */
   Supplier<Outline> inside = () -> this;
 
@@ -46,6 +50,7 @@ final class ConvertedShape extends Shape {
     this.writer = writer;
     this.reader = reader;
     this.refers = refers;
+    retired = ListedFields.of(type.getRawClass()).retired();
   }
 
   @Override
@@ -61,7 +66,9 @@ final class ConvertedShape extends Shape {
   @Override
   @Nullable Object read(Decoding in, JsonToken token) throws IOException {
     if (in.checked || (refers && token.isScalarValue())) {
-      return convert(in, in.json);
+      return retired.isEmpty() || token.isScalarValue()
+          ? convert(in, in.json)
+          : convert(in, Node.read(in.json));
     }
     Node stored = Node.read(in.json);
     Object value = stored.isScalar() ? convert(in, in.json) : convert(in, stored);
@@ -82,7 +89,7 @@ final class ConvertedShape extends Shape {
   }
 
   @Nullable Object convert(Decoding in, Node stored) throws IOException {
-    try (JsonParser json = in.binding.parse(stored.toBytes())) {
+    try (JsonParser json = in.binding.parse(stored.endingWith(retired).toBytes())) {
       json.nextToken();
       return convert(in, json);
     }

@@ -2,7 +2,9 @@ package dev.leasehold.internal.codec.json;
 
 import dev.leasehold.internal.codec.Snapshots.Change;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -25,8 +27,13 @@ final class LastSetters {
   /** The missing fields that held what the table's entry says before these ran. */
   private final BitSet checked = new BitSet();
 
+  /** The fields that are read and never written, and that the creator is given. */
+  private final List<Property> formerParameters = new ArrayList<>(0);
+
   private boolean hasConverted;
-  private boolean creatorConverts;
+
+  /** Whether a field has been given up whole. A setter that only limits its own fills no other. */
+  private boolean hasMoved;
 
   LastSetters(ObjectShape shape, Decoding in, @Nullable Settling settling) {
     this.shape = shape;
@@ -39,15 +46,62 @@ final class LastSetters {
     waiting.set(property.index);
   }
 
+  /** Leaves a setter that keeps its value in its usual turn, since others may build on it. */
+  void sortOut(Property property, @Nullable Object value, Rehearsal rehearsal) {
+    if (has(property) && isShown(property) && rehearsal.keeps(property, value)) {
+      waiting.clear(property.index);
+    }
+  }
+
+  private static boolean isShown(Property property) {
+    return property.field != null || property.getter != null;
+  }
+
   /** Takes a field that is read and never written. */
   void addFormer(Property property) {
     add(property);
     hasConverted = true;
+    hasMoved = true;
   }
 
   /** Hears that the creator is given such a field, so that nothing it has done may be put back. */
-  void followCreator() {
-    creatorConverts = true;
+  void followCreator(Property parameter) {
+    formerParameters.add(parameter);
+  }
+
+  /** Returns the object that a converting creator makes if it has nothing to convert, or null. */
+  @Nullable Object unconverted(Rehearsal rehearsal) {
+    return formerParameters.isEmpty() ? null : rehearsal.without(formerParameters);
+  }
+
+  /**
+   * Whether the creator has moved something into a field that is stored unset, so that its setter
+   * must not run.
+   */
+  boolean isFilled(Property property, @Nullable Object stored, Object made, Object unconverted)
+      throws IOException {
+    if (property.setter == null || !isShown(property) || property.missing.isStampedByItsClass()) {
+      return false;
+    }
+    Object held = property.valueIn(made);
+    Object usual = property.valueIn(unconverted);
+    if (isSame(usual, held) || isSame(stored, held)) {
+      return false;
+    }
+    if (!FieldDefault.isEmpty(stored) && !isSame(usual, stored)) {
+      throw new Decoding.Changed(
+          property.place,
+          "its constructor moves a former field into it, and its stored value would replace that",
+          "have the constructor take both, and " + ListedFields.TO_REINTERPRET);
+    }
+    if (settling != null) {
+      settling.release(property.index);
+    }
+    return true;
+  }
+
+  private boolean isSame(@Nullable Object one, @Nullable Object other) {
+    return in.snapshots().compare(in.snapshots().take(one), other) == Change.NONE;
   }
 
   boolean has(Property property) {
@@ -60,7 +114,7 @@ final class LastSetters {
 
   /** Whether a missing field may now hold something else than a missing one stands for. */
   boolean mayHaveFilled(Property property) {
-    return hasConverted && checked.get(property.index);
+    return hasMoved && checked.get(property.index);
   }
 
   /** Takes an object or a builder that has all its other fields, and returns it with these. */
@@ -73,12 +127,15 @@ final class LastSetters {
     for (int i = waiting.nextSetBit(0); i >= 0; i = waiting.nextSetBit(i + 1)) {
       Property property = shape.properties[i];
       Object value = given.apply(i);
-      Object before = looking == null || hasConverted ? null : in.snapshots().take(value);
+      Object before = looking == null || hasMoved ? null : in.snapshots().take(value);
       made = Objects.requireNonNull(property.setter).set(made, value);
-      hasConverted |=
-          before != null && in.snapshots().compare(before, property.valueIn(made)) != Change.NONE;
+      Object held = before == null ? null : property.valueIn(made);
+      if (before != null && in.snapshots().compare(before, held) != Change.NONE) {
+        hasConverted = true;
+        hasMoved = FieldDefault.isEmpty(held) || property.missing.isInitial(held);
+      }
     }
-    if (looking != null && hasConverted) {
+    if (looking != null && hasMoved) {
       unset.stream().forEach(looking::release);
     }
     return made;
@@ -86,7 +143,7 @@ final class LastSetters {
 
   /** Holds the object's other code to the usual rules, and returns the fields that are unset. */
   private BitSet settle(Settling looking, Object filled, IntPredicate isGiven) throws IOException {
-    looking.settle(filled, !creatorConverts);
+    looking.settle(filled, formerParameters.isEmpty());
     BitSet unset = new BitSet();
     for (Property property : shape.properties) {
       Assumption assumption = in.assumptionOf(property);

@@ -229,6 +229,15 @@ final class Node {
         : holding(children.stream().map(c -> c.replacing(one, other)).toList());
   }
 
+  /** Returns an object with these of its fields after the others. Any other node stays as it is. */
+  Node endingWith(List<String> names) {
+    if (kind != Kind.OBJECT || names.isEmpty()) {
+      return this;
+    }
+    return holding(
+        children.stream().sorted(Comparator.comparing(c -> names.contains(c.name))).toList());
+  }
+
   /** Whether it is a chosen set or map, with enough parts to have an order. */
   boolean isSortable(Predicate<Object> chosen) {
     return children.size() > 1

@@ -109,9 +109,13 @@ final class Ownership {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Twin(@Nullable Object object, @Nullable Object @Nullable [] untouched) {}
 
+  @Nullable Object[] copiesOf(@Nullable Object[] arguments) throws IOException {
+    return Copies.ofArguments(arguments, kept);
+  }
+
   private Twin twin(Making making, @Nullable Object[] arguments) {
     try {
-      @Nullable Object[] copies = Copies.ofArguments(arguments, kept);
+      @Nullable Object[] copies = copiesOf(arguments);
       Object twin = orNull(making, copies);
       boolean mayBeToldApart =
           IntStream.range(0, copies.length)
