@@ -11,8 +11,10 @@ It found one regression, which is fixed: [a cut between callers stalled their re
 - **Watches.** In those runs 783 watches showed only committed states, in order, and ended at the newest. With values of 1.5 MB, none lagged an acknowledged write by a second when the owner was killed, frozen or cut off, or the coordinator was frozen.
 - **Bursts.** Nothing was refused of 20,000 commands, 10,000 lambdas or 3,000 transfers on one key, of 10,000 new keys or cold reads, or of a steady 20,000 calls in flight.
   The same held through pauses of the shard of 1.4 s, and while it ran for only 30 ms in every 330.
-- **`slow-calls` and `hot-keys --by bytes`** gave plausible answers. Where threads had long asynchronous backlogs, over 80% of the time went to `earlier-write`, which does not name the cause.
+- **After the fix,** one more run under faults (86,000 calls) and 300 fresh seeds of the simulation, from 7731001, found nothing.
+- **`slow-calls` and `hot-keys --by`** named a slow command and a slow lambda, and refused bad options clearly. `CallListener.slow` got all 394 slow calls, and their phases added up.
+  Where threads had long asynchronous backlogs, over 80% of the time went to `earlier-write`, which does not name the cause.
 
 ## Not tried
 
-The machine's kernel has no `netem`, so no run had a delay on the network. Also untried: PostgreSQL, several shards, elections, `CallListener.slow`, `hot-keys --by time`, fresh seeds of the simulation, and relays against 0.11.1 under an even lack of CPU.
+The machine's kernel has no `netem`, so no run had a delay on the network. Also untried: PostgreSQL, several shards, elections, and relays against 0.11.1 under an even lack of CPU.
