@@ -87,11 +87,40 @@ Keys that are spread, at 3 times. The cells are thousands of writes and of reads
 | The most writes in any step of any run, up to 3 times | 102 | 44 | 80 | 15 |
 
 Yielding reads are the gain, and reads pay for it: `unsticky` at 250,000 answered 106,000 reads in place of 174,000. With both yielding, quiet calls failed from three quarters of the best rate on.
-What is shipped is the bold row with twice the allowance for yielding lanes, to give reads some of that back. **That exact setting was not run.**
+What is shipped is the bold row with twice the allowance for yielding lanes, to give reads some of that back. That exact setting was run only [later](#beside-the-baseline).
 The failures of quiet calls in these runs are no fault of one key: all cores were full. At 10 times the load's own threads fell seconds behind, so those steps and the recovery after them measured the lab.
 `market-flat` never reached half of the study's best, and it is not known whether the machine, the limits on its keys or other changes cost that. Its quiet p99 was 60 to 260 ms, and some quiet calls failed at 10 times.
 
 In the simulation, `OverloadTest` has a key and a market at 3 and 10 times. The old code failed 6 to 77% of their quiet writes, with a p99 of 0.7 to 2.3 s.
+
+### Beside the baseline
+
+The same steps then ran on the baseline (ccecbc1d) and on c43bf1df, which has the shipped constants, three times each and in turn. So these compare all changes since 0.11.1, and not the gate alone.
+The baseline's histories had no violation. The script cut that line from most of the new code's output, so nothing is known of those, but for two runs of `market` that had none.
+
+| Thousands of writes a second, as the range of three runs | At the rate: before | After | At 3 times: before | After | Quiet calls that failed at 3 times, of 3,200: before | After |
+|---|---|---|---|---|---|---|
+| `market`, 70,000 | 70 | **50 to 53** | 24 to 35 | 40 to 43 | 1,182 to 1,209 | 0 |
+| `market-flat`, 32,000 | 22 to 32 | **9 to 18** | 6 to 12 | 8 to 14 | 323 to 753 | 0 to 3 |
+| `unsticky`, 250,000 | 61 to 74 | 66 to 73 | 16 to 20 | 48 to 67 | 1,057 to 1,202 | 116 to 396 |
+| `trades`, 380,000 | 31 to 34 | 35 to 37 | 13 to 16 | 32 to 39 | 1,102 to 1,276 | 128 to 153 |
+
+**Overload is better, but the best rates are worse.** `market` loses a quarter, and `market-flat` about half. At its rate `unsticky` answers 133,000 to 166,000 reads, where the baseline answers all 174,000.
+`market-flat` is also slower to recover: in the last step, of 12,800, it answered 4,000 to 7,000 against 8,000 to 10,000.
+
+[gate-switches.patch](../attempts/gate-switches.patch), on 5ddcb9af, then took out one part at a time. Each cell has two quiet runs, and no run had a violation.
+
+| Thousands of writes a second | `market` at 70,000 | At 3 times | `market-flat` at 32,000 |
+|---|---|---|---|
+| A usual queue of 80 ms | 52, 60 | 39, 43 | 8, 18 |
+| That, and busy writes do not yield | 57, 61 | 42, 45 | 22, 14 |
+| No limits on keys | **70, 70** | 17, 25 | 13, 8 |
+| All three | **70, 70** | 22, 21 | 6, 10 |
+
+So `KeyLimit` is both what costs `market` its peak and what holds it up at 3 times: it refuses calls at a rate that the owner could serve. My guess had been the shorter queue, which matters little.
+None of the three explains `market-flat`, whose limit is placement. Bisect that next, beginning with the changes to `Traffic` and `Mover` (2a45d6f4, 6c5a0413), the lanes and the timing of calls.
+
+In a third round other tenants took up to 28% of the machine's CPU, and `market` fell to between 0 and 29,000. The baseline met no such round. The [lambdas' relay](../calls/lambda-relay.md) saw the like, so compare both under an even lack of CPU.
 
 ## Cold and orphaned keys
 
