@@ -90,3 +90,18 @@ which then took 9 ms. The hottest key got 160 lambdas a second, and those need 1
 | Writes wait 3 s for a lease, which is also their deadline | Waiting | A shorter lease, if large runs allow it |
 | The last hosts and the slowest calls are on machines that lost CPU | The tail | Move leads and busy keys away from a slow machine |
 | A hot key waits for lambdas' round trips while nothing is full | Waiting | Commands must not wait for lambdas. Measure every workload with a round trip added, since loopback hides this |
+
+## Steady load after the first changes for 0.12.0
+
+The gate, the takeovers without the directory, the store's periods and the timing of calls have had no run at full size yet. On one 32-core machine, the baseline (ccecbc1d) and 5ddcb9af took three turns each.
+No call failed, and no answer was wrong. The warm-up is short, so the figures include compiling. Other tenants disturbed the first two pairs.
+
+    ./leasehold lab run tidewater --members 16 --keys 500000 --rate 500000 --warm-up 25 --seconds 12
+
+| | The baseline | 5ddcb9af |
+|---|---|---|
+| Cores | 22.4, 21.3, 20.3 | 23.1, 22.9, 21.3 |
+| Read p99, ms | 7.2, 16.9, 3.2 | 5.2, 8.1, 3.3 |
+| Write p99, ms | 21.9, 46.3, 8.7 | 16.2, 26.5, 10.0 |
+
+So steady load takes 3 to 8% more CPU in each pair. Which change costs that was not measured.

@@ -62,7 +62,7 @@ On two shared cores, and not as root, the build (2:44), the examples (3:49) and 
 
 By 0.11.1 the full check took 25 minutes, mostly for 272 fault programs. A redesign needs all of them, so they stay, and `testing/check quick` stands beside it. On four cores the simulation's
 lane alone took over ten minutes, nearly all for 5,800 seeds and for the test of the checker's search. So the quick check runs a twentieth of the seeds, and leaves out classes that are tagged `long`.
-In the server's module 87 of 145 classes take under 3 s each, and 34 s together, while the whole takes 1,750 s.
+In the server's module 87 of 145 classes take under 3 s each, and 34 s together, while the whole takes 1,750 s. On eight cores of an idle machine the quick check takes 7:39, where the aim was 6:00. The build with its lint takes 2:35 of that, and the simulation 4:23.
 
 Each fault program also asked the launcher for its class path, and compiled itself. That took 1.3 s and 2.3 s, with 11 s of CPU. The check now asks once, and runs `javac` with the quick compiler, in 2.0 s with 3 s of CPU.
 
