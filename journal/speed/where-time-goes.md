@@ -105,3 +105,11 @@ No call failed, and no answer was wrong. The warm-up is short, so the figures in
 | Write p99, ms | 21.9, 46.3, 8.7 | 16.2, 26.5, 10.0 |
 
 So steady load takes 3 to 8% more CPU in each pair. Which change costs that was not measured.
+
+## 400 members, with owners in the rows and the gate
+
+The questions, written before the run. One machine cannot answer them, since its 96 members share their cores with the servers, and it has no network.
+
+1. What did the takeovers without the directory, and the gate, gain at full size?
+2. How much of a zone's recovery would go if the survivors did not compile? Hosts of one run get different compiler options, which users will not have to set, to bound that gain.
+3. How long does a zone that goes silent take? That has never been measured.
