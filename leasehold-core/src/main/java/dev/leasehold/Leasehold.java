@@ -3,6 +3,7 @@ package dev.leasehold;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,12 @@ public interface Leasehold extends AutoCloseable {
    * @throws IllegalStateException if it has opened {@link Limits#MAX_TABLES} others
    */
   <V> Table<V> table(String name, Codec<V> codec);
+
+  /** Returns the tables that this process has opened so far, each with its codec, by name. */
+  Map<String, Codec<?>> tables();
+
+  /** Returns the procedures that this process has {@linkplain LeaseholdBuilder#register registered}. */
+  List<Procedure<?, ?>> procedures();
 
   /**
    * Returns a view of this member whose calls, and those of the tables that it opens, wait for at

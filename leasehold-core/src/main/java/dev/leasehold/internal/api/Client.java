@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -91,6 +92,16 @@ public final class Client implements Leasehold {
     OwnedTable table = tables.open(gate, name, Objects.requireNonNull(codec, "codec"));
     Codec<V> opened = (Codec<V>) Objects.requireNonNull(table.codec());
     return new BlockingTable<>(gate, new TableCalls<>(gate, table, opened, 0));
+  }
+
+  @Override
+  public Map<String, Codec<?>> tables() {
+    return tables.codecs();
+  }
+
+  @Override
+  public List<Procedure<?, ?>> procedures() {
+    return List.copyOf(gate.settings.procedures());
   }
 
   @Override

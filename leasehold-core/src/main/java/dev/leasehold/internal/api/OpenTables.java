@@ -21,8 +21,10 @@ import dev.leasehold.internal.value.UserCode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -65,6 +67,13 @@ final class OpenTables {
             : openOther(gate, name, codec);
     count(name);
     return table;
+  }
+
+  /** Returns the codec of each table that the program has opened, in the order of their names. */
+  Map<String, Codec<?>> codecs() {
+    Map<String, Codec<?>> all = new TreeMap<>();
+    names.forEach(name -> all.put(name, Objects.requireNonNull(owned.table(name).codec())));
+    return all;
   }
 
   private synchronized void count(String name) {
