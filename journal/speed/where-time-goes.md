@@ -113,3 +113,37 @@ The questions, written before the run. One machine cannot answer them, since its
 1. What did the takeovers without the directory, and the gate, gain at full size?
 2. How much of a zone's recovery would go if the survivors did not compile? Hosts of one run get different compiler options, which users will not have to set, to bound that gain.
 3. How long does a zone that goes silent take? That has never been measured.
+
+The set-up was that of 0.11.1's run, on other machines: 6eb7d3fb as shipped, with TLS, `tidewater` at 300,000 calls a second, and seed 7201. The floor was not run again. Each column is one run, and the three took turns on the same machines.
+Their 170 million operations had no violation, with 10 to 13 ms allowed for the clocks, and no lease ended falsely.
+
+| | 0.11.1 | Killed | Killed, and members have only the quick compiler | Silent | The limit |
+|---|---|---|---|---|---|
+| A typical steady read; the slowest 1%, ms | 0.32; 44 | 0.28; 44 | 0.34; 45 | 0.27; 47 | 0.24; 38 |
+| A typical steady write; the slowest 1%, ms | 14; 138 | 16; 141 | 16; 158 | 14; 135 | 12; 84 |
+| Members' cores while steady | 54 | 70 | 83 | 75 | 30 |
+| Half had finished after, s | 16.8 | 11.4 | **6.6** | 10.4 | 4.5 |
+| 90% | 19.0 | 16.5 | **7.6** | 17.8 | |
+| The last | 34.7 | 25.0 | 15.6 | 54.5 | |
+| Calls that failed in the 30 s, with the reconnecting players' | 1,460,000 | 1,015,000 | 392,000 | 944,000 | |
+| Of the 6.1 million on other keys | Over 1% | 2.6% | 0.5% | 2.3% | |
+| Calls that failed when the zone's members came back | Not known | 406,000 | 206,000 | 39,000 | |
+
+0.11.1's phases are by host, and the new ones by member. By host, the killed run's were 16.5, 19.0 and 25.0 s. **So the work on the directory did not shorten the recovery at this size,** though fewer calls failed.
+The steady cores are not comparable either: these runs measured 90 to 150 s after the start, and compilers and handshakes still took 18 cores then.
+
+| Until 90% had finished | Killed | Only the quick compiler | Silent |
+|---|---|---|---|
+| Survivors' machines: computing; kernel and network; stolen; idle | 56; 24; 9; 11% | 50; 24; 10; 16% | Mixed with the frozen ones |
+| Cores of the optimising compiler; of the quick one | **38**; 7 | 0; 8 | 31; 5 |
+| Engines | 29 | 55 | 28 |
+| Collectors | 7 | 1.5 | 6 |
+| Handshakes | 5 | 6 | 8 |
+| Cores' worth of threads that waited for a core | 785 | 463 | 717 |
+
+- **The optimising compiler doubles the recovery.** Without it the engines get twice the CPU, and no call fails in the warm-up, where 1,830 did. The price is a fifth more CPU in steady load.
+- **Our guess about why was wrong.** We had thought that the JVMs threw their compiled code away. In the silent run, half of the hosts had `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`, which stops most of that. Their median was 17.5 s, against 17.0.
+  So the compiler is probably meeting newly busy code for the first time.
+- **The next limit is the engines,** at about 600 µs of CPU for each orphan with the quick compiler's code.
+- **The last hosts were mostly the slow ones.** The silent run's last had lost over half of its CPU to other tenants, and the next to last finished after 22.5 s.
+- **A returning zone is a second outage,** since its new JVMs get their full load at once.
