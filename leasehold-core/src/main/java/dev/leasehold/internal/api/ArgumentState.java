@@ -1,4 +1,6 @@
 package dev.leasehold.internal.api;
+import java.util.Collection;
+import java.util.Arrays;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
@@ -34,20 +36,27 @@ final class ArgumentState {
   private static final long STEPS_PER_BYTE = 16;
 
   private static final PerClass<Long> SHAPES = new PerClass<>(ArgumentState::shapeOf);
+  private static final PerClass<List<Field>> DECLARED =
+      new PerClass<>(type -> Structure.of(type).declared());
 
   private final Codec<?> codec;
-  private final List<@Nullable Object> objects = new ArrayList<>();
+  private final List<@Nullable Object> objects = new ArrayList<>(1);
   private final Function<Class<?>, Field[]> stored;
   private long mostSteps = FREE_STEPS;
+
+  // What one walk over the objects has found.
+  private final List<Class<?>> types = new ArrayList<>(4);
+  private boolean hidesField;
+  private boolean isAdjusted;
 
   private ArgumentState(Codec<?> codec) {
     this.codec = codec;
     stored = codec instanceof JsonCodec<?> json ? json::storedFields : Comparison.ALL_FIELDS;
   }
 
-  static ArgumentState of(Arguments arguments) {
+  static ArgumentState of(Arguments arguments, ArgumentForm form) {
     ArgumentState state = new ArgumentState(arguments.codec());
-    if (!arguments.form().equals(ArgumentForm.FIXED)) {
+    if (!form.equals(ArgumentForm.FIXED)) {
       try {
         // A shared decoding may have filled caches since.
         for (Value each : arguments.values()) {
@@ -59,8 +68,18 @@ final class ArgumentState {
         // Whoever needs the argument reports that.
         state.objects.clear();
       }
+      Contents.find(state.objects, state.stored, state::meet);
     }
     return state;
+  }
+
+  private boolean meet(Object part) {
+    if (!types.contains(part.getClass())) {
+      types.add(part.getClass());
+      isAdjusted |= hasAdjustedField(part.getClass());
+    }
+    hidesField = hidesField || hidesField(part);
+    return false;
   }
 
   long digest() {
@@ -81,8 +100,9 @@ final class ArgumentState {
     }
   }
 
+  /** Returns {@link #shapeOf} for an application's codec, which stores all fields. */
   int shape() {
-    return shapeOf(objects);
+    return shapeOfTypes(types);
   }
 
   /**
@@ -98,7 +118,15 @@ final class ArgumentState {
           types.add(part.getClass());
           return false;
         });
-    return (int) types.stream().mapToLong(SHAPES::get).sum();
+    return shapeOfTypes(types);
+  }
+
+  private static int shapeOfTypes(Collection<Class<?>> types) {
+    long shape = 0;
+    for (Class<?> type : types) {
+      shape += SHAPES.get(type);
+    }
+    return (int) shape;
   }
 
   private static long shapeOf(Class<?> type) {
@@ -122,18 +150,17 @@ final class ArgumentState {
 
   /** False if the application's code may have stored a field that the digest leaves out. */
   boolean isWhole() {
-    return Contents.find(objects, stored, this::hidesField) == null;
+    return !hidesField;
   }
 
   /** Whether the same call could have filled some field otherwise, by a setting or the clock. */
   boolean isAdjusted() {
-    return Contents.find(objects, stored, this::hasAdjustedField) != null;
+    return isAdjusted;
   }
 
-  private boolean hasAdjustedField(Object part) {
-    Class<?> type = part.getClass();
-    return AdjustedFields.of(type).stream()
-        .anyMatch(field -> List.of(stored.apply(type)).contains(field));
+  private boolean hasAdjustedField(Class<?> type) {
+    Set<Field> adjusted = AdjustedFields.of(type);
+    return !adjusted.isEmpty() && Stream.of(stored.apply(type)).anyMatch(adjusted::contains);
   }
 
   private boolean hidesField(Object part) {
@@ -145,10 +172,12 @@ final class ArgumentState {
             && JsonArgumentForms.isWrittenByFields(json, part.getClass()))) {
       return false;
     }
-    List<Field> digested = List.of(stored.apply(part.getClass()));
-    return structure.declared().stream()
-        .anyMatch(
-            field ->
-                !digested.contains(field) && !Digest.isUnset(field, Structure.read(field, part)));
+    List<Field> digested = Arrays.asList(stored.apply(part.getClass()));
+    for (Field field : DECLARED.get(part.getClass())) {
+      if (!digested.contains(field) && !Digest.isUnset(field, Structure.read(field, part))) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -1,4 +1,6 @@
 package dev.leasehold.internal.api;
+import dev.leasehold.internal.value.Effect;
+import dev.leasehold.internal.wire.Buffer;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
@@ -21,10 +23,13 @@ import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
 
 /**
- * The checksums by which releases up to 0.10.0 tell requests apart. Their members read them in
- * every receipt, and their receipts have no {@link KeptCall}.
+ * The checksums by which releases up to 0.10.0 tell requests apart. Their receipts have no {@link
+ * KeptCall}. Later ones keep the fingerprint too, which tells some ciphers' arguments apart.
  */
 final class ArgumentSums {
+  /** About what a call's name and keys take. */
+  private static final int TARGET_BYTES = 64;
+
   private final Arguments arguments;
   private final String call;
   private final List<Key> keys;
@@ -33,12 +38,16 @@ final class ArgumentSums {
   private final ArgumentForm form;
 
   ArgumentSums(Arguments arguments) {
+    this(arguments, arguments.form());
+  }
+
+  ArgumentSums(Arguments arguments, ArgumentForm form) {
     this.arguments = arguments;
     call = arguments.call();
     keys = arguments.keys();
     codec = arguments.codec();
     values = arguments.values();
-    form = arguments.form();
+    this.form = form;
   }
 
   /** Returns a fingerprint by which equal arguments match, in every JVM of one build. */
@@ -53,17 +62,11 @@ final class ArgumentSums {
   }
 
   /**
-   * Returns the rest of what a receipt keeps, or 0 if the fingerprint will do. The high half is a
-   * digest of the call. The low half is one of the arguments' Java state, which outlasts many
-   * changes of form, and bytes that follow a hashed order, the time or a setting.
+   * Says what a receipt proves, given that its fingerprint does not match this request's.
+   *
+   * @param proof 0, or a {@link #callDigest} above a {@link #stateDigest}. The latter outlasts many
+   *     changes of form, and bytes that follow a hashed order, the time or a setting.
    */
-  long proof() {
-    return !form.equals(ArgumentForm.FIXED)
-        ? (long) callDigest() << Integer.SIZE | Integer.toUnsignedLong(stateDigest())
-        : 0;
-  }
-
-  /** Says what a receipt proves, given that its fingerprint does not match this request's. */
   Verdict judge(long stored, long proof) {
     boolean isPlain =
         form.equals(ArgumentForm.FIXED)
@@ -108,14 +111,14 @@ final class ArgumentSums {
   }
 
   private ArgumentState state() {
-    return ArgumentState.of(arguments);
+    return ArgumentState.of(arguments, form);
   }
 
   private int markOf(long formDigest) {
     return (int) Digest.mix(call.hashCode(), formDigest);
   }
 
-  private int stateDigest() {
+  int stateDigest() {
     long state = 0;
     for (Value value : values) {
       state = Digest.mix(state, stateOf(value));
@@ -133,7 +136,7 @@ final class ArgumentSums {
   }
 
   /** Covers what no form changes, and is never 0. */
-  private int callDigest() {
+  int callDigest() {
     long digest = Digest.ofText(call);
     for (Key key : keys) {
       digest = Digest.mix(Digest.mix(digest, key.table().hashCode()), key.name().hashCode());
@@ -187,13 +190,11 @@ final class ArgumentSums {
 
   private long checksum(List<Value> parts) {
     CRC32C crc = new CRC32C();
-    crc.update(
-        Wire.toBytes(
-            out -> {
-              Wire.putString(out, call);
-              Wire.putList(out, keys, Encodings::putKey);
-              Wire.putList(out, parts, Value::put);
-            }));
+    Buffer out = new Buffer(TARGET_BYTES + (int) Effect.bytesOf(parts));
+    Wire.putString(out, call);
+    Wire.putList(out, keys, Encodings::putKey);
+    Wire.putList(out, parts, Value::put);
+    crc.update(out.array(), 0, out.readableBytes());
     return crc.getValue();
   }
 }

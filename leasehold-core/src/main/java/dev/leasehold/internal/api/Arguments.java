@@ -27,9 +27,9 @@ record Arguments(
 
   /** Returns the stamp of this request under a caller's id. */
   Stamp stamp(RequestId id) {
-    ArgumentSums sums = new ArgumentSums(this);
-    byte[] call = RecordedIds.kept(KeptCall.of(this).toBytes(), id);
-    return new Stamp(id, true, sums.fingerprint(), null, sums.proof(), call);
+    ArgumentForm form = form();
+    byte[] call = RecordedIds.kept(KeptCall.of(this, form).toBytes(), id);
+    return new Stamp(id, true, new ArgumentSums(this, form).fingerprint(), null, 0, call);
   }
 
   /** Whether its codec is a table's, which no deploy replaces with one of another format. */
@@ -38,7 +38,12 @@ record Arguments(
   }
 
   boolean hasValues() {
-    return values.stream().anyMatch(value -> value.bytes() != null);
+    for (int i = 0; i < values.size(); i++) {
+      if (values.get(i).bytes() != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   ArgumentForm form() {

@@ -1,4 +1,6 @@
 package dev.leasehold.internal.api;
+import dev.leasehold.internal.value.Effect;
+import java.util.ArrayList;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
@@ -67,11 +69,14 @@ record KeptCall(
   private static final int JSON = 16;
   private static final int MOST_WRAPPERS = 4;
 
-  static KeptCall of(Arguments arguments) {
+  /** Most calls fit in so many bytes. */
+  private static final int LIKELY_BYTES = 96;
+
+  static KeptCall of(Arguments arguments, ArgumentForm argumentForm) {
     Codec<?> codec =
         arguments.isOfTable() && !arguments.hasValues() ? PlainCodecs.NONE : arguments.codec();
     int format = formatOf(codec);
-    ArgumentState state = ArgumentState.of(arguments);
+    ArgumentState state = ArgumentState.of(arguments, argumentForm);
     List<Integer> fillings =
         codec instanceof JsonCodec<?> json ? ArgumentFields.of(json).fillings() : List.of();
     List<Value> values =
@@ -80,11 +85,16 @@ record KeptCall(
             : asKept(codec, arguments.values(), MOST_KEPT_BYTES - Integer.BYTES * fillings.size());
     List<Long> lives = arguments.livesMillis();
     boolean isWhole = state.isWhole();
+    MessageDigest sha = sha256();
+    Buffer out = new Buffer(LIKELY_BYTES);
+    putTarget(out, arguments);
+    long target = digest(sha, out);
+    arguments.values().forEach(each -> Value.put(out, sorted(codec, each)));
     return new KeptCall(
-        digest(out -> putTarget(out, arguments)),
-        digest(out -> arguments.values().forEach(each -> Value.put(out, sorted(codec, each)))),
+        target,
+        digest(sha, out),
         format,
-        lives.stream().allMatch(millis -> millis == 0) ? List.of() : lives,
+        lives.isEmpty() || lives.stream().allMatch(millis -> millis == 0) ? List.of() : lives,
         isOwn(codec) ? state.shape() : formOf(codec),
         state.digest(),
         isWhole,
@@ -156,54 +166,54 @@ record KeptCall(
   }
 
   private static <A> List<Value> asKept(Codec<A> codec, List<Value> values, int mostBytes) {
-    if (sizeOf(values) > mostBytes) {
+    if (Effect.bytesOf(values) > mostBytes) {
       return List.of();
     }
     try {
-      List<Value> payloads =
-          values.stream()
-              .map(
-                  each ->
-                      each.bytes() == null
-                          ? each
-                          : Arguments.asPayload(
-                              codec, () -> Objects.requireNonNull(each.decode(codec)), each))
-              .toList();
-      return sizeOf(payloads) > mostBytes ? List.of() : payloads;
+      List<Value> payloads = new ArrayList<>(values.size());
+      for (Value each : values) {
+        payloads.add(
+            each.bytes() == null
+                ? each
+                : Arguments.asPayload(
+                    codec, () -> Objects.requireNonNull(each.decode(codec)), each));
+      }
+      return Effect.bytesOf(payloads) > mostBytes ? List.of() : payloads;
     } catch (CodecException onlyItsTableCanHoldIt) {
       return List.of();
     }
   }
 
-  private static int sizeOf(List<Value> values) {
-    return values.stream().mapToInt(Value::size).sum();
+  /** Returns the start of the digest of what a buffer holds, and empties it. */
+  private static long digest(MessageDigest sha, Buffer out) {
+    sha.update(out.array(), 0, out.readableBytes());
+    out.clear();
+    return new Buffer(sha.digest()).readLong();
   }
 
-  private static long digest(Consumer<Buffer> writing) {
+  private static MessageDigest sha256() {
     try {
-      byte[] whole = MessageDigest.getInstance("SHA-256").digest(Wire.toBytes(writing));
-      return ByteBuffer.wrap(whole).getLong();
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("Every JDK has SHA-256", e);
     }
   }
 
   byte[] toBytes() {
-    return Wire.toBytes(
-        out -> {
-          out.writeLong(target).writeLong(bytes);
-          Wire.putNumber(out, Integer.toUnsignedLong(format));
-          Wire.putList(out, livesMillis, Wire::putNumber);
-          if (!isPlain(format)) {
-            out.writeInt(form).writeLong(state).writeBoolean(isStateWhole);
-            if (!isStateWhole) {
-              out.writeLong(allFields);
-            }
-            out.writeBoolean(isAdjusted);
-            Wire.putList(out, values, Value::put);
-            Wire.putList(out, fillings, Buffer::writeInt);
-          }
-        });
+    Buffer out = new Buffer(LIKELY_BYTES + (int) Effect.bytesOf(values));
+    out.writeLong(target).writeLong(bytes);
+    Wire.putNumber(out, Integer.toUnsignedLong(format));
+    Wire.putList(out, livesMillis, Wire::putNumber);
+    if (!isPlain(format)) {
+      out.writeInt(form).writeLong(state).writeBoolean(isStateWhole);
+      if (!isStateWhole) {
+        out.writeLong(allFields);
+      }
+      out.writeBoolean(isAdjusted);
+      Wire.putList(out, values, Value::put);
+      Wire.putList(out, fillings, Buffer::writeInt);
+    }
+    return out.toArray();
   }
 
   static KeptCall from(byte[] stored) {

@@ -33,9 +33,17 @@ import org.jspecify.annotations.Nullable;
 public final class Digest {
   private static final int MAX_DEPTH = 200;
   private static final int NANOS_PER_MILLI = 1_000_000;
+  private static final Set<Object> ZEROS = Set.of(false, (byte) 0, (short) 0, (char) 0, 0, 0L, 0f, 0d);
 
   /** A part that takes fewer steps is digested again whenever it is met. */
   private static final int STEPS_WORTH_KEEPING = 256;
+
+  /** The digests of a class's names, and whether it can stand where another class could. */
+  private record Names(long full, long simple, boolean isSubtype) {}
+
+  private static final PerClass<Names> NAMES =
+      new PerClass<>(
+          type -> new Names(ofText(type.getName()), ofText(type.getSimpleName()), isSubtype(type)));
 
   private final Function<Class<?>, Field[]> kept;
   private final int levels;
@@ -198,7 +206,7 @@ public final class Digest {
       if (value instanceof Enum<?> constant) {
         // A constant's body is a class whose full name is a number that the compiler gives it.
         Class<?> type = skipsUnset ? constant.getDeclaringClass() : value.getClass();
-        return mix(ofText(nameOf(type)), ofText(constant.name()));
+        return mix(ofName(type), ofText(constant.name()));
       } else if (takesFractionsByBits && (value instanceof Double || value instanceof Float)) {
         return mix(
             value instanceof Float ? 6 : 5,
@@ -206,7 +214,7 @@ public final class Digest {
       } else if (takesFractionsByBits && value instanceof OptionalDouble held && held.isPresent()) {
         return mix(1, of(held.getAsDouble(), depth));
       }
-      return mix(ofText(nameOf(value.getClass())), ofText(value.toString()));
+      return mix(ofName(value.getClass()), ofText(value.toString()));
     }
     byte[] message = encodesMessages && structure.equalsIsComplete ? MessageBytes.of(value) : null;
     if (message != null) {
@@ -251,7 +259,7 @@ public final class Digest {
   }
 
   private long ofFields(Object value, int depth) {
-    long sum = ofText(nameOf(value.getClass()));
+    long sum = ofName(value.getClass());
     for (Field field : kept.apply(value.getClass())) {
       Object part = Structure.read(field, value);
       if (!skipsUnset || !isUnset(field, part) || countsIfUnset.test(field)) {
@@ -284,8 +292,9 @@ public final class Digest {
   }
 
   /** Stored receipts hold digests by simple names. A full one tells namesakes apart. */
-  private String nameOf(Class<?> type) {
-    return skipsUnset && (!declared || isSubtype(type)) ? type.getName() : type.getSimpleName();
+  private long ofName(Class<?> type) {
+    Names names = NAMES.get(type);
+    return skipsUnset && (!declared || names.isSubtype) ? names.full : names.simple;
   }
 
   private static boolean isSubtype(Class<?> type) {
@@ -295,7 +304,7 @@ public final class Digest {
 
   /** Whether a field holds null, or is primitive and zero. */
   public static boolean isUnset(Field field, @Nullable Object part) {
-    return Objects.equals(Array.get(Array.newInstance(field.getType(), 1), 0), part);
+    return part == null || (field.getType().isPrimitive() && ZEROS.contains(part));
   }
 
   /** Each kind starts from a number of its own. Stored receipts hold these digests. */

@@ -1,4 +1,5 @@
 package dev.leasehold.internal.api;
+import dev.leasehold.internal.codec.ArgumentForm;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -294,7 +295,7 @@ class ArgumentsTest {
     }
     // This codec hands back another build's constant, so its decodings say nothing.
     assertThat(fingerprints).allMatch(each -> bySums(each, fingerprints.get(0)) == Verdict.RETRY);
-    assertThat(fingerprints.stream().map(each -> KeptCall.of(each).state()).distinct()).hasSize(1);
+    assertThat(fingerprints.stream().map(each -> KeptCall.of(each, each.form()).state()).distinct()).hasSize(1);
   }
 
   static class Purchase {
@@ -765,7 +766,7 @@ class ArgumentsTest {
   @Test
   void aFieldThatAGetterStoresCountsHoweverItIsMarked() {
     requireAllDiffer(extras("1/1", 1), extras("5/1", 1), extras("1/5", 1), extras("1/1", 5));
-    assertThat(extras("1/1", 1).stamp(ID).proof()).isEqualTo(extras("01/1", 1).stamp(ID).proof());
+    assertThat(proofOf(extras("1/1", 1))).isEqualTo(proofOf(extras("01/1", 1)));
   }
 
   @Test
@@ -876,7 +877,14 @@ class ArgumentsTest {
 
   /** Judges by a receipt as releases 0.9.0 to 0.10.0 stored it. */
   static Verdict bySums(Arguments first, Arguments later) {
-    return verdict(receiptOf(first).withCall(null), later);
+    return verdict(receiptOf(first).withCall(null).withProof(proofOf(first)), later);
+  }
+
+  private static long proofOf(Arguments arguments) {
+    ArgumentSums sums = new ArgumentSums(arguments);
+    return arguments.form().equals(ArgumentForm.FIXED)
+        ? 0
+        : (long) sums.callDigest() << Integer.SIZE | Integer.toUnsignedLong(sums.stateDigest());
   }
 
   /** Both kinds of receipt must agree. */

@@ -562,7 +562,7 @@ class RetryCheckTest {
     List<Walker> walkers = List.of(new Walker(first), new Walker(second));
     Codec<List<Walker>> codec =
         new Text<>(any -> LARGE, text -> List.of(new Walker(first), new Walker(second)));
-    return ArgumentState.of(ArgumentsTest.of(codec, walkers)).digestOfAllFields();
+    return stateOf(ArgumentsTest.of(codec, walkers)).digestOfAllFields();
   }
 
   @Test
@@ -626,7 +626,7 @@ class RetryCheckTest {
   void transientFieldsThatLeadTooFarProveNothing() {
     Codec<Purse> codec = new Text<>(purse -> purse.gold + purse.pad, Purse::new);
     Function<String, Arguments> purse = gold -> ArgumentsTest.of(codec, new Purse(gold));
-    assertThat(ArgumentState.of(purse.apply("100")).digestOfAllFields())
+    assertThat(stateOf(purse.apply("100")).digestOfAllFields())
         .isEqualTo(ArgumentState.UNKNOWN);
     requireBothWays(RETRY, purse.apply("100"), purse.apply("100"));
     requireBothWays(UNCOMPARED, purse.apply("100"), purse.apply("500"));
@@ -709,5 +709,9 @@ class RetryCheckTest {
   private static void requireBothWays(Verdict expected, Arguments one, Arguments other) {
     assertThat(verdict(one, other)).as("forwards").isEqualTo(expected);
     assertThat(verdict(other, one)).as("backwards").isEqualTo(expected);
+  }
+
+  private static ArgumentState stateOf(Arguments arguments) {
+    return ArgumentState.of(arguments, arguments.form());
   }
 }
