@@ -35,6 +35,8 @@ public final class Hints {
     SAMPLED
   }
 
+  public final MarketHosts markets = new MarketHosts();
+
   /** Each is a fingerprint of the key, an index into {@link #owners} and a count of uses; or 0. */
   private final int[] hints;
 
@@ -92,6 +94,7 @@ public final class Hints {
 
   /** Forgets every hint that names one of some members. */
   public void forgetOwners(LongPredicate gone) {
+    markets.forget(gone);
     for (int index = 0; index < owners.size(); index++) {
       Member owner = owners.get(index);
       if (owner != null && gone.test(owner.id())) {

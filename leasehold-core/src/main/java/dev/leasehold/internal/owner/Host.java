@@ -1,4 +1,6 @@
 package dev.leasehold.internal.owner;
+import java.util.List;
+import dev.leasehold.internal.placement.Markets;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.cluster.Hints;
@@ -56,6 +58,7 @@ public final class Host implements Directory.Listener {
   public final Ownership ownership;
   public final Lender lender;
   public final Mover mover;
+  public final Markets markets;
   public final Meetings meetings;
   public final Evictor evictor;
   public final ColdKeys coldKeys;
@@ -96,7 +99,8 @@ public final class Host implements Directory.Listener {
 
     lender = new Lender(context, keys, agenda, ownership, peers);
     mover = new Mover(context, keys, agenda, ownership);
-    meetings = new Meetings(context, keys, agenda, ownership, mover, hints);
+    markets = new Markets(context, keys, mover, hints);
+    meetings = new Meetings(context, keys, agenda, mover, markets, hints);
     evictor = new Evictor(context, keys, ownership, alarms);
     coldKeys = new ColdKeys(context, keys, ownership, hints);
     copyGrants = new CopyGrants(context, keys, agenda, mover::gather);
@@ -254,10 +258,11 @@ public final class Host implements Directory.Listener {
     Ask ask = job.ask();
     if (job.isTransaction()) {
       job.gathering().neededKeys().forEach(recorder::expect);
+      takeForMarket(job);
     } else if (entry == null || ask.writes()) {
       recorder.expect(job.key());
     }
-    if (entry == null && !job.borrowsAll() && context.joined()) {
+    if (entry == null && job.entry() == null && !job.borrowsAll() && context.joined()) {
       if (ask.borrows() || (context.isSelf(job.from) && ask.writes())) {
         boolean listedHere = job.forward.confirmed() && !context.isSelf(job.from);
         ownership.unowned.start(job.key(), job.table, hints.takeMissed(job.key()) || listedHere);
@@ -271,6 +276,17 @@ public final class Host implements Directory.Listener {
       }
     }
     dispatcher.submit(job, entry != null ? entry : job.entry());
+  }
+
+  /** Takes the free keys of a transaction in a market, where they would otherwise be borrowed. */
+  private void takeForMarket(Job job) {
+    List<Key> needed = job.gathering().neededKeys();
+    for (int i = 0; i < needed.size() && !job.borrowsAll(); i++) {
+      Key key = needed.get(i);
+      if (markets.gathers(key, job.arrivedNanos) && keys.get(key) == null && hints.uses(key) < 0) {
+        take(key, null);
+      }
+    }
   }
 
   /** Returns when a call must have started by, on this member's clock. */
@@ -324,7 +340,10 @@ public final class Host implements Directory.Listener {
     // that.
     boolean elsewhere = entry == null || (!local && waitsForSilentOwner(entry));
     // A borrower first asks its transaction's caller, whose key it is likely to become.
-    boolean looksUp = entry == null && forward.ask().borrows() && hints.uses(forward.key()) < 0;
+    boolean looksUp =
+        entry == null
+            && (forward.ask().borrows() || isForMarket(forward, nowNanos))
+            && hints.uses(forward.key()) < 0;
     if (elsewhere && !forward.confirmed() && !looksUp) {
       return new Result.Redirect(hints.use(forward.key()), false, false);
     }
@@ -335,6 +354,12 @@ public final class Host implements Directory.Listener {
       return Result.Plain.NO_PROCEDURE;
     }
     return hasRoom(forward, entry, local) ? null : Result.Plain.OVERLOADED;
+  }
+
+  private boolean isForMarket(PeerMessage.Forward forward, long nowNanos) {
+    return forward.ask() instanceof Ask.Run run
+        && run.keys().size() > 1
+        && markets.gathers(forward.key(), nowNanos);
   }
 
   private boolean hasRoom(PeerMessage.Forward forward, @Nullable Entry entry, boolean local) {

@@ -260,13 +260,18 @@ public sealed interface PeerMessage extends Message {
   /**
    * Asks for a key that transactions use together with one of the host's.
    *
-   * @param uses how many have done so since the last invitation
+   * @param uses how many have done so since the last invitation; 0 if the host of a market wants
+   *     the key after a single one
    * @param company how busy the keys are that it would join
    * @param lead the host's key, which the receiver may invite in turn; null in such an answer
    */
   @Tag(237)
   record Invitation(Key key, Member host, int uses, int company, @Nullable Key lead)
       implements PeerMessage {}
+
+  /** The sender takes the free keys of this table that transactions use, so callers need not. */
+  @Tag(430)
+  record MarketIsHere(String table, Member host) implements PeerMessage {}
 
   /** Tells a borrower that other calls are waiting for the key, so that it ends the loan soon. */
   @Tag(152)

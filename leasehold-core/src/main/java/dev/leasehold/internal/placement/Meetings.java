@@ -26,7 +26,8 @@ import java.util.Set;
  * <p>A member that often borrows a key for others than its owner invites it. Of that key and the
  * lead, the one with the less busy company then moves to the other, so a market gathers around its
  * busiest key. A key stays if its owner's own calls, or its company there, matter more. So a player
- * stays at home, and markets that seldom trade with each other stay apart.
+ * stays at home, and markets that seldom trade with each other stay apart. The host of one of the
+ * {@link Markets} invites a key at its first loan.
  */
 public final class Meetings {
   /** A key is invited once this many recent transactions have had it on loan. */
@@ -35,32 +36,28 @@ public final class Meetings {
   /** Or once this many have wanted it. Those that never run have no loan to share a message. */
   private static final int MISSES_TO_INVITE = 8;
 
-  /** However large the table, a member keeps only so many of the keys that it has invited. */
-  private static final int MOST_INVITED = 32_768;
+  /** What a market's invitation counts as. That outweighs the few calls that took the key. */
+  private static final int USES_OF_A_MARKET = 3;
 
   private final Context context;
   private final OwnedKeys keys;
   private final Agenda agenda;
-  private final Ownership ownership;
   private final Mover mover;
+  private final Markets markets;
   private final Hints hints;
   private final Heat loanUses;
-
-  /** The one that has gone longest without a look comes first. */
-  private final Set<Key> invited = new LinkedHashSet<>();
 
   public Meetings(
       Context context,
       OwnedKeys keys,
       Agenda agenda,
-      Ownership ownership,
-      Mover mover,
+      Mover mover, Markets markets,
       Hints hints) {
     this.context = context;
     this.keys = keys;
     this.agenda = agenda;
-    this.ownership = ownership;
     this.mover = mover;
+    this.markets = markets;
     this.hints = hints;
     loanUses = new Heat(context.now());
   }
@@ -80,10 +77,17 @@ public final class Meetings {
       other.written(context.settings.readsBeforeCopies(), nowNanos);
       other.partnerFor(job.forward.fromMember());
       traffic.ranWith(other, nowNanos);
+      if (traffic.hasBusyCompany()) {
+        markets.met(job.partners().get(i).key, job.from, false, nowNanos);
+      }
     }
     for (int i = 0; i < job.loans().size(); i++) {
       Borrowed loan = job.loans().get(i);
-      if (!loan.lender.equals(job.from)) {
+      boolean isCallers = loan.lender.equals(job.from);
+      if (traffic.hasBusyCompany()) {
+        markets.met(loan.draft.key, job.from, isCallers, nowNanos);
+      }
+      if (!isCallers) {
         used(loan, lead, traffic, nowNanos);
       }
     }
@@ -137,36 +141,18 @@ public final class Meetings {
     Key key = loan.draft.key;
     loanUses.cool(nowNanos);
     int uses = loanUses.add(key, 1);
-    if (uses >= USES_TO_INVITE
+    boolean isEarned = uses >= USES_TO_INVITE;
+    if ((isEarned || markets.gathers(key, nowNanos))
         && !loan.invited
         && !context.isSelf(loan.lender)
         && mayInvite(key, nowNanos)) {
       loan.invited = true;
-      invite(key, loan.lender, uses, lead.key, traffic.company(nowNanos));
+      invite(key, loan.lender, isEarned ? uses : 0, lead.key, traffic.company(nowNanos));
     }
   }
 
   private boolean mayInvite(Key key, long nowNanos) {
-    if (context.settings.movePolicy() == MovePolicy.NEVER_MOVE || !mover.canTake(key, nowNanos)) {
-      return false;
-    }
-    return invited.contains(key)
-        || ((invited.size() < MOST_INVITED || makeRoom(nowNanos)) && invited.add(key));
-  }
-
-  /** Releases an invited key that has cooled, and returns whether it found one. */
-  private boolean makeRoom(long nowNanos) {
-    Key oldest = invited.iterator().next();
-    invited.remove(oldest);
-    Entry entry = keys.get(oldest);
-    if (entry == null) {
-      return true;
-    } else if (entry.state() != null || (entry.traffic != null && entry.traffic.isTied(nowNanos))) {
-      invited.add(oldest);
-      return false;
-    }
-    ownership.evict(oldest, entry, Reason.IDLE);
-    return true;
+    return context.settings.movePolicy() != MovePolicy.NEVER_MOVE && mover.canTake(key, nowNanos);
   }
 
   public void receive(PeerMessage.Invitation invitation, long nowNanos) {
@@ -179,13 +165,18 @@ public final class Meetings {
         || !context.hearsCoordinator(nowNanos)) {
       return;
     }
+    boolean isUnearned = invitation.uses() == 0;
+    if (isUnearned && markets.gathers(key, nowNanos)) {
+      // Two markets that share their seldom used keys would pass them back and forth.
+      return;
+    }
     Traffic traffic = Mover.trafficOf(entry, nowNanos);
     entry.takeUses();
     Member host = invitation.host();
     // A member that is closing or slow has given the busiest key away, and the rest must follow.
     int company = mover.canTake(key, nowNanos) ? traffic.company(nowNanos) : 0;
     if (company <= invitation.company()) {
-      if (traffic.invited(invitation.uses())) {
+      if (traffic.invited(isUnearned ? USES_OF_A_MARKET : invitation.uses())) {
         agenda.open(key, keys.table(key.table()), entry).bequeath(host, Reason.TRAFFIC);
       }
     } else if (invitation.lead() != null && mayInvite(invitation.lead(), nowNanos)) {

@@ -184,6 +184,8 @@ public final class Engine implements Actor {
       host.receive(over);
     } else if (message instanceof PeerMessage.Invitation invitation) {
       host.meetings.receive(invitation, nowNanos);
+    } else if (message instanceof PeerMessage.MarketIsHere notice) {
+      host.markets.receive(notice, nowNanos);
     } else if (message instanceof PeerMessage.Offer offer) {
       host.receive(offer);
     }

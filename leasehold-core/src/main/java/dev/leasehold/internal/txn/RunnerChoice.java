@@ -1,4 +1,5 @@
 package dev.leasehold.internal.txn;
+import dev.leasehold.internal.protocol.Member;
 
 import dev.leasehold.internal.cluster.Hints;
 import dev.leasehold.internal.key.Entry;
@@ -66,11 +67,28 @@ public final class RunnerChoice {
     }
     // A wide transaction finds all of its owners at once this way. And a key that is lent while it
     // is vacant comes with no promise, so a busy lead's readers would wait.
-    if (keys.size() > 2 || (chosenIsHere && best >= HOT * RANKS) || heat.of(chosen) >= HOT) {
-      keys.forEach(this::takeIfFree);
+    boolean takes =
+        keys.size() > 2 || (chosenIsHere && best >= HOT * RANKS) || heat.of(chosen) >= HOT;
+    for (int i = 0; i < keys.size(); i++) {
+      Key key = keys.get(i);
+      if (!isLeftToMarket(key) && takes) {
+        takeIfFree(key);
+      }
+      heat.add(key, 1);
     }
-    keys.forEach(key -> heat.add(key, 1));
     return chosen;
+  }
+
+  /** Returns whether a key's table has a market, whose host has the key or will take it. */
+  private boolean isLeftToMarket(Key key) {
+    Member host = hints.markets.of(key.table(), context.recentNanos());
+    if (host != null
+        && !context.isSelf(host.address())
+        && hints.uses(key) < 0
+        && owned.get(key) == null) {
+      hints.put(key, host);
+    }
+    return host != null;
   }
 
   private void takeIfFree(Key key) {

@@ -38,6 +38,10 @@ class MarketTest {
   private Cluster cluster;
 
   private void start(int members) {
+    start(members, Kind.PREFER);
+  }
+
+  private void start(int members, Kind placing) {
     cluster = new Cluster(world, Mix.plain(members, KEYS, MovePolicy.ADAPTIVE, true));
     cluster.maxInFlight = 32_768;
     cluster.memoryBytes = 64 << 20;
@@ -45,7 +49,7 @@ class MarketTest {
       member.crash();
       assertThat(world.runUntil(cluster.replace(member, false)::up, 5 * SECOND)).isTrue();
     }
-    for (Kind kind : List.of(Kind.PUT, Kind.PREFER)) {
+    for (Kind kind : List.of(Kind.PUT, placing)) {
       for (int key = 0; key < KEYS; key++) {
         Service member = cluster.services.get(key % members);
         var unused = cluster.request(kind, Temper.WILLING, key).call(member.leasehold(), null);
@@ -75,6 +79,35 @@ class MarketTest {
         () -> IntStream.range(KEYS / 2, KEYS).allMatch(key -> cluster.ownerOf(key) != null),
         SECOND);
     assertThat(ownersOf(IntStream.range(KEYS / 2, KEYS))).doesNotContainNull().hasSize(members);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, PREFER", "8, RELEASE", "4, RELEASE"})
+  void aFlatMarketSoonNeedsFewLoans(int members, Kind placing) {
+    start(members, placing);
+    for (int second = 0; second < 4; second++) {
+      startASecond(1.1, (call, rank) -> rank);
+    }
+    world.runFor(SECOND / 2);
+    long loans = total(Stats::loans);
+    offer(1.1, (call, rank) -> rank);
+
+    assertThat(total(Stats::loans) - loans).isLessThan(tookNanos.size() / 12);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PREFER", "RELEASE"})
+  void playersWhoPayIntoABusyBankStayWithTheirProcesses(Kind placing) {
+    start(4, placing);
+    for (int player = 1; player < KEYS; player++) {
+      transfer(cluster.services.get(player % 4), player, 0);
+      world.runFor(SECOND / 4000);
+    }
+    world.runFor(SECOND);
+
+    // Until the bank is busy, a free key is lent without being taken.
+    assertThat(IntStream.range(KEYS / 10, KEYS))
+        .allMatch(player -> cluster.services.get(player % 4).equals(cluster.ownerOf(player)));
   }
 
   @Test
@@ -171,7 +204,7 @@ class MarketTest {
                   if (failure instanceof RefusedException
                       || failure.getCause() instanceof RefusedException) {
                     tookNanos.add(world.now() - startNanos);
-                  }
+}
                 });
   }
 }
