@@ -1,6 +1,4 @@
 package dev.leasehold.internal.api;
-import java.util.Collection;
-import java.util.Arrays;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
@@ -17,6 +15,8 @@ import dev.leasehold.internal.schema.ArgumentFields;
 import dev.leasehold.internal.value.Value;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

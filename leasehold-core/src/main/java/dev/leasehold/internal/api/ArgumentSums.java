@@ -1,6 +1,4 @@
 package dev.leasehold.internal.api;
-import dev.leasehold.internal.value.Effect;
-import dev.leasehold.internal.wire.Buffer;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
@@ -13,7 +11,9 @@ import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.protocol.FormMark;
+import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;

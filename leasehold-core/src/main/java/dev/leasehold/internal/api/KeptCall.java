@@ -1,6 +1,4 @@
 package dev.leasehold.internal.api;
-import dev.leasehold.internal.value.Effect;
-import java.util.ArrayList;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
@@ -14,16 +12,16 @@ import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.schema.ArgumentFields;
+import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import java.lang.reflect.Field;
-import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 
 /**
  * What a receipt keeps of its request, for {@link RetryCheck}. It is stored.

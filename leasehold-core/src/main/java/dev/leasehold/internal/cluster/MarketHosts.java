@@ -7,8 +7,8 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which member has lately said that it gathers the keys which transactions use in a table. That
- * may be this one. Of several, the last is remembered.
+ * Which member has lately said that it gathers the keys which transactions use in a table. That may
+ * be this one. Of several, the last is remembered.
  */
 public final class MarketHosts {
   private record Notice(Member host, long untilNanos) {}

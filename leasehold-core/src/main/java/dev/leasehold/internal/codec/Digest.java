@@ -15,7 +15,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
@@ -33,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class Digest {
   private static final int MAX_DEPTH = 200;
   private static final int NANOS_PER_MILLI = 1_000_000;
-  private static final Set<Object> ZEROS = Set.of(false, (byte) 0, (short) 0, (char) 0, 0, 0L, 0f, 0d);
+  private static final Set<Object> ZEROS =
+      Set.of(false, (byte) 0, (short) 0, (char) 0, 0, 0L, 0f, 0d);
 
   /** A part that takes fewer steps is digested again whenever it is met. */
   private static final int STEPS_WORTH_KEEPING = 256;

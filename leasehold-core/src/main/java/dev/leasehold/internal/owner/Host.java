@@ -1,6 +1,4 @@
 package dev.leasehold.internal.owner;
-import java.util.List;
-import dev.leasehold.internal.placement.Markets;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.cluster.Hints;
@@ -33,6 +31,7 @@ import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.placement.ColdKeys;
 import dev.leasehold.internal.placement.Evictor;
+import dev.leasehold.internal.placement.Markets;
 import dev.leasehold.internal.placement.Meetings;
 import dev.leasehold.internal.placement.Mover;
 import dev.leasehold.internal.protocol.Member;
@@ -43,6 +42,7 @@ import dev.leasehold.internal.txn.Borrower;
 import dev.leasehold.internal.txn.Lender;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
+import java.util.List;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 

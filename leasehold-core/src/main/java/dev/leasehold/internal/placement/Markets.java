@@ -75,7 +75,7 @@ public final class Markets {
         nowNanos - tally.sinceNanos <= Timing.SECOND_NANOS
             && tally.lentByCallers <= MOST_LENT_BY_CALLERS
             && context.settings.movePolicy() != MovePolicy.NEVER_MOVE
-            && hasRoomFor(table) ;
+            && hasRoomFor(table);
     tally.hostsUntilNanos = hosts ? nowNanos + LASTS_NANOS : Long.MIN_VALUE;
     tally.keys = 0;
     tally.lentByCallers = 0;

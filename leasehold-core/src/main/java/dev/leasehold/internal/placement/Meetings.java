@@ -11,14 +11,11 @@ import dev.leasehold.internal.key.Heat;
 import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.key.OwnedKeys;
-import dev.leasehold.internal.key.Ownership;
 import dev.leasehold.internal.key.Traffic;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Key;
-import java.util.LinkedHashSet;
-import java.util.Set;
 
 /**
  * Brings keys that keep meeting in transactions to one owner, where they need no loans.
@@ -48,11 +45,7 @@ public final class Meetings {
   private final Heat loanUses;
 
   public Meetings(
-      Context context,
-      OwnedKeys keys,
-      Agenda agenda,
-      Mover mover, Markets markets,
-      Hints hints) {
+      Context context, OwnedKeys keys, Agenda agenda, Mover mover, Markets markets, Hints hints) {
     this.context = context;
     this.keys = keys;
     this.agenda = agenda;

@@ -1,5 +1,4 @@
 package dev.leasehold.internal.txn;
-import dev.leasehold.internal.protocol.Member;
 
 import dev.leasehold.internal.cluster.Hints;
 import dev.leasehold.internal.key.Entry;
@@ -8,6 +7,7 @@ import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.Traffic;
 import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Key;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,5 +1,4 @@
 package dev.leasehold.internal.api;
-import dev.leasehold.internal.codec.ArgumentForm;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +24,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.call.EarlierReceipt.Verdict;
+import dev.leasehold.internal.codec.ArgumentForm;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.receipt.Receipts;
@@ -295,7 +295,8 @@ class ArgumentsTest {
     }
     // This codec hands back another build's constant, so its decodings say nothing.
     assertThat(fingerprints).allMatch(each -> bySums(each, fingerprints.get(0)) == Verdict.RETRY);
-    assertThat(fingerprints.stream().map(each -> KeptCall.of(each, each.form()).state()).distinct()).hasSize(1);
+    assertThat(fingerprints.stream().map(each -> KeptCall.of(each, each.form()).state()).distinct())
+        .hasSize(1);
   }
 
   static class Purchase {

@@ -626,8 +626,7 @@ class RetryCheckTest {
   void transientFieldsThatLeadTooFarProveNothing() {
     Codec<Purse> codec = new Text<>(purse -> purse.gold + purse.pad, Purse::new);
     Function<String, Arguments> purse = gold -> ArgumentsTest.of(codec, new Purse(gold));
-    assertThat(stateOf(purse.apply("100")).digestOfAllFields())
-        .isEqualTo(ArgumentState.UNKNOWN);
+    assertThat(stateOf(purse.apply("100")).digestOfAllFields()).isEqualTo(ArgumentState.UNKNOWN);
     requireBothWays(RETRY, purse.apply("100"), purse.apply("100"));
     requireBothWays(UNCOMPARED, purse.apply("100"), purse.apply("500"));
   }

@@ -204,7 +204,7 @@ class MarketTest {
                   if (failure instanceof RefusedException
                       || failure.getCause() instanceof RefusedException) {
                     tookNanos.add(world.now() - startNanos);
-}
+                  }
                 });
   }
 }
