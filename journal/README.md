@@ -206,6 +206,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 
 ## Checks and figures of releases
 
+- [Every fix up to 0.11.1](releases/fixes-to-0.11.1.md)
 - [Checks on the way to 0.9.0](releases/checks-0.9.0.md)
 - [What was built after 0.9.0's candidate, and held back](releases/held-back.md)
 - [What the fixes of 0.7.0 to 0.7.2 cost](releases/cost-of-0.7.0.md)

@@ -1,4 +1,4 @@
-// A deploy renames a subtype's class and keeps its id, with names = {"g", "Gold"} as upgrading.md
+// A deploy renames a subtype's class and keeps its id, with names = {"g", "Gold"} as CHANGELOG.md
 // and schemas.md say. The table admits both builds, and they read each other's values. The canary
 // emits one event and sets one timer, and is rolled back. The old build's consumer is stuck on that
 // event, with all later ones of its part, and the timer never pays. New in 0.11.0.

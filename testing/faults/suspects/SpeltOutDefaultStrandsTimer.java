@@ -4,7 +4,7 @@
 // that has such an argument, result or event. With "setter", the default is a starter list whose
 // setter adds to it. With "control", the second instance is on 0.9.1 too.
 //
-// Promise: P13 and the upgrade: docs/upgrading.md asks for no change to such a class.
+// Promise: P13 and the upgrade: CHANGELOG.md asks for no change to such a class.
 // Cause: ScratchCells.encodePayload now writes the defaults (JsonCodec.forPayloads), and has no way
 // back if they do not read back. A table still takes the same object.
 import java.util.*;
