@@ -88,6 +88,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [The store on PostgreSQL](postgres/postgres-store.md)
 - [Losses on PostgreSQL that nobody can see](postgres/postgres-unseen-losses.md)
 - [What a connection sets, and three assumptions of the deployment](postgres/connection-settings.md)
+- [Gateways beside PostgreSQL alone, from 0.5.0 to 0.8.0](postgres/gateway-figures.md)
 
 ## Replication and recovery
 

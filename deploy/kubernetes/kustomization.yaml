@@ -1,4 +1,4 @@
-# docs/deploying.md says how to make the cluster file and the certificates that these need.
+# docs/kubernetes.md says how to make the cluster file and the certificates that these need.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: leasehold
