@@ -16,6 +16,7 @@ final class Yard {
   final List<String> args;
   final boolean control;
   String last = "";
+  String serverMain = "dev.leasehold.server.Main";
   private Path slowSyncs;
 
   interface Scenario {
@@ -76,7 +77,7 @@ final class Yard {
                 "-Djava.io.tmpdir=" + System.getProperty("java.io.tmpdir"),
                 "-cp",
                 CP,
-                "dev.leasehold.server.Main",
+                a[0].equals("server") ? serverMain : "dev.leasehold.server.Main",
                 a[0],
                 "--config",
                 file.toString()));

@@ -10,6 +10,7 @@ public final class Lease {
   private final Member member;
   private final Runnable renewEarly;
   private final Roster roster = new Roster();
+  private final RenewalTimes renewalTimes = new RenewalTimes();
   private volatile Until until = Until.PAST;
   private volatile boolean renewsEarly;
   private volatile boolean ended;
@@ -25,6 +26,10 @@ public final class Lease {
 
   public Member member() {
     return member;
+  }
+
+  public RenewalTimes renewalTimes() {
+    return renewalTimes;
   }
 
   /** Returns what the coordinator has said of the other members during this lease. */

@@ -201,11 +201,10 @@ public final class LeaseKeeper implements Actor {
   }
 
   /** A time names no call, so it counts only with the answer that its sender gives next. */
-  private void takeTime(long sentNanos) {
+  private void takeTime(long tookNanos) {
     TimeBetween time = sendersTime;
     if (time != null) {
-      membership.toldTime(
-          time.earliestMillis(), time.latestMillis(), env.clock().nanos() - sentNanos);
+      membership.toldTime(time.earliestMillis(), time.latestMillis(), tookNanos);
     }
   }
 
@@ -279,12 +278,14 @@ public final class LeaseKeeper implements Actor {
               }
               waiting = null;
               dueNanos = sentNanos + RENEWAL_NANOS;
-              takeTime(sentNanos);
+              long tookNanos = env.clock().nanos() - sentNanos;
+              takeTime(tookNanos);
               if (renewing == null && reply instanceof Joined joined) {
                 joined(joined, nonce, sentNanos, sentWallMillis);
               } else if (renewing != null && reply instanceof Standing standing) {
                 if (standing.renewed()) {
                   renewing.lease.renewed(sentNanos, sentWallMillis);
+                  renewing.lease.renewalTimes().add(tookNanos);
                   membership.renewed(renewing.lease);
                 } else {
                   expired(renewing.lease);

@@ -115,12 +115,12 @@ public final class Mover {
   }
 
   /**
-   * Whether this member is too short of CPU for a key that others depend on, and a caller is not.
-   * They would all wait for it, and their calls would starve its own. But a busy market would make
-   * its next owner as slow, and does little while its keys are on their way.
+   * Whether this member is too slow, in CPU or link, for a key that others depend on, and a caller
+   * is not. They would all wait for it, and their calls would starve its own. But a busy market
+   * would make its next owner as slow, and does little while its keys are on their way.
    */
   private boolean isTooSlowFor(Traffic traffic, PeerMessage.Forward forward) {
-    int grade = slowness.grade();
+    int grade = slowness.lastingGrade();
     return grade >= SLOW_GRADE
         && forward.load() / LOAD_PER_GRADE * TIMES_QUICKER <= grade
         && load < HEAVY_LOAD

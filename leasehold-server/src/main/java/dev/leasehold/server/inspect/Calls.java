@@ -26,6 +26,7 @@ import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.coordinator.RosterMessages;
 import dev.leasehold.server.fence.FenceMessages;
+import dev.leasehold.server.replication.DelayMessages;
 import dev.leasehold.server.replication.ServerFacts;
 import dev.leasehold.server.reshape.PlanMessages;
 import dev.leasehold.store.Key;
@@ -99,6 +100,7 @@ final class Calls implements AutoCloseable {
                 .or(InspectMessages.READER)
                 .or(PlanMessages.READER)
                 .or(FenceMessages.READER)
+                .or(DelayMessages.READER)
                 .or(ServerFacts.READER));
     node =
         Node.bind(

@@ -160,6 +160,7 @@ public final class StatusCommand extends InspectCommand {
           "The followers %s are seconds behind their leaders. Check their disks and links."
               .formatted(lagging));
     }
+    problems.addAll(SlowReplicas.among(inquiry.calls, statuses.values()));
     if (!leaderless.isEmpty()) {
       problems.add("No leader in " + leaderless.stream().map(Group::name).toList() + ".");
     }

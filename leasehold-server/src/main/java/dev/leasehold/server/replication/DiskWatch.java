@@ -1,5 +1,6 @@
 package dev.leasehold.server.replication;
 
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
@@ -11,6 +12,8 @@ final class DiskWatch {
 
   private static final int STALLED_AFTER_CHECKS = 8;
   private static final int HUNG_AFTER_CHECKS = 40;
+
+  static final long HUNG_NANOS = TimeUnit.MILLISECONDS.toNanos(HUNG_AFTER_CHECKS * CHECK_MILLIS);
 
   /** Longer than it takes to notice a stall, so that a run of them shows without a gap. */
   private static final int SOUND_AFTER_CHECKS = 20;

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 
 /** A replica's folder, as the {@link RestartRule} sees it. */
 final class GroupFolder implements ReplicaDisk {
@@ -56,6 +57,11 @@ final class GroupFolder implements ReplicaDisk {
   @Override
   public long lastIndex() {
     return log.getLastLogIndex();
+  }
+
+  @Override
+  public OptionalLong takeSyncNanos() {
+    return log.writes.takeNanos();
   }
 
   @Override

@@ -23,6 +23,7 @@ public record Network(
                     .or(ReplicaOrder.READER)
                     .or(BeginHistory.READER)
                     .or(ReplicaStatus.READER)
+                    .or(DelayMessages.READER)
                     .or(ServerFacts.READER)),
             replica.self())
         .clusterId(clusterId)

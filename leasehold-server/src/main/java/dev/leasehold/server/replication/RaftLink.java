@@ -62,10 +62,12 @@ final class RaftLink implements Actor {
   private final RestartRule rule;
   private final CatchUp catchUp;
   private final RoleWatch role;
+  private final DelayWatch delays;
   private final Installs installs = new Installs();
 
   private @Nullable Rounds pipeline;
   private long applyNanos;
+  private long delaysNanos;
   private long expectNanos = Long.MIN_VALUE;
 
   RaftLink(
@@ -79,6 +81,7 @@ final class RaftLink implements Actor {
       Executor raftThread,
       Executor roleThread,
       Consumer<Address> onRestart,
+      Consumer<Delays> onDelays,
       Executor background) {
     this.onRestart = onRestart;
     this.env = env;
@@ -97,6 +100,8 @@ final class RaftLink implements Actor {
     this.role = new RoleWatch(settings.name(), roleThread, applier.entriesApplied::get);
     this.calls =
         new RaftCalls(env, settings.self(), rule, role, this::voters, () -> ReplicaLists.of(raft));
+    this.delays =
+        new DelayWatch(env, this::voters, raft::isLeader, folder::takeSyncNanos, onDelays);
     this.catchUp = new CatchUp(env, settings, raft, folder, rule, memory, applier);
   }
 
@@ -145,6 +150,10 @@ final class RaftLink implements Actor {
       calls.answered(result);
     } else if (message instanceof RaftMessages.RaftCall call) {
       handle(call.body(), new Answerer(from, call.id(), countsInFull(call.body())));
+    } else if (message instanceof DelayMessages.Ping ping) {
+      delays.pinged(Peers.replicaAt(from), ping);
+    } else if (message instanceof DelayMessages.Echo echo) {
+      delays.echoed(Peers.replicaAt(from), echo);
     } else if (message instanceof RaftMessages.Report report) {
       rule.reported(Peers.replicaAt(from), report);
     } else if (message instanceof RaftMessages.Poll poll && pipeline != null) {
@@ -334,8 +343,9 @@ final class RaftLink implements Actor {
     if (!env.inline()) {
       timers.run(now);
       expectVoters(now);
+      delaysNanos = delays.endTurn();
     }
-    long nextNanos = Math.min(catchUp.endTurn(), calls.endTurn());
+    long nextNanos = Math.min(Math.min(catchUp.endTurn(), calls.endTurn()), delaysNanos);
     boolean more = pipeline.endTurn();
     // The round has made calls, which have deadlines.
     return more ? now : Math.min(Math.min(nextNanos, calls.endTurn()), timers.nextNanos());

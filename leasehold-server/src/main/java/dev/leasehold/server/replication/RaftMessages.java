@@ -54,7 +54,7 @@ final class RaftMessages {
                     in.readLong(),
                     Wire.getList(in, Address::get),
                     tag == REPORT ? List.of() : getOutgoing(in));
-            default -> null;
+            default -> DelayMessages.READER.read(tag, in);
           };
 
   private RaftMessages() {}

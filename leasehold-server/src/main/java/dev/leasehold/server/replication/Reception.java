@@ -17,6 +17,8 @@ import dev.leasehold.internal.rpc.ServerMessages.HaveSeen;
 import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
 import dev.leasehold.internal.rpc.ServerMessages.Sighting;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.replication.DelayMessages.AskSlowness;
+import dev.leasehold.server.replication.DelayMessages.Slowness;
 import dev.leasehold.server.replication.ServerFacts.AskFacts;
 import dev.leasehold.server.replication.ServerFacts.BeginGroup;
 import java.util.ArrayDeque;
@@ -93,6 +95,9 @@ final class Reception implements Actor {
     } else if (message instanceof Request request && isForFacts(request.body())) {
       ServerFacts.in(request.body()).ifPresent(memory::heard);
       env.send(from, new Reply(request.call(), memory.facts()));
+    } else if (message instanceof Request request && request.body() instanceof AskSlowness) {
+      Slowness answer = new Slowness(host.succession.delays().sentences());
+      env.send(from, new Reply(request.call(), answer));
     } else if (message instanceof Reply reply
         && reply.body() instanceof ReplicaStatus status
         && status.group().equals(host.group())) {

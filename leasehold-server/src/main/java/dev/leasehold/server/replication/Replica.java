@@ -176,6 +176,7 @@ public final class Replica<T> implements AutoCloseable {
             this::onRaftThread,
             host.env,
             peer -> host.env.execute(() -> host.succession.restarted(peer)),
+            host.succession::heard,
             pool);
     this.options =
         new RaftSetup(settings, log, votes, snapshots, this::onRaftThread, link.calls, link.margin);
@@ -317,8 +318,13 @@ public final class Replica<T> implements AutoCloseable {
             "How long the log's writes took, each with its sync",
             log.syncs);
     boolean leads = vitals.status().state() == ReplicaStatus.State.LEADER;
+    Figure delay =
+        new Figure(
+            "replica_delay_millis",
+            "What its CPU, link or disk would add to a write if it led",
+            TimeUnit.NANOSECONDS.toMillis(host.succession.delays().ownNanos()));
     return vitals
-        .with(List.of(syncs))
+        .with(List.of(syncs, delay))
         .with(
             leads ? link.calls.followers.lags(vitals.status(), log.getLastLogIndex()) : List.of());
   }

@@ -46,6 +46,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   private long lastLedTerm;
   private long nextTurnNanos;
   private long leaderChangedNanos = Long.MIN_VALUE;
+  private long ledNanos = Long.MIN_VALUE;
   private boolean caughtUp;
 
   /** A halted replica may lead the log, but its role does not. */
@@ -198,6 +199,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
       LOG.info("{} stopped leading", settings.name());
       leading = null;
       follow(null);
+      ledNanos = leaderChangedNanos;
       succession.stoppedLeading();
       lossWatch.stoppedLeading();
       resignRole();
@@ -265,9 +267,13 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     return leaderChangedNanos;
   }
 
-  /** Entries that are committed without this disk show that the others can do without it. */
+  /**
+   * Entries that are committed without this disk show that the others can do without it. A leader
+   * may have handed over since the write began.
+   */
   void diskHangs() throws IOException {
-    if (leading != null && appliedIndex > disk.lastIndex()) {
+    boolean led = leading != null || env.clock().nanos() < ledNanos + DiskWatch.HUNG_NANOS;
+    if (led && appliedIndex > disk.lastIndex()) {
       throw new IOException("This leader's disk hangs, while its followers' work");
     }
   }

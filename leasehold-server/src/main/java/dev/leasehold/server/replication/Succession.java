@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes leadership on, to the preferred replica or because this one stops or is stalled. It runs
- * on the role's thread, and does no I/O.
+ * Passes leadership on, to the preferred replica or because this one stops or is slow. It runs on
+ * the role's thread, and does no I/O.
  *
  * <ol>
  *   <li>The leader polls its followers until one may take over.
@@ -45,17 +45,22 @@ final class Succession {
   static final long STEP_NANOS = 50 * MILLISECOND;
 
   /**
-   * For a step with nothing better to go back to: the leader stops, or the successor has been urged
-   * and would now lose its election to a new entry, leaving the group with no leader.
+   * For a step with nothing better to go back to: the leader stops or is slow, or the successor has
+   * been urged and would now lose its election to a new entry, leaving the group with no leader.
    */
   private static final long LAST_STEP_NANOS = 300 * MILLISECOND;
+
+  /** A slow leader's steps get this many of its delays more, but leave its calls time to end. */
+  private static final int DELAYS_PER_STEP = 4;
+
+  private static final long LONGEST_STEP_NANOS = 1500 * MILLISECOND;
 
   /** Longer than Raft's heartbeat, which tells an idle group's followers what is committed. */
   private static final long POLL_NANOS = 100 * MILLISECOND;
 
   private static final long SUCCESSOR_POLL_NANOS = MILLISECOND;
   private static final long LAGGING_NANOS = 1000 * MILLISECOND;
-  private static final long STALLED_RETRY_NANOS = 1000 * MILLISECOND;
+  private static final long SLOW_RETRY_NANOS = 1000 * MILLISECOND;
   private static final long FORGIVE_NANOS = 600_000 * MILLISECOND;
   private static final int MOST_DOUBLINGS = 16;
   private static final ReplicaOrder STATUS = new ReplicaOrder(ReplicaOrder.Kind.STATUS, List.of());
@@ -68,6 +73,7 @@ final class Succession {
   /** From when every caller can find each peer that was seen to restart. */
   private final Map<Address, Long> findableNanos = new HashMap<>();
 
+  private volatile Delays delays = Delays.NONE;
   private long leaveNanos;
   private Step step = Step.NOT_LEADING;
   private Address successor;
@@ -84,6 +90,7 @@ final class Succession {
   private long polledIndex;
   private int attempts;
   private long attemptNanos;
+  private long retryNanos = Long.MIN_VALUE;
 
   private enum Step {
     NOT_LEADING,
@@ -137,21 +144,49 @@ final class Succession {
     }
   }
 
+  /** Hears, on any thread, how this replica compares with its peers. */
+  void heard(Delays newDelays) {
+    delays = newDelays;
+    if (newDelays.isSlow()) {
+      // An idle leader may have no other turn.
+      env.execute(() -> {});
+    }
+  }
+
+  /** Any thread may ask. */
+  Delays delays() {
+    return delays;
+  }
+
+  private boolean isSlow() {
+    return delays.isSlow() || leadership.isStalled();
+  }
+
+  /** Returns a usual time, with more for the round trips of a leader that is slow. */
+  private long allowing(long usualNanos) {
+    long extraNanos = delays.isSlow() ? DELAYS_PER_STEP * delays.answerNanos() : 0;
+    return Math.min(usualNanos + extraNanos, LONGEST_STEP_NANOS);
+  }
+
   private long findableNanos(Address peer, long now) {
     return Math.max(now, findableNanos.getOrDefault(peer, now));
   }
 
-  /** A leader that stops waits two polls for the follower that callers can find soonest. */
+  /** A leader that stops waits two polls for a quick follower that callers can find soonest. */
   private boolean maySucceed(Address follower, long now) {
     long findable = findableNanos(follower, now);
-    if (!leaving && leadership.isStalled()) {
-      return now - attemptNanos >= STALLED_RETRY_NANOS;
+    if (!leaving && isSlow()) {
+      // A slow leader is better than one that callers cannot find, but a stalled one is not.
+      return now >= retryNanos
+          && (leadership.isStalled() || (delays.isFarSlowerThan(follower) && findable == now));
     } else if (!leaving) {
       return follower.equals(settings.preferredLeader()) && findable == now && isCalm(now);
     }
     return now - leaveNanos >= 2 * POLL_NANOS
-        || leadership.replicas().stream()
-            .allMatch(peer -> peer.equals(settings.self()) || findableNanos(peer, now) >= findable);
+        || (!delays.doubts(follower)
+            && leadership.replicas().stream()
+                .allMatch(
+                    peer -> peer.equals(settings.self()) || findableNanos(peer, now) >= findable));
   }
 
   /** From now on any follower that keeps up may take over. */
@@ -201,6 +236,9 @@ final class Succession {
   }
 
   private void begin(Address follower, long now) {
+    if (delays.isSlow()) {
+      LOG.warn("{} is far slower than its peers. {}", settings.name(), delays.sentences().get(0));
+    }
     LOG.info("{} hands over to {}", settings.name(), follower);
     successor = follower;
     attempts = Math.min(attempts + 1, MOST_DOUBLINGS);
@@ -210,7 +248,8 @@ final class Succession {
 
   private void enter(Step next, long now) {
     step = next;
-    stepEndNanos = now + (leaving || next == Step.ELECTING ? LAST_STEP_NANOS : STEP_NANOS);
+    boolean isLast = leaving || next == Step.ELECTING || delays.isSlow();
+    stepEndNanos = now + allowing(isLast ? LAST_STEP_NANOS : STEP_NANOS);
     pollNanos = now;
   }
 
@@ -228,6 +267,8 @@ final class Succession {
     long now = env.clock().nanos();
     if (holdsCalls() && now >= stepEndNanos) {
       LOG.info("{} goes on leading, as {} did not take over in time", settings.name(), successor);
+      // However often this fails, calls are held for a small part of the time.
+      retryNanos = now + Math.max(SLOW_RETRY_NANOS, 4 * (now - attemptNanos));
       watch();
     }
     if (step == Step.FINISHING && leadership.isSettled()) {
@@ -249,23 +290,25 @@ final class Succession {
 
   private boolean wantsSuccessor() {
     Address preferred = settings.preferredLeader();
-    return leaving
-        || (preferred != null && !preferred.equals(settings.self()))
-        || leadership.isStalled();
+    return leaving || (preferred != null && !preferred.equals(settings.self())) || isSlow();
+  }
+
+  private boolean isPreferredButSlow(Address replica) {
+    return replica.equals(settings.preferredLeader()) && delays.doubts(replica);
   }
 
   private long pollFollowers(long now) {
     if (now < pollNanos) {
       return pollNanos;
     }
-    pollNanos = now + POLL_NANOS;
+    pollNanos = now + allowing(POLL_NANOS);
     poll++;
     dueIndex = polledIndex;
     polledIndex = leadership.appliedIndex();
     for (Address replica : leadership.replicas()) {
       if (!replica.equals(settings.self())) {
         Long keptUp = keptUpNanos.get(replica);
-        if (keptUp == null || now - keptUp > LAGGING_NANOS) {
+        if (keptUp == null || now - keptUp > LAGGING_NANOS || isPreferredButSlow(replica)) {
           calmSinceNanos = now;
         }
         env.send(replica, new Request(poll, STATUS));

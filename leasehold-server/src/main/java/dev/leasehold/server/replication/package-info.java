@@ -12,6 +12,9 @@
  *       {@code Pipeline} works off JRaft's queues. {@code Applier} passes commits back to the role.
  * </ul>
  *
+ * <p>A {@code DelayWatch} compares this replica's machine with its peers', so that a slow one does
+ * not lead.
+ *
  * <p>Two rules are added to Raft, both by withholding messages from JRaft. The {@code RestartRule}
  * keeps a replica that may have lost its disk from doing harm. A {@code VotePromise} gives the
  * leader a {@code LeaderLease}, under which it reads with no round.

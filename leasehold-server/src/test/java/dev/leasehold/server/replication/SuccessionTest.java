@@ -36,11 +36,12 @@ class SuccessionTest {
   private final Set<Address> catchingUp = new HashSet<>();
   private final Map<Address, Long> entriesBehind = new HashMap<>();
   private final List<Address> urged = new ArrayList<>();
-  private final ArrayDeque<Runnable> answers = new ArrayDeque<>();
+  private final ArrayDeque<Answer> answers = new ArrayDeque<>();
   private boolean settled = true;
   private long applied = 1000;
   private long millis;
   private long heldMillis;
+  private long answerMillis;
 
   @BeforeEach
   void lead() {
@@ -49,8 +50,8 @@ class SuccessionTest {
 
   private void run(long forMillis) {
     for (long end = millis + forMillis; millis < end; millis++) {
-      while (!answers.isEmpty()) {
-        answers.remove().run();
+      while (!answers.isEmpty() && answers.element().dueMillis <= millis) {
+        answers.remove().give.run();
       }
       applied += succession.holdsCalls() ? 0 : 1;
       succession.endTurn();
@@ -161,6 +162,49 @@ class SuccessionTest {
     assertThat(urged).containsExactly(PREFERRED);
   }
 
+  @Test
+  void aSlowLeaderTakesTheFollowerThatIsFarQuickerThoughItsStepsAreLong() {
+    answerMillis = 200;
+    hear(200, true, 100, 1);
+    run(1000);
+    assertThat(urged).containsExactly(OTHER);
+  }
+
+  @Test
+  void aSlowLeaderThatCannotFinishItsWorkHoldsCallsForAFifthOfTheTime() {
+    settled = false;
+    hear(200, true, 1, 1);
+    run(60_000);
+    assertThat(heldMillis).isBetween(5_000L, 13_000L);
+  }
+
+  @Test
+  void aSlowPreferredReplicaGetsTheLeadOnlyOnceItHasBeenQuickForTenSeconds() {
+    hear(1, false, 6, 1);
+    run(60_000);
+    hear(1, false, 1, 1);
+    run(9_000);
+    assertThat(heldMillis).isZero();
+    run(2_000);
+    assertThat(urged).containsExactly(PREFERRED);
+  }
+
+  @Test
+  void aLeaderThatStopsPassesOverASlowFollower() {
+    hear(1, false, 40, 1);
+    succession.leave();
+    run(200);
+    assertThat(urged).containsExactly(OTHER);
+  }
+
+  private void hear(long ownMillis, boolean slow, long preferredMillis, long otherMillis) {
+    long milli = Timing.MILLISECOND_NANOS;
+    var peers = Map.of(PREFERRED, preferredMillis * milli, OTHER, otherMillis * milli);
+    succession.heard(new Delays(ownMillis * milli, 0, peers, slow, 0));
+  }
+
+  private record Answer(long dueMillis, Runnable give) {}
+
   private final class World implements Env, Clock, Succession.Leadership {
     @Override
     public void send(Address to, Message message) {
@@ -169,7 +213,8 @@ class SuccessionTest {
       long index = applied - entriesBehind.getOrDefault(to, 0L);
       ReplicaStatus status = new ReplicaStatus("group", to, state, TERM, index, GROUP);
       if (!silent.contains(to)) {
-        answers.add(() -> succession.answered(((Request) message).call(), status));
+        long call = ((Request) message).call();
+        answers.add(new Answer(millis + answerMillis, () -> succession.answered(call, status)));
       }
     }
 
@@ -218,7 +263,7 @@ class SuccessionTest {
 
     @Override
     public void execute(Runnable task) {
-      throw new UnsupportedOperationException();
+      task.run();
     }
 
     @Override

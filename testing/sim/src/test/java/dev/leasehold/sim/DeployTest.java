@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
+import dev.leasehold.internal.lease.LeaseMessages.Renew;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request.Kind;
@@ -95,6 +96,36 @@ class DeployTest {
 
     assertThat(cluster.ownerOf(0)).isNotSameAs(owner);
     assertThat(moves() - movesBefore).isOne();
+  }
+
+  @Test
+  void anOwnerBehindASlowLinkGivesABusyKeyAwayAndIsNotGivenItBack() {
+    start(1);
+    await(members.get(0), Kind.PREFER);
+    shareKeyFor(20 * SECOND);
+    Service owner = cluster.ownerOf(0);
+
+    cluster.network.delay(
+        packet -> packet.from().equals(owner.machine()), 60 * MILLISECOND, 60 * SECOND);
+    shareKeyFor(8 * SECOND);
+    assertThat(cluster.ownerOf(0)).isNotSameAs(owner);
+    long movesBefore = moves();
+    shareKeyFor(20 * SECOND);
+
+    assertThat(moves()).isEqualTo(movesBefore);
+  }
+
+  @Test
+  void aCoordinatorThatIsSlowForAllMovesNoKey() {
+    start(1);
+    await(members.get(0), Kind.PREFER);
+    shareKeyFor(20 * SECOND);
+    long movesBefore = moves();
+
+    cluster.network.delay(packet -> packet.body() instanceof Renew, 100 * MILLISECOND, 10 * SECOND);
+    shareKeyFor(20 * SECOND);
+
+    assertThat(moves()).isEqualTo(movesBefore);
   }
 
   @Test

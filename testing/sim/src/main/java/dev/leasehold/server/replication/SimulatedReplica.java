@@ -68,6 +68,7 @@ public final class SimulatedReplica<T> {
             raftEnv,
             roleEnv,
             peer -> {},
+            host.succession::heard,
             raftEnv);
     try {
       Stage.field(NodeImpl.class, "conf").set(raft, raft.replicas());

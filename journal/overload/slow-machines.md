@@ -1,0 +1,56 @@
+# Work leaves a machine that is slow but alive
+
+## The problem
+
+In a run of 400 members, some of the store's machines lost over a quarter of their CPU to other tenants, and no shard's lead moved. A slow leader still sends its heartbeats, so Raft sees nothing.
+The lab's `slow-leader` stops a leader for 90 ms in every 100. With three members and 3,000 calls a second on four busy cores, its lead stayed for all 40 s. The p99 of writes went from 29 ms to between 94 and 709 ms, and that of reads from 12 ms to over 70.
+
+Only two things moved a lead: RocksDB's buffers filling or hanging (`Role.isStalled`), and a log's write of 10 s, which ends the process. Nothing compared one machine with another.
+An owner did give its busy shared keys away for lack of CPU (`Slowness`), but not for its link.
+
+## What was built
+
+| Part | Rule |
+|---|---|
+| `DelayWatch` | Every replica pings each peer about every 150 ms, on the Raft thread. A ping says how long its receiver has taken to answer, and what the sender's own delay is |
+| A replica's delay | The round trip that the quickest majority has seen of it, or the time of its log's writes if that is longer. Each is the mean of 20 samples, less the worst two |
+| Slow | Over four times the best peer's delay plus 6 ms, and then over half of that for 4 s |
+| `Succession` | A slow leader hands over to a follower that is so much quicker. Its steps get 300 ms and four round trips, since the usual 50 ms could never succeed. A failed attempt waits four times its own length |
+| Coming back | The preferred replica must be under half of the bar for the usual ten calm seconds |
+| A cause that only a leader meets | The replica goes on reporting the delay with which it lost the lead, for 1, 4, 16 and then 64 minutes. If it is still slow after 10 s as a follower, that memory is dropped, since the cause's end will show |
+| An owner's link | Its grade of `Slowness` includes the round trip of its lease's renewals, beyond 30 ms |
+
+The memory is also what stops a group from flapping when every replica is slow as a leader: the lead goes round once, and then no peer looks quicker.
+
+## Options that lost
+
+None of these was built.
+
+| Option | Why not |
+|---|---|
+| The leader times its followers, as its heartbeats could | A throttled process sends only while it runs, and has its answer within the same slice. It would find itself quick |
+| The role's queue, or the time of commits | Load raises those too, and moves with the lead. An overloaded shard would change leaders and lose its caches for nothing |
+| A thread that times its own sleep, or the kernel's figures of steal and throttling | They miss the link. The second is also for Linux only, and differs between versions of cgroups |
+| Members report slow leaders | They cannot time a follower's disk, and 400 reports would need a quorum of their own |
+| A median of the samples | It misses a process that is stopped for under half of its time |
+| An owner's round trips to the store | A member that only forwards has none, so with a distant store every owner would look slower than its callers |
+
+## What did not merge
+
+The plan was for one mechanism to replace `Vitals`, `Effort`, `Pace`, `Precedence`, `DiskWatch` and `Slowness`. On reading, they have other jobs. `Vitals` is the record behind `/ready` and the metrics.
+`Effort` and `Pace` bound what a follower takes on, and `Precedence` keeps votes from splitting. `DiskWatch` must work while Raft's thread hangs in a write, which this cannot. `Slowness` compares members, which share no group.
+Only the rule for a stalled leader merged with the new one. **So nothing was deleted, and the server grew by about 400 lines.**
+
+## Wrong guesses
+
+- **A renewal takes one round trip.** The coordinator confirms them in rounds 25 ms apart. Counted in full, they made one pause of an owner move a key in `DeployTest`. So a link is noticed only from about 50 ms.
+- **One bar is enough.** With half of its CPU a replica hovered about it, and its verdict came and went.
+- **A hung leader can simply hand over.** It then followed, and a follower with a hung disk does not exit, so `HungLeaseLeaderStays` failed. A replica that led when the write began still exits.
+- The lease group's leader keeps the lead on a slow disk while it logs nothing. No call waits for that disk either.
+
+## What still stands in the way
+
+- A quarter of the CPU, lost in slices of 25 ms, is a mean delay of about 3 ms, which is under the bar. The bar is there for machines that are busy for good reasons. No run on separate machines has tried a lower one.
+- A cause that only a leader meets is tried again after each memory, at a cost of about six slow seconds.
+- A slow owner keeps the keys that its own players use, shared keys with under about 16 calls a second, and busy markets.
+- Gateways and PostgreSQL's servers are not compared.
