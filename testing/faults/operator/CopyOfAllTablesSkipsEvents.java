@@ -7,9 +7,9 @@ import java.util.concurrent.atomic.*;
 /**
  * Two worlds run one game on two clusters, each with the consumer "billing". To merge them, the
  * operator stops both games, and copies every table that `leasehold tables` lists from one to the
- * other, `leasehold.schemas` first, as CHANGELOG.md has it. The second world's billing had not
- * yet come to its last 200 purchases. When it starts again it gets none of them, and is not told.
- * Every command exits with 0.
+ * other, `leasehold.schemas` first, as CHANGELOG.md has it. The second world's billing had not yet
+ * come to its last 200 purchases. When it starts again it gets none of them, and is not told. Every
+ * command exits with 0.
  *
  * <p>Promise: a consumer gets every committed item, and is told of any loss (docs/promises.md).
  *

@@ -8,8 +8,8 @@ import java.util.*;
  * It runs on 0.9.1. Once the unchanged service is on this release, every try fails, because the
  * argument "may hold at most 65536 bytes". No wages are paid again.
  *
- * <p>Promises: docs/timers.md allows an argument of "64 KiB, encoded", and CHANGELOG.md asks
- * for no step before such a service is deployed.
+ * <p>Promises: docs/timers.md allows an argument of "64 KiB, encoded", and CHANGELOG.md asks for no
+ * step before such a service is deployed.
  *
  * <p>Cause: RunContext.setTimer measures what ScratchCells.encodePayload returns, which now spells
  * out the defaults. The limits on arguments, results and events are measured in the same way.

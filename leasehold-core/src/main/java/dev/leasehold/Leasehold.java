@@ -46,7 +46,9 @@ public interface Leasehold extends AutoCloseable {
   /** Returns the tables that this process has opened so far, each with its codec, by name. */
   Map<String, Codec<?>> tables();
 
-  /** Returns the procedures that this process has {@linkplain LeaseholdBuilder#register registered}. */
+  /**
+   * Returns the procedures that this process has {@linkplain LeaseholdBuilder#register registered}.
+   */
   List<Procedure<?, ?>> procedures();
 
   /**
