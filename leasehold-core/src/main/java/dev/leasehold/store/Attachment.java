@@ -1,4 +1,5 @@
 package dev.leasehold.store;
+import dev.leasehold.RequestId;
 
 import java.util.List;
 
@@ -48,6 +49,25 @@ public sealed interface Attachment {
     @Override
     public long bytes() {
       return (long) FIXED_BYTES + feed.length() + body.length;
+    }
+  }
+
+  /**
+   * Callers' ids that the owner has not looked up. Nothing is filed. The commit is rejected if
+   * {@link Store#findReceipt} would find a receipt under one of these names on the write's key, as
+   * of the version that the write follows, or if one was issued less than a second after the
+   * horizon. A write has at most one.
+   */
+  record NewNames(List<RequestId> ids) implements Attachment {
+    private static final int FIXED_BYTES = 16;
+
+    @Override
+    public long bytes() {
+      long bytes = 0;
+      for (int i = 0; i < ids.size(); i++) {
+        bytes += FIXED_BYTES + ids.get(i).name().length();
+      }
+      return bytes;
     }
   }
 

@@ -117,6 +117,16 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
       return null;
     }
 
+    /** Returns the names that must be new to its key, or null if there are none. */
+    public Attachment.@Nullable NewNames newNames() {
+      for (int i = 0; i < attachments.size(); i++) {
+        if (attachments.get(i) instanceof Attachment.NewNames names) {
+          return names;
+        }
+      }
+      return null;
+    }
+
     public boolean isPatch() {
       return margins.bytes() > 0;
     }

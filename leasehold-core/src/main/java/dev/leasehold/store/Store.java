@@ -91,6 +91,14 @@ public interface Store extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Whether it honours {@link Attachment.NewNames}. If not, a write under a caller's id waits for
+   * {@link #findReceipt} first.
+   */
+  default boolean checksNames() {
+    return false;
+  }
+
   /** Whether it honours {@link Commit.Write#erases}. If not, {@code Table.erase} is refused. */
   default boolean canErase() {
     return false;

@@ -1,4 +1,5 @@
 package dev.leasehold.internal.key;
+import dev.leasehold.internal.receipt.DoubtedKeys;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.cluster.Hints;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class Ownership {
   public final Departures departures;
   public final UnownedWrites unowned;
+  public final DoubtedKeys doubted = new DoubtedKeys();
   private final Context context;
   private final OwnedKeys keys;
   private final Agenda agenda;
@@ -559,6 +561,11 @@ public final class Ownership {
 
   /** Gives up a batch that the store has rejected, or must not be sent, with all of its chain. */
   void abandon(Batch batch) {
+    for (int i = 0; i < batch.keyCount(); i++) {
+      if (batch.draft(i).ledger.hasSentUnchecked()) {
+        doubted.add(batch.draft(i).key, context.now());
+      }
+    }
     if (batch.owned.isEmpty()) {
       // Transactions that borrow all of their keys share those with no others.
       Chain.of(batch).batches().forEach(each -> each.abandon(jobs, job -> null));

@@ -109,7 +109,7 @@ public final class Host implements Directory.Listener {
     recorder = new Recorder(context);
     timers = new TimerChanges(context);
     committer = new Committer(context, keys, agenda, jobs, ownership, budgets, recorder);
-    Repeats repeats = new Repeats(context, jobs, committer, mover);
+    Repeats repeats = new Repeats(context, jobs, committer, mover, ownership.doubted);
     Writer writer =
         new Writer(
             context,

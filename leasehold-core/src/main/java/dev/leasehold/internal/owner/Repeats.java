@@ -1,4 +1,5 @@
 package dev.leasehold.internal.owner;
+import dev.leasehold.internal.receipt.DoubtedKeys;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.key.Batch;
@@ -34,14 +35,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a request that has run before from its receipt, in a key's row or the store's archive.
+ *
+ * <p>A caller's name that is likely to be new is not looked up. The write's commit has the store
+ * check it, which saves a round trip.
  */
 final class Repeats {
   private final Context context;
   private final Jobs jobs;
   private final Committer committer;
   private final Mover mover;
+  private final DoubtedKeys doubted;
 
-  Repeats(Context context, Jobs jobs, Committer committer, Mover mover) {
+  Repeats(Context context, Jobs jobs, Committer committer, Mover mover, DoubtedKeys doubted) {
+    this.doubted = doubted;
     this.mover = mover;
     this.context = context;
     this.jobs = jobs;
@@ -49,7 +55,8 @@ final class Repeats {
   }
 
   /**
-   * Returns true if the request has certainly never run. Otherwise it deals with the job itself.
+   * Returns true if the request has never run, or if the next commit of its keys fails otherwise.
+   * If not, it deals with the job itself.
    */
   boolean isFirstRun(Job job, Stamp given, List<Draft> drafts, @Nullable KeyState state) {
     Archived earlier = job.archived();
@@ -74,7 +81,7 @@ final class Repeats {
       committer.add(job, Receipts.replay(stamp, archived.receipt(), drafts.get(0).value), 0, state);
       return false;
     } else if (holder == null || receipt == null) {
-      return !lookUp(job, stamp, drafts, state, wallMillis);
+      return leavesToCommit(stamp, drafts, wallMillis) || !lookUp(job, stamp, drafts, state, wallMillis);
     } else if (!RecordedIds.decides(receipt)
         && lookUp(job, stamp, lacking(stamp, drafts, wallMillis), state, wallMillis)) {
       return false;
@@ -144,13 +151,42 @@ final class Repeats {
 
   private boolean needsLookUp(Draft draft, Stamp stamp, long wallMillis) {
     return draft.ledger.needsLookup(stamp, wallMillis, context.retentionMillis())
-        || (stamp.supplied() && draft.ledger.archive().mayHavePassedOn(stamp.id()));
+        || (stamp.supplied() && draft.ledger.mayHavePassedOn(stamp.id()));
   }
 
   /** Returns whether the job has gone away to look for its receipt in the archive. */
   boolean startsLookUp(
       Job job, Stamp given, List<Draft> drafts, @Nullable KeyState state, long wallMillis) {
-    return lookUp(job, asFiled(job, given, drafts, wallMillis), drafts, state, wallMillis);
+    return !mayLeaveToCommit(given, drafts, wallMillis)
+        && lookUp(job, asFiled(job, given, drafts, wallMillis), drafts, state, wallMillis);
+  }
+
+  private boolean mayLeaveToCommit(Stamp stamp, List<Draft> drafts, long wallMillis) {
+    if (stamp.id().generated() || !context.store().checksNames()) {
+      return false;
+    }
+    for (int i = 0; i < drafts.size(); i++) {
+      Draft draft = drafts.get(i);
+      if (doubted.contains(draft.key, context.recentNanos())
+          || (!draft.ledger.isLikelyNew(stamp.id(), wallMillis, context.retentionMillis())
+              && needsLookUp(draft, stamp, wallMillis))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether the keys' next commit checks the name wherever a look-up would have. */
+  private boolean leavesToCommit(Stamp stamp, List<Draft> drafts, long wallMillis) {
+    if (!mayLeaveToCommit(stamp, drafts, wallMillis)) {
+      return false;
+    }
+    for (int i = 0; i < drafts.size(); i++) {
+      if (needsLookUp(drafts.get(i), stamp, wallMillis)) {
+        drafts.get(i).ledger.leaveToCommit(stamp.id());
+      }
+    }
+    return true;
   }
 
   private boolean lookUp(

@@ -26,6 +26,11 @@ public final class IssueTimes {
     return Math.max(id.issuedAtMillis(), Long.MIN_VALUE + slackMillis) - slackMillis;
   }
 
+  /** Returns the earliest time of which this id's may be a rounding. */
+  public static long unrounded(RequestId id) {
+    return id.issuedAtMillis() - Math.max(1, unit(id) - 1);
+  }
+
   /** Returns the earliest issue time of a receipt that would keep this request from running. */
   public static long bindsFrom(RequestId id, long wallMillis, long retentionMillis) {
     if (id.generated()) {

@@ -64,9 +64,14 @@ public final class ArchiveCache {
    * Whether a later request has the id's name, and only the store can say whether the id is so old
    * that its name was free.
    */
-  public boolean mayHavePassedOn(RequestId id) {
+  boolean mayHavePassedOn(RequestId id) {
     RequestId namesake = id.generated() ? null : names.get(id.name());
     return namesake != null && IssueTimes.succeeds(namesake, id) && !knownAbsent(id);
+  }
+
+  /** Whether it has a receipt under a caller's name, or may have dropped one from that time on. */
+  boolean mayKnowName(RequestId id, long fromMillis) {
+    return names.containsKey(id.name()) || droppedIds.mayHave(id, fromMillis);
   }
 
   /** Keeps only the ids and outcomes, as the store will. */

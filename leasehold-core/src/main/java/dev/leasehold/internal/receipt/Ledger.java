@@ -1,4 +1,6 @@
 package dev.leasehold.internal.receipt;
+import java.util.ArrayList;
+import dev.leasehold.store.Attachment;
 
 import dev.leasehold.Limits;
 import dev.leasehold.RequestId;
@@ -83,6 +85,10 @@ public final class Ledger {
   private long archivedEarlierMillis;
 
   private @Nullable ArchiveCache archive;
+  /** The callers' ids that the next commit must check, and whether the last one had any. */
+  private List<RequestId> unchecked = List.of();
+
+  private boolean sealedUnchecked;
   private Margins margins = Margins.NONE;
   private boolean erasing;
   private long life;
@@ -143,6 +149,30 @@ public final class Ledger {
             || (archive != null && archive.mayHaveDropped(id, fromMillis))
             || (stamp.supplied() && id.issuedAtMillis() < wallMillis - IssueTimes.FRESH_MILLIS);
     return possible && (archive == null || !archive.knownAbsent(id));
+  }
+
+  /**
+   * Whether a caller's id is fresh, and later than all that {@link #find} does not know. Its name
+   * can then be in the archive only if the caller has not kept the time of its first try.
+   */
+  public boolean isLikelyNew(RequestId id, long wallMillis, long retentionMillis) {
+    long fromMillis = IssueTimes.unrounded(id);
+    return !id.generated()
+        && id.issuedAtMillis()
+            >= wallMillis - Math.min(IssueTimes.FRESH_MILLIS, retentionMillis / 2)
+        && fromMillis > archivedEarlierMillis
+        && (archive == null || !archive.mayKnowName(id, fromMillis));
+  }
+
+  /** Has the next commit rejected if the id's name is in the archive. */
+  public void leaveToCommit(RequestId id) {
+    unchecked = unchecked.isEmpty() ? new ArrayList<>(1) : unchecked;
+    unchecked.add(id);
+  }
+
+  /** Whether its last commit may have been rejected for a name. */
+  public boolean hasSentUnchecked() {
+    return sealedUnchecked;
   }
 
   /**
@@ -212,6 +242,11 @@ public final class Ledger {
     erasing = true;
   }
 
+  /** Whether only the store can say if an id's name was free; see {@link ArchiveCache}. */
+  public boolean mayHavePassedOn(RequestId id) {
+    return archive != null && archive.mayHavePassedOn(id);
+  }
+
   /** Takes over what another ledger of this very version of the row knows of the archive. */
   public void learnFrom(Ledger same) {
     archive = same.archive;
@@ -251,7 +286,11 @@ public final class Ledger {
       archived = archive.takeUnsent();
       archived.replaceAll(this::archivedForm);
     }
-    Commit.Write write = new Commit.Write(key, epoch, row, archived, spared, erasing);
+    sealedUnchecked = !unchecked.isEmpty();
+    List<Attachment> names =
+        sealedUnchecked ? List.of(new Attachment.NewNames(unchecked)) : List.of();
+    unchecked = List.of();
+    Commit.Write write = new Commit.Write(key, epoch, row, archived, spared, erasing, false, names);
     erasing = false;
     sealedLife = life;
     return write;

@@ -32,6 +32,7 @@ public enum CommitForm {
   private static final int RECORDS = 0;
   private static final int PUBLISHED = 1;
   private static final int TIMERS = 2;
+  private static final int NEW_NAMES = 7;
 
   private static final int ERASES = 1;
   private static final int CLAIMS = 2;
@@ -109,6 +110,8 @@ public enum CommitForm {
       HistoryForm.putRecords(out.writeByte(RECORDS), attached.records());
     } else if (attachment instanceof Attachment.Timers timers) {
       TimerForm.putChanges(out.writeByte(TIMERS), timers);
+    } else if (attachment instanceof Attachment.NewNames names) {
+      Wire.putList(out.writeByte(NEW_NAMES), names.ids(), Encodings::putRequestId);
     } else {
       Attachment.Published published = (Attachment.Published) attachment;
       Wire.putString(out.writeByte(PUBLISHED), published.feed());
@@ -123,6 +126,7 @@ public enum CommitForm {
       case RECORDS -> new Attachment.Records(HistoryForm.getRecords(in, version));
       case PUBLISHED -> getPublished(in);
       case TIMERS -> TimerForm.getChanges(in);
+      case NEW_NAMES -> new Attachment.NewNames(Wire.getList(in, Encodings::getRequestId));
       default -> throw new MalformedException("an attachment of the kind " + kind);
     };
   }

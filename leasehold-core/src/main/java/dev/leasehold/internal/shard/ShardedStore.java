@@ -88,6 +88,11 @@ public final class ShardedStore extends RemoteStore {
   }
 
   @Override
+  public boolean checksNames() {
+    return true;
+  }
+
+  @Override
   public boolean keepsFeeds() {
     return true;
   }

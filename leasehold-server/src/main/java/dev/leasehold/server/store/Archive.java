@@ -33,10 +33,12 @@ final class Archive implements Keeper {
    */
   BooleanSupplier isReplayingEarlierLog = () -> false;
 
+  private final ShardState state;
   private final Storage storage;
   private final Summary summary;
 
   Archive(ShardState state) {
+    this.state = state;
     this.storage = state.storage;
     this.summary = state.summary;
     this.names = new NameIndex(state.ownStorage, summary, state.env);
@@ -46,6 +48,12 @@ final class Archive implements Keeper {
   @Override
   public void save() {
     summary.kept.put(ReceiptLayout.START[0], periods.toBytes());
+  }
+
+  /** Names stay on a write only if its key came to this shard after {@link NameChecks} had run. */
+  @Override
+  public boolean refuses(Commit.Write write) {
+    return write.newNames() != null;
   }
 
   @Override
@@ -236,9 +244,12 @@ final class Archive implements Keeper {
     if (!periods.has(size)) {
       leading.proposals.propose(size);
     }
-    ReceiptLookUps lookUps = new ReceiptLookUps(this, storage, leading);
-    leading.onRead(FindReceipt.class, lookUps::add);
-    leading.onTurnEnd(lookUps::endTurn);
+    ReceiptProbes probes = new ReceiptProbes(this, storage, leading.env);
+    leading.onRead(FindReceipt.class, new ReceiptLookUps(this, probes, leading)::add);
+    NameChecks checks = new NameChecks(state, this, probes, leading);
+    leading.screenChanges(checks::putsOff);
+    leading.onTurnEnd(checks::endTurn);
+    leading.onTurnEnd(probes::flush);
   }
 
   @Override

@@ -183,7 +183,8 @@ final class Leader implements Leadership {
       kinds.handle(caller, request);
     } else if (state.summary.loading) {
       caller.busy();
-    } else if (!rowReads.putsOff(caller, request, () -> handle(caller, request))) {
+    } else if (!rowReads.putsOff(caller, request, () -> handle(caller, request))
+        && !kinds.putsOff(caller, request, checked -> handle(caller, checked))) {
       change(caller, request);
     }
   }

@@ -1,4 +1,5 @@
 package dev.leasehold.server.store;
+import java.util.function.Consumer;
 
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.wire.Message;
@@ -33,6 +34,18 @@ final class Leading {
   private final Map<Class<?>, BiConsumer<Caller, Message>> changes = new HashMap<>();
   private final List<Runnable> chores = new ArrayList<>();
   private final List<Runnable> turnEnds = new ArrayList<>();
+
+  private final List<Screen> screens = new ArrayList<>();
+
+  /** Looks at a commit or a claim before the leader proposes it. */
+  @FunctionalInterface
+  interface Screen {
+    /**
+     * Returns false to let it pass. Otherwise it answers the caller, or later gives {@code again}
+     * the request that is to be handled in its place.
+     */
+    boolean putsOff(Caller caller, Message request, Consumer<Message> again);
+  }
 
   /** Answers requests about one key. */
   @FunctionalInterface
@@ -78,6 +91,20 @@ final class Leading {
   /** Takes on a request that comes only while the log has room. A backup may be loading. */
   <M extends Message> void onChange(Class<M> type, BiConsumer<Caller, M> handler) {
     changes.put(type, (caller, request) -> handler.accept(caller, type.cast(request)));
+  }
+
+  void screenChanges(Screen screen) {
+    screens.add(screen);
+  }
+
+  /** Asks each {@link Screen}. */
+  boolean putsOff(Caller caller, Message request, Consumer<Message> again) {
+    for (int i = 0; i < screens.size(); i++) {
+      if (screens.get(i).putsOff(caller, request, again)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Has a task run five times a second, unless the shard waits to be resumed. */
