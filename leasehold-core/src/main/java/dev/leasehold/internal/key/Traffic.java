@@ -162,6 +162,14 @@ public final class Traffic {
     return meetings == 0 ? 0 : company;
   }
 
+  /**
+   * Takes back the vote to stay of a transaction that had to borrow from a third member. It would
+   * have been no worse off anywhere else.
+   */
+  public void ranApart(boolean wasLocal) {
+    drawn = Math.min(VOTES_TO_MOVE - 1, drawn + (wasLocal ? LOCAL_VOTES : 1));
+  }
+
   /** Whether that key had a transaction for every commit, as of this one's last call. */
   public boolean hasBusyCompany() {
     return company >= BUSY_COMPANY;

@@ -81,6 +81,9 @@ public final class Meetings {
         markets.met(loan.draft.key, job.from, isCallers, nowNanos);
       }
       if (!isCallers) {
+        if (i == 0 && job.partners().isEmpty()) {
+          traffic.ranApart(context.isSelf(job.from));
+        }
         used(loan, lead, traffic, nowNanos);
       }
     }
