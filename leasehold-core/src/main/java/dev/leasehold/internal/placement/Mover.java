@@ -423,7 +423,12 @@ public final class Mover {
     agenda.lookAgainAfter(state, nowNanos + Tuning.LATE_LOOK_NANOS);
     if (waitedNanos > Tuning.STUCK_STORE_NANOS) {
       context.troubles.storeIsLate(state.key, nowNanos - waitedNanos, nowNanos);
-      Member heir = wanting(state, nowNanos);
+      // A caller whose look-up is stuck too is in no queue, and its move waits for this commit.
+      KeyState.Heir named = state.heir();
+      Member heir =
+          named != null && named.reason() == Reason.STUCK_STORE
+              ? named.member()
+              : wanting(state, nowNanos);
       if (heir != null) {
         ownership.handOver(state, heir, Reason.STUCK_STORE);
       }

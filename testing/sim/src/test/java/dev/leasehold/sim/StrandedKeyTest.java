@@ -41,22 +41,34 @@ class StrandedKeyTest extends Stage {
   }
 
   @ParameterizedTest
-  @CsvSource({"COMMAND, 100", "COMMAND, 500", "LAMBDA, 500", "LAMBDA, 3000", "LAMBDA, 20000"})
-  void itDoesSoWhateverTheCallsKindAndTimeout(Kind kind, int timeoutMillis) {
+  @CsvSource({
+    "COMMAND, 100, true",
+    "COMMAND, 500, true",
+    "LAMBDA, 500, true",
+    "LAMBDA, 3000, true",
+    "LAMBDA, 20000, true",
+    "COMMAND, 100, false",
+    "COMMAND, 500, false",
+    "LAMBDA, 500, false",
+    "LAMBDA, 3000, false",
+    "LAMBDA, 20000, false"
+  })
+  void itDoesSoWhateverTheCallsKindAndTimeout(Kind kind, int timeoutMillis, boolean idIsFresh) {
     needLookUps(a, 0);
     read(b);
     cutOff(a, cluster.servers.storeMachines, 60 * SECOND);
 
-    leavesForB(cluster.request(kind, Temper.REFUSING, 0), timeoutMillis);
+    leavesForB(cluster.request(kind, Temper.REFUSING, 0), timeoutMillis, idIsFresh);
   }
 
-  @Test
-  void soDoesItIfOnlyABorrowedKeyNeedsALookUp() {
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void soDoesItIfOnlyABorrowedKeyNeedsALookUp(boolean idIsFresh) {
     needLookUps(b, 1);
     read(b);
     cutOff(a, cluster.servers.storeMachines, 60 * SECOND);
 
-    leavesForB(cluster.request(Kind.TRANSFER, Temper.REFUSING, 1, 0), 3000);
+    leavesForB(cluster.request(Kind.TRANSFER, Temper.REFUSING, 1, 0), 3000, idIsFresh);
   }
 
   private void needLookUps(Service owner, int key) {
@@ -69,10 +81,16 @@ class StrandedKeyTest extends Stage {
     cluster.await(owner, cluster.request(Kind.PREFER, Temper.WILLING, key), null);
   }
 
-  /** Repeats a request that commits a refusal, and so changes nothing that the history lacks. */
-  private void leavesForB(Request request, int timeoutMillis) {
+  /**
+   * Repeats a request that commits a refusal, and so changes nothing that the history lacks. The
+   * first try of a fresh id leaves its check to the commit.
+   */
+  private void leavesForB(Request request, int timeoutMillis, boolean idIsFresh) {
     Leasehold view = b.leasehold().withTimeout(Duration.ofMillis(timeoutMillis));
-    RequestId id = RequestId.of("next", Instant.ofEpochMilli(b.machine().wallMillis()));
+    RequestId id =
+        idIsFresh
+            ? RequestId.of("next", Instant.ofEpochMilli(b.machine().wallMillis()))
+            : order("next");
     long endNanos = world.now() + 4 * SECOND;
     CompletableFuture<String> call = request.call(view, id);
     while (world.now() < endNanos && cluster.ownerOf(0) != b) {
