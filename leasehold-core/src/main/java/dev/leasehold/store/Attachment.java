@@ -1,6 +1,6 @@
 package dev.leasehold.store;
-import dev.leasehold.RequestId;
 
+import dev.leasehold.RequestId;
 import java.util.List;
 
 /**

@@ -1,5 +1,4 @@
 package dev.leasehold.internal.key;
-import dev.leasehold.internal.receipt.DoubtedKeys;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.cluster.Hints;
@@ -17,6 +16,7 @@ import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.receipt.DoubtedKeys;
 import dev.leasehold.internal.receipt.Ledger;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;

@@ -1,5 +1,4 @@
 package dev.leasehold.internal.owner;
-import dev.leasehold.internal.receipt.DoubtedKeys;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.key.Batch;
@@ -22,6 +21,7 @@ import dev.leasehold.internal.protocol.IssueTimes;
 import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.receipt.ArchiveCache;
 import dev.leasehold.internal.receipt.Archived;
+import dev.leasehold.internal.receipt.DoubtedKeys;
 import dev.leasehold.internal.receipt.Finding;
 import dev.leasehold.internal.receipt.Receipts;
 import dev.leasehold.store.Call;
@@ -81,7 +81,8 @@ final class Repeats {
       committer.add(job, Receipts.replay(stamp, archived.receipt(), drafts.get(0).value), 0, state);
       return false;
     } else if (holder == null || receipt == null) {
-      return leavesToCommit(stamp, drafts, wallMillis) || !lookUp(job, stamp, drafts, state, wallMillis);
+      return leavesToCommit(stamp, drafts, wallMillis)
+          || !lookUp(job, stamp, drafts, state, wallMillis);
     } else if (!RecordedIds.decides(receipt)
         && lookUp(job, stamp, lacking(stamp, drafts, wallMillis), state, wallMillis)) {
       return false;

@@ -1,6 +1,4 @@
 package dev.leasehold.internal.receipt;
-import java.util.ArrayList;
-import dev.leasehold.store.Attachment;
 
 import dev.leasehold.Limits;
 import dev.leasehold.RequestId;
@@ -11,11 +9,13 @@ import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -85,6 +85,7 @@ public final class Ledger {
   private long archivedEarlierMillis;
 
   private @Nullable ArchiveCache archive;
+
   /** The callers' ids that the next commit must check, and whether the last one had any. */
   private List<RequestId> unchecked = List.of();
 

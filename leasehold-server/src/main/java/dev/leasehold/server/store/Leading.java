@@ -1,5 +1,4 @@
 package dev.leasehold.server.store;
-import java.util.function.Consumer;
 
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.wire.Message;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -8,6 +8,7 @@ import dev.leasehold.server.store.SpanMessages.Prepare;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.ArrayDeque;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +64,8 @@ final class NameChecks {
     } else if (archive.isPreparing() || probes.isFull()) {
       caller.busy();
     } else {
-      due.add(new Check(
+      due.add(
+          new Check(
               commit,
               checked -> {
                 if (checked == null) {
@@ -207,7 +208,8 @@ final class NameChecks {
       }
       return archive.find(key, id, state.summary.horizonMillis) != null
           && commit.writes().stream()
-              .anyMatch(write -> write.key().equals(key) && write.newNames() != null && !isPast(write));
+              .anyMatch(
+                  write -> write.key().equals(key) && write.newNames() != null && !isPast(write));
     }
 
     private void end() {

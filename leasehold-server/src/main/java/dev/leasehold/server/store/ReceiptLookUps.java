@@ -4,13 +4,11 @@ import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Store;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a leader answers look-ups of receipts. The role's thread reads only the few that a {@linkplain
- * ReceiptProbes probe} has found.
+ * How a leader answers look-ups of receipts. The role's thread reads only the few that a
+ * {@linkplain ReceiptProbes probe} has found.
  */
 final class ReceiptLookUps {
   private final Archive archive;

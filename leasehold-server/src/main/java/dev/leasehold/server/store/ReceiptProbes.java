@@ -69,7 +69,8 @@ final class ReceiptProbes {
           for (int i = 0; i < all.size(); i++) {
             Asked asked = all.get(i);
             int next = existing.nextSetBit(starts[i]);
-            asked.listener.probed(asked.key, asked.id, next >= 0 && next < starts[i + 1], tookNanos);
+            asked.listener.probed(
+                asked.key, asked.id, next >= 0 && next < starts[i + 1], tookNanos);
           }
         });
   }

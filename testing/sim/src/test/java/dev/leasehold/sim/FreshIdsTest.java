@@ -57,7 +57,8 @@ class FreshIdsTest {
 
   /** A time that ends with a 1 has not been rounded. */
   private RequestId fresh(String name) {
-    return RequestId.of(name, Instant.ofEpochMilli(caller.machine().peekWallMillis() / 10 * 10 + 1));
+    return RequestId.of(
+        name, Instant.ofEpochMilli(caller.machine().peekWallMillis() / 10 * 10 + 1));
   }
 
   private void call(Service through, Kind kind, RequestId id, Integer... keys) {
@@ -91,8 +92,10 @@ class FreshIdsTest {
   @ParameterizedTest
   @EnumSource(names = {"PUT", "COMMAND", "LAMBDA", "TRANSFER"})
   void aNameThatComesAgainWithALaterTimeDoesNotRun(Kind kind) {
-    for (String name : kind == Kind.TRANSFER ? new String[] {"mine", "theirs"} : new String[] {"theirs"}) {
-      Integer[] keys = kind == Kind.TRANSFER ? new Integer[] {mine, theirs} : new Integer[] {theirs};
+    for (String name :
+        kind == Kind.TRANSFER ? new String[] {"mine", "theirs"} : new String[] {"theirs"}) {
+      Integer[] keys =
+          kind == Kind.TRANSFER ? new Integer[] {mine, theirs} : new Integer[] {theirs};
       CompletableFuture<?> again =
           cluster.request(kind, Temper.WILLING, keys).call(caller.leasehold(), fresh(name));
       world.runUntil(again::isDone, SECOND);

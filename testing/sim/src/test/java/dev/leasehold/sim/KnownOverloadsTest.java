@@ -41,12 +41,11 @@ class KnownOverloadsTest {
   }
 
   @Test
-  void aMarketThatIsOfferedTooMuch() {
+  void aMarketThatIsOfferedTooMuchCompletesNoFewerThanAtALowRate() {
     assertThat(marketDone(300)).isEqualTo(3000);
 
-    expectedToFail(
-        "it completes no fewer",
-        IntStream.of(2000, 3000, 4000, 6000, 8000).allMatch(rate -> marketDone(rate) >= 3000));
+    assertThat(IntStream.of(2000, 3000, 4000, 6000, 8000))
+        .allMatch(rate -> marketDone(rate) >= 3000);
   }
 
   private static int marketDone(int rate) {
