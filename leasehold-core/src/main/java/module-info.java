@@ -18,9 +18,19 @@ module dev.leasehold {
   exports dev.leasehold.store;
 
   // The servers, the test kit and the lab run on the class path, and so need no export.
+  exports dev.leasehold.internal.access to
+      dev.leasehold.http;
+  exports dev.leasehold.internal.actor to
+      dev.leasehold.http;
   exports dev.leasehold.internal.codec to
+      dev.leasehold.http,
       dev.leasehold.protobuf;
+  exports dev.leasehold.internal.codec.json to
+      dev.leasehold.http;
+  exports dev.leasehold.internal.value to
+      dev.leasehold.http;
   exports dev.leasehold.internal.log to
+      dev.leasehold.http,
       dev.leasehold.postgres;
   exports dev.leasehold.internal.protocol to
       dev.leasehold.postgres;

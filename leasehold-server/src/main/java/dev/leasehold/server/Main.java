@@ -25,6 +25,7 @@ import dev.leasehold.server.inspect.StatusCommand;
 import dev.leasehold.server.inspect.TablesCommand;
 import dev.leasehold.server.inspect.Terminal;
 import dev.leasehold.server.inspect.TimersCommand;
+import dev.leasehold.server.inspect.TokensCommand;
 import dev.leasehold.server.replication.log.DamagedDiskException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,6 +67,7 @@ import picocli.CommandLine;
       ConsumersCommand.class,
       RestoreKeyCommand.class,
       TimersCommand.class,
+      TokensCommand.class,
       ExportCommand.class,
       ImportCommand.class,
       ReplaceCommand.class,
@@ -138,7 +140,9 @@ public final class Main {
 
   /** Java's printing streams swallow their errors, and a script would trust a file that is cut. */
   private static int runAndCheckOutput(CommandLine.ParseResult parsed) {
-    parsed.subcommands().forEach(Main::requireNoArgumentBesideHelp);
+    for (var inner = parsed.subcommand(); inner != null; inner = inner.subcommand()) {
+      requireNoArgumentBesideHelp(inner);
+    }
     int status = new CommandLine.RunLast().execute(parsed);
     CommandLine command = parsed.commandSpec().commandLine();
     if (parsed.asCommandLineList().stream().anyMatch(each -> each.getOut().checkError())

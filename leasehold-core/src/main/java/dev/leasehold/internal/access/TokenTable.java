@@ -1,0 +1,132 @@
+package dev.leasehold.internal.access;
+
+import dev.leasehold.Codec;
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
+import dev.leasehold.RefusedException;
+import dev.leasehold.Table;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and changes a cluster's tokens. They are one key, which every request reads. So members
+ * hold read copies of it, a withdrawal counts as soon as it returns, and a wrong secret costs no
+ * look-up. A change that is not allowed throws {@link RefusedException}.
+ */
+public final class TokenTable {
+  private static final String NAME = "leasehold.tokens";
+  private static final String KEY = "all";
+  private static final Codec<TokenList> CODEC = Codecs.json(TokenList.class);
+
+  /** A larger value would get no read copies. */
+  private static final int MOST_BYTES = 64 << 10;
+
+  private final Table<TokenList> table;
+
+  public TokenTable(Leasehold member) {
+    table = member.table(NAME, CODEC);
+  }
+
+  /** Gives null if no token has ever been added. */
+  public CompletableFuture<@Nullable TokenList> read() {
+    return table.async().get(KEY);
+  }
+
+  public List<Token> list() {
+    TokenList all = table.get(KEY);
+    return all == null ? List.of() : List.copyOf(new TreeMap<>(all.tokens()).values());
+  }
+
+  /** Adds a token, and returns its secret. */
+  public String add(String name, List<String> rights) {
+    List<String> checked = checked(rights);
+    String secret = TokenList.newSecret(checked(name));
+    Token token = new Token(name, List.of(TokenList.digestOf(secret)), checked);
+    changeAll(
+        all -> {
+          if (all.putIfAbsent(name, token) != null) {
+            throw new RefusedException("The token '" + name + "' exists already");
+          }
+        });
+    return secret;
+  }
+
+  public void setRights(String name, List<String> rights) {
+    List<String> checked = checked(rights);
+    change(name, token -> new Token(name, token.digests(), checked));
+  }
+
+  /** Gives a token a second secret, and returns that. */
+  public String rotate(String name) {
+    String secret = TokenList.newSecret(name);
+    change(
+        name,
+        token -> {
+          if (token.digests().size() > 1) {
+            throw new RefusedException(
+                "The token '" + name + "' has two secrets already. Withdraw the old one first");
+          }
+          List<String> both = List.of(token.digests().get(0), TokenList.digestOf(secret));
+          return new Token(name, both, token.rights());
+        });
+    return secret;
+  }
+
+  public void withdrawOldSecret(String name) {
+    change(
+        name,
+        token -> {
+          if (token.digests().size() == 1) {
+            throw new RefusedException("The token '" + name + "' has only one secret");
+          }
+          return new Token(name, List.of(token.digests().get(1)), token.rights());
+        });
+  }
+
+  public void withdraw(String name) {
+    change(name, token -> null);
+  }
+
+  private void change(String name, UnaryOperator<@Nullable Token> change) {
+    checked(name);
+    changeAll(
+        all -> {
+          if (!all.containsKey(name)) {
+            throw new RefusedException("There is no token '" + name + "'");
+          }
+          all.computeIfPresent(name, (unused, token) -> change.apply(token));
+        });
+  }
+
+  private void changeAll(Consumer<Map<String, Token>> change) {
+    table.update(
+        KEY,
+        present -> {
+          Map<String, Token> all = new TreeMap<>(present == null ? Map.of() : present.tokens());
+          change.accept(all);
+          TokenList changed = new TokenList(Map.copyOf(all));
+          if (CODEC.encode(changed).length > MOST_BYTES) {
+            throw new RefusedException("All tokens and their rights may take 64 KiB together");
+          }
+          return changed;
+        });
+  }
+
+  /** The message leaves the name out, since it may be a secret that was typed in its place. */
+  private static String checked(String name) {
+    if (!name.matches("[a-z0-9][a-z0-9.-]{0,31}")) {
+      throw new IllegalArgumentException(
+          "A token's name has 1 to 32 small letters, digits, dots and dashes, and starts with a letter or a digit");
+    }
+    return name;
+  }
+
+  private static List<String> checked(List<String> rights) {
+    return rights.stream().map(Token::checkRight).distinct().toList();
+  }
+}
