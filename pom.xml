@@ -17,6 +17,7 @@
     <module>leasehold-testkit</module>
     <module>testing/local-postgres</module>
     <module>testing/postgres-tests</module>
+    <module>leasehold-http</module>
     <module>leasehold-spring</module>
     <module>leasehold-protobuf</module>
     <module>testing/compatibility</module>

@@ -27,6 +27,11 @@
     </dependency>
     <dependency>
       <groupId>dev.leasehold</groupId>
+      <artifactId>leasehold-http</artifactId>
+      <version>${leasehold.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.leasehold</groupId>
       <artifactId>leasehold-postgres</artifactId>
       <version>${leasehold.version}</version>
     </dependency>

@@ -26,6 +26,12 @@
     </dependency>
     <dependency>
       <groupId>dev.leasehold</groupId>
+      <artifactId>leasehold-http</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.leasehold</groupId>
       <artifactId>leasehold-postgres</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

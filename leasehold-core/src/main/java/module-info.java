@@ -37,5 +37,6 @@ module dev.leasehold {
   exports dev.leasehold.internal.row to
       dev.leasehold.postgres;
   exports dev.leasehold.internal.wire to
+      dev.leasehold.http,
       dev.leasehold.postgres;
 }

@@ -34,6 +34,7 @@ class Rules {
         Codecs.json(Order.class),
         Codecs.json(Bought.class),
         (player, order) -> {
+          require(order.kind() != null && order.item() != null, "kind and item are required");
           Long price = PRICES.get(order.kind());
           if (price == null) {
             throw new RefusedException("the shop has no " + order.kind());
@@ -53,6 +54,7 @@ class Rules {
         Codecs.int64(),
         Codecs.json(Guild.class),
         (player, guild, gold) -> {
+          require(gold > 0, "gold must be positive");
           player.set(existing(player).spend(gold));
           guild.set(new Guild(gold + (guild.get() == null ? 0 : guild.get().gold())));
           return guild.get();
@@ -67,6 +69,7 @@ class Rules {
         Codecs.json(Offer.class),
         Codecs.json(Bought.class),
         (seller, buyer, offer) -> {
+          require(offer.price() >= 0, "price must not be negative");
           seller.set(existing(seller).lose(offer.item()).earn(offer.price()));
           buyer.set(existing(buyer).spend(offer.price()).gain(offer.item()));
           return new Bought(offer.item(), offer.price());
@@ -78,5 +81,12 @@ class Rules {
       throw new RefusedException("no such player");
     }
     return player.get();
+  }
+
+  /** A client of leasehold-http passes no controller, so the rules check their own arguments. */
+  private static void require(boolean condition, String rule) {
+    if (!condition) {
+      throw new RefusedException(rule);
+    }
   }
 }

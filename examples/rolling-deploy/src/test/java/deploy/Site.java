@@ -12,6 +12,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,21 +103,30 @@ final class Site implements AutoCloseable {
     }
   }
 
-  Instance start(String name, Path jar) throws IOException {
+  Instance start(String name, Path jar, String... settings) throws IOException {
     int port = Ports.reserve();
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    return new Instance(
-        name,
-        machine.start(
-            name,
+    List<String> command =
+        new ArrayList<>(
             List.of(
                 java,
                 "-Xmx256m",
                 "-XX:TieredStopAtLevel=1",
                 "-jar",
                 jar.toAbsolutePath().toString(),
-                "--server.port=" + port)),
-        port);
+                "--server.port=" + port));
+    command.addAll(List.of(settings));
+    return new Instance(name, machine.start(name, command), port);
+  }
+
+  /** Runs {@code leasehold tokens}, and returns the last line that it printed. */
+  String tokens(String arguments) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of(machine.folder + "/bin/leasehold", "tokens"));
+    command.addAll(List.of(arguments.split(" ")));
+    command.addAll(List.of("--config=cluster.properties", "--postgres=" + postgres.url("game")));
+    machine.run("tokens", command.toArray(String[]::new));
+    List<String> lines = Files.readAllLines(machine.log("tokens"));
+    return lines.get(lines.size() - 1);
   }
 
   /** Returns a table's JSON by key, read from the database with plain SQL. */

@@ -3,6 +3,7 @@ package dev.leasehold.spring;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdBuilder;
 import dev.leasehold.Procedure;
+import dev.leasehold.Table;
 import dev.leasehold.micrometer.LeaseholdMetrics;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.beans.factory.ObjectProvider;
@@ -45,6 +46,14 @@ public final class LeaseholdAutoConfiguration {
     } catch (IllegalArgumentException | IllegalStateException e) {
       throw new StartFailure(e.getMessage(), e);
     }
+  }
+
+  @Bean
+  HttpLifecycle leaseholdHttp(
+      LeaseholdProperties properties,
+      ObjectProvider<Leasehold> members,
+      ObjectProvider<Table<?>> views) {
+    return new HttpLifecycle(properties.http(), members, views);
   }
 
   @Bean

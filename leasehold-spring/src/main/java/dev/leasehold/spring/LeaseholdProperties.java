@@ -24,6 +24,7 @@ import org.springframework.util.unit.DataSize;
  * @param maxInFlight The cap on calls in flight. Default: 32768.
  * @param movePolicy When keys move to the processes that use them. Default: adaptive.
  * @param callbackExecutor The name of the Executor bean on which futures complete.
+ * @param http Serves the member to other languages.
  */
 @ConfigurationProperties(prefix = "leasehold", ignoreUnknownFields = false)
 public record LeaseholdProperties(
@@ -38,7 +39,22 @@ public record LeaseholdProperties(
     @Nullable DataSize maxMemory,
     @Nullable Integer maxInFlight,
     @Nullable MovePolicy movePolicy,
-    @Nullable String callbackExecutor) {
+    @Nullable String callbackExecutor,
+    @Nullable Http http) {
+
+  /**
+   * The HTTP server of leasehold-http.
+   *
+   * @param listen Where it listens, as host:port. Setting this turns it on.
+   * @param tls Its own TLS files. Clients show no certificate.
+   * @param plaintext Allows other machines without TLS, so that tokens travel in clear.
+   * @param maxConnections The cap on open connections. Default: 4096.
+   */
+  public record Http(
+      @Nullable String listen,
+      @Nullable Tls tls,
+      boolean plaintext,
+      @Nullable Integer maxConnections) {}
 
   /**
    * The paths of three PEM files.

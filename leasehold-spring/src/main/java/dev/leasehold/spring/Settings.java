@@ -32,22 +32,33 @@ final class Settings {
         "callback-executor",
         from.callbackExecutor(),
         name -> to.callbackExecutor(beans.getBean(name.strip(), Executor.class)));
-    if (from.plaintext()) {
-      if (from.tls() != null) {
-        throw new StartFailure("Set leasehold.tls.* or leasehold.plaintext, not both", null);
+    setSecurity("", from.tls(), from.plaintext(), to::security);
+    set("postgres", from.postgres(), postgres -> to.store(store(postgres)));
+  }
+
+  /** {@code prefix} is what the properties' names have before "tls" and "plaintext". */
+  static void setSecurity(
+      String prefix,
+      LeaseholdProperties.@Nullable Tls files,
+      boolean plaintext,
+      Consumer<Security> to) {
+    if (plaintext) {
+      if (files != null) {
+        throw new StartFailure(
+            "Set leasehold.%stls.* or leasehold.%splaintext, not both".formatted(prefix, prefix),
+            null);
       }
-      to.security(Security.plaintext());
+      to.accept(Security.plaintext());
     }
     set(
-        "tls",
-        from.tls(),
+        prefix + "tls",
+        files,
         tls ->
-            to.security(
+            to.accept(
                 Security.pem(
-                    Path.of(required("tls.certificate", tls.certificate())),
-                    Path.of(required("tls.key", tls.key())),
-                    Path.of(required("tls.authority", tls.authority())))));
-    set("postgres", from.postgres(), postgres -> to.store(store(postgres)));
+                    Path.of(required(prefix + "tls.certificate", tls.certificate())),
+                    Path.of(required(prefix + "tls.key", tls.key())),
+                    Path.of(required(prefix + "tls.authority", tls.authority())))));
   }
 
   private static Store.Provider store(LeaseholdProperties.Postgres postgres) {
@@ -60,14 +71,14 @@ final class Settings {
         .durableWithout(postgres.durableWithout().toArray(String[]::new));
   }
 
-  private static String required(String property, @Nullable String value) {
+  static String required(String property, @Nullable String value) {
     if (value == null || value.isBlank()) {
       throw new StartFailure("leasehold." + property + " is missing", null);
     }
     return value.strip();
   }
 
-  private static <T> void set(String property, @Nullable T value, Consumer<T> setter) {
+  static <T> void set(String property, @Nullable T value, Consumer<T> setter) {
     try {
       if (value != null) {
         setter.accept(value);

@@ -141,6 +141,11 @@ class PropertiesTest {
       tls.certificate=a.crt                           | leasehold.tls.key is missing
       tls.certificate=a.crt tls.key=b tls.authority=c | a.crt
       tls.certificate=a.crt plaintext=true            | not both
+      http.plaintext=true                             | leasehold.http.listen is missing
+      http.listen=7480                                | leasehold.http: '7480' is not an address
+      http.listen=0.0.0.0:0                           | leasehold.http: Tokens would cross the network
+      http.listen=127.0.0.1:0 http.max-connections=0  | leasehold.http.max-connections:
+      http.listen=127.0.0.1:0 http.tls.key=a          | leasehold.http.tls.certificate is missing
       postgres.username=game                          | leasehold.postgres.url is missing
       postgres.url=postgres://game:pw@db/g            | leasehold.postgres: The store needs a JDBC URL
       postgres.url=jdbc:postgresql://game:pw@db/g     | leasehold.postgres: The store needs a JDBC URL

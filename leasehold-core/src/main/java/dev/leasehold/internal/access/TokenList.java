@@ -8,7 +8,9 @@ import java.util.HexFormat;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** All of a cluster's tokens, as they are stored. A secret is {@code lh_NAME_} and 64 hex digits. */
+/**
+ * All of a cluster's tokens, as they are stored. A secret is {@code lh_NAME_} and 64 hex digits.
+ */
 public record TokenList(Map<String, Token> tokens) {
   private static final String PREFIX = "lh_";
   private static final int SECRET_BYTES = 32;

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /** Lists what users can compile against, one declaration a line, as {@code javap} shows it. */
 final class PublicApi {
   private static final String CLASS_FILES =
-      "dev/leasehold/((store|postgres|protobuf|spring|micrometer|testkit)/)?[A-Z][^/]*\\.class";
+      "dev/leasehold/((store|http|postgres|protobuf|spring|micrometer|testkit)/)?[A-Z][^/]*\\.class";
 
   private PublicApi() {}
 

@@ -1,0 +1,104 @@
+package dev.leasehold.http;
+
+import dev.leasehold.Codec;
+import dev.leasehold.Leasehold;
+import dev.leasehold.Procedure;
+import dev.leasehold.Table;
+import dev.leasehold.internal.value.TableNames;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables and procedures that a member has. A table is served as soon as the program opens it.
+ */
+final class Catalog {
+  /** A table, and the form of its values. */
+  static final class Served<V> {
+    final Table<V> table;
+    final ValueForm<V> form;
+
+    /** The size of the largest value that a client has been shown, or 0. Races only lower it. */
+    private volatile int largestBytes;
+
+    private Served(Table<V> table, Codec<V> codec) {
+      this.table = table;
+      form = new ValueForm<>(codec);
+    }
+
+    byte[] json(V value) {
+      byte[] json = Json.write(form.show(value));
+      if (json.length > largestBytes) {
+        largestBytes = json.length;
+      }
+      return json;
+    }
+
+    int largestBytes() {
+      return largestBytes;
+    }
+  }
+
+  /** A procedure, and the forms of its argument and its result. */
+  record Offered<A, R>(Procedure<A, R> procedure, ValueForm<A> argument, ValueForm<R> result) {
+    static <A, R> Offered<A, R> of(Procedure<A, R> procedure) {
+      return new Offered<>(
+          procedure, new ValueForm<>(procedure.argument()), new ValueForm<>(procedure.result()));
+    }
+  }
+
+  final Leasehold member;
+  final List<Offered<?, ?>> procedures;
+
+  private final Map<String, Table<?>> views;
+  private final Map<String, Served<?>> tables = new ConcurrentHashMap<>();
+
+  Catalog(Leasehold member, Map<String, Table<?>> views) {
+    this.member = member;
+    this.views = views;
+    procedures = member.procedures().stream().<Offered<?, ?>>map(Offered::of).toList();
+    tableNames().forEach(this::table);
+  }
+
+  List<String> tableNames() {
+    return member.tables().keySet().stream().filter(name -> !TableNames.isReserved(name)).toList();
+  }
+
+  Served<?> table(String name) {
+    Served<?> known = tables.get(name);
+    if (known != null) {
+      return known;
+    }
+    Codec<?> codec = member.tables().get(name);
+    if (codec == null) {
+      throw Fault.NOT_SERVED.because("This member has not opened the table '" + name + "'");
+    }
+    return tables.computeIfAbsent(name, unused -> open(name, codec));
+  }
+
+  @SuppressWarnings("unchecked") // A process has one codec for each table.
+  private <V> Served<V> open(String name, Codec<V> codec) {
+    Table<V> view = (Table<V>) views.get(name);
+    return new Served<>(view != null ? view : member.table(name, codec), codec);
+  }
+
+  Offered<?, ?> procedure(String name, String version) {
+    Offered<?, ?> offered = find(name, version);
+    if (offered == null) {
+      throw Fault.NOT_SERVED.because(
+          "This member has not registered version '%s' of '%s'".formatted(version, name));
+    }
+    return offered;
+  }
+
+  @Nullable Offered<?, ?> find(String name, String version) {
+    for (Offered<?, ?> each : procedures) {
+      if (each.procedure.name().equals(name)
+          && Integer.toString(each.procedure.version()).equals(version)) {
+        return each;
+      }
+    }
+    return null;
+  }
+}

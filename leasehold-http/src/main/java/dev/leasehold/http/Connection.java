@@ -1,0 +1,375 @@
+package dev.leasehold.http;
+
+import dev.leasehold.internal.log.Logs;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/**
+ * One client's connection, which serves one request at a time. All of it runs on the connection's
+ * thread. Nothing that a client has sent is logged, since any of it may be a secret.
+ */
+// Netty fills in the context, and reports a failed write as the connection's end.
+@SuppressWarnings({"NullAway.Init", "FutureReturnValueIgnored"})
+final class Connection extends ChannelInboundHandlerAdapter {
+  /** The event that asks a connection to end after its present request. */
+  static final Object STOP = new Object();
+
+  private static final Logger LOG = Logs.of(Connection.class);
+
+  /** Closing with unread bytes resets a connection, and the client may then miss the answer. */
+  private static final Duration LINGER = Duration.ofSeconds(2);
+
+  /** So many connections past the limit are told why. Further ones are only closed. */
+  private static final int MOST_TURNED_AWAY = 256;
+
+  /** What it waits for. */
+  private enum State {
+    HEAD,
+    TOKEN,
+    BODY,
+    ANSWER,
+    /** For the client to take an answer. */
+    DELIVERY,
+    EVENTS,
+    /** For the client to close. All that it still sends is dropped. */
+    END
+  }
+
+  private final Routes routes;
+  private final Capacity capacity;
+  private final Executor loop = this::onLoop;
+
+  /** What has come while the connection was not ready for it. No more is read meanwhile. */
+  private final Queue<HttpObject> unread = new ArrayDeque<>();
+
+  private ChannelHandlerContext context;
+  private Future<?> clock;
+  private State state = State.HEAD;
+  private boolean isReading;
+  private boolean isOneTooMany;
+  private boolean isLast;
+  private boolean hasDeadline;
+  private long deadlineNanos;
+
+  private HttpRequest head;
+  private Call call;
+  private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+  private @Nullable KeyEvents<?> events;
+
+  Connection(Routes routes, Capacity capacity) {
+    this.routes = routes;
+    this.capacity = capacity;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext given) {
+    context = given;
+    clock = context.executor().scheduleWithFixedDelay(this::checkDeadline, 1, 1, TimeUnit.SECONDS);
+    int beyond = capacity.connect() - capacity.maxConnections;
+    isOneTooMany = beyond > 0;
+    await(State.HEAD, isOneTooMany ? LINGER : capacity.transfer);
+    if (beyond > MOST_TURNED_AWAY) {
+      context.close();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext unused) {
+    capacity.disconnect();
+    clock.cancel(false);
+    dropBody();
+    if (events != null) {
+      events.close();
+    }
+    await(State.END, null);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext unused, Object message) {
+    if (message instanceof HttpObject part && state != State.EVENTS) {
+      unread.add(part);
+      readOn();
+    } else {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext unused) {
+    if (!unread.isEmpty()) {
+      context.channel().config().setAutoRead(false);
+    }
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public void userEventTriggered(ChannelHandlerContext given, Object event) {
+    if (event == STOP) {
+      isLast = true;
+      if (state == State.HEAD || state == State.EVENTS) {
+        given.close();
+      }
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext given, Throwable cause) {
+    LOG.debug("An HTTP connection has ended with {}", cause.getClass().getName());
+    given.close();
+  }
+
+  private void await(State next, @Nullable Duration patience) {
+    state = next;
+    hasDeadline = patience != null;
+    deadlineNanos = patience == null ? 0 : System.nanoTime() + patience.toNanos();
+    readOn();
+  }
+
+  private void checkDeadline() {
+    if (!hasDeadline || System.nanoTime() - deadlineNanos < 0) {
+      return;
+    }
+    if (state == State.BODY) {
+      turnAway(Fault.TOO_SLOW.because("A body has " + capacity.transfer.toSeconds() + " s"));
+    } else {
+      context.close();
+    }
+  }
+
+  /** A request that is answered at once comes back here, and must not deepen the stack. */
+  private void readOn() {
+    if (isReading) {
+      return;
+    }
+    isReading = true;
+    try {
+      while (!unread.isEmpty()
+          && (state == State.HEAD || state == State.BODY || state == State.END)) {
+        HttpObject part = unread.remove();
+        try {
+          read(part);
+        } finally {
+          ReferenceCountUtil.release(part);
+        }
+      }
+    } finally {
+      isReading = false;
+    }
+    if (unread.isEmpty() && !context.channel().config().isAutoRead()) {
+      context.channel().config().setAutoRead(true);
+    }
+  }
+
+  private void read(HttpObject part) {
+    if (state == State.END) {
+      return;
+    }
+    if (part.decoderResult().isFailure()) {
+      turnAway(
+          part.decoderResult().cause() instanceof TooLongFrameException
+              ? Fault.HEAD_TOO_LARGE.because(
+                  "The first line may have 8 KiB, and the headers 16 KiB")
+              : Fault.BAD_REQUEST.because("It is not HTTP/1.1. In a path, write a space as %20"));
+    } else if (part instanceof HttpRequest request) {
+      readHead(request);
+    } else if (part instanceof HttpContent content) {
+      readBody(content);
+    }
+  }
+
+  private void readHead(HttpRequest request) {
+    head = request;
+    isLast |= !HttpUtil.isKeepAlive(request);
+    if (isOneTooMany) {
+      turnAway(Fault.BUSY.because("It takes at most " + capacity.maxConnections + " connections"));
+      return;
+    }
+    await(State.TOKEN, null);
+    whenDone(routes.admit(request, loop), this::admitted);
+  }
+
+  private void admitted(@Nullable Call admitted, @Nullable Throwable failure) {
+    if (state != State.TOKEN) {
+      return;
+    }
+    if (admitted == null) {
+      turnAway(Problem.of(Objects.requireNonNull(failure), false));
+    } else if (hasRoomFor(HttpUtil.getContentLength(head, 0L))) {
+      call = admitted;
+      if (HttpUtil.is100ContinueExpected(head)) {
+        context.writeAndFlush(Answer.empty(100).response);
+      }
+      await(State.BODY, capacity.transfer);
+    }
+  }
+
+  /** Turns the request away if not. */
+  private boolean hasRoomFor(long bytes) {
+    if (bytes > Capacity.MOST_BODY_BYTES) {
+      turnAway(Fault.TOO_LARGE.because("A body may have 6 MiB"));
+    } else if (bytes > Capacity.SMALL_BYTES && capacity.isFull()) {
+      turnAway(tooManyBytes());
+    }
+    return state != State.END;
+  }
+
+  private static Problem tooManyBytes() {
+    return Fault.BUSY.because("Too many large bodies and answers are under way");
+  }
+
+  private void readBody(HttpContent content) {
+    int size = body.size() + content.content().readableBytes();
+    if (size > body.size()) {
+      if (!hasRoomFor(size)) {
+        return;
+      }
+      capacity.resizeBody(body.size(), size);
+      body.writeBytes(ByteBufUtil.getBytes(content.content()));
+    }
+    if (content instanceof LastHttpContent) {
+      byte[] whole = body.toByteArray();
+      body = new ByteArrayOutputStream(0);
+      await(State.ANSWER, null);
+      whenDone(
+          CompletableFuture.completedFuture(whole).thenCompose(bytes -> call.start(bytes, loop)),
+          (answer, failure) -> {
+            capacity.resizeBody(whole.length, 0);
+            answer(answer != null ? answer : Problem.of(failure, !call.writes()).answer());
+          });
+    }
+  }
+
+  private void dropBody() {
+    capacity.resizeBody(body.size(), 0);
+    body = new ByteArrayOutputStream(0);
+  }
+
+  private void answer(Answer answer) {
+    if (answer.events != null) {
+      follow(answer.response, answer.events);
+    } else if (state == State.ANSWER) {
+      int size = answer.response.content().readableBytes();
+      boolean fits = size <= Capacity.SMALL_BYTES || call.writes() || !capacity.isFull();
+      FullHttpResponse response = fits ? answer.response : tooManyBytes().answer().response;
+      HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), !isLast);
+      state = State.DELIVERY;
+      deliver(response, fits ? size : 0, this::awaitNext);
+    }
+  }
+
+  private void awaitNext() {
+    if (isLast) {
+      await(State.END, null);
+      context.close();
+    } else {
+      await(State.HEAD, Capacity.IDLE);
+    }
+  }
+
+  /** Sends something, and goes on once the client has taken it. */
+  private void deliver(HttpObject message, int size, Runnable then) {
+    await(state, capacity.transfer);
+    capacity.resizeAnswer(0, size);
+    context
+        .writeAndFlush(message)
+        .addListener(
+            sent -> {
+              capacity.resizeAnswer(size, 0);
+              if (sent.isSuccess()) {
+                then.run();
+              } else {
+                context.close();
+              }
+            });
+  }
+
+  /** Answers a request that has not been read to its end, so the connection can carry no other. */
+  private void turnAway(Problem problem) {
+    dropBody();
+    context
+        .writeAndFlush(problem.answer().with("connection", "close").response)
+        .addListener(sent -> ((DuplexChannel) context.channel()).shutdownOutput());
+    await(State.END, LINGER);
+  }
+
+  private void follow(FullHttpResponse response, KeyEvents<?> watched) {
+    if (state != State.ANSWER || !unread.isEmpty()) {
+      watched.close();
+      context.close();
+      return;
+    }
+    events = watched;
+    state = State.EVENTS;
+    deliver(
+        new DefaultHttpResponse(response.protocolVersion(), response.status(), response.headers()),
+        0,
+        () -> sendNext(watched));
+  }
+
+  private void sendNext(KeyEvents<?> watched) {
+    await(state, null);
+    // Never at once, or a key that changes all the time would deepen the stack.
+    watched
+        .next(loop)
+        .thenAcceptAsync(
+            event -> {
+              byte[] bytes = event.bytes();
+              deliver(
+                  new DefaultHttpContent(Unpooled.wrappedBuffer(bytes)),
+                  bytes.length,
+                  event.isLast() ? this::endEvents : () -> sendNext(watched));
+            },
+            context.executor());
+  }
+
+  private void endEvents() {
+    deliver(LastHttpContent.EMPTY_LAST_CONTENT, 0, context::close);
+  }
+
+  private <T> void whenDone(CompletableFuture<T> future, BiConsumer<T, Throwable> step) {
+    future.whenComplete(
+        (result, failure) ->
+            onLoop(
+                () -> {
+                  try {
+                    step.accept(result, failure);
+                  } catch (RuntimeException e) {
+                    LOG.error("An HTTP connection has failed", e);
+                    context.close();
+                  }
+                }));
+  }
+
+  private void onLoop(Runnable task) {
+    if (context.executor().inEventLoop()) {
+      task.run();
+    } else {
+      context.executor().execute(task);
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package dev.leasehold.http;
+
+import dev.leasehold.internal.codec.json.EnumConstant;
+import dev.leasehold.internal.codec.json.FieldDefault;
+import dev.leasehold.internal.codec.json.Outline;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one place in a class's JSON holds, taken once from the codec's outline. Layouts form a graph
+ * that may have cycles, and are compared by identity.
+ */
+final class Layout {
+  enum Sort {
+    /** A number that JavaScript may round, which clients therefore see as a string. */
+    WIDE,
+    /** A double or a float. */
+    FRACTION,
+    /** Any other value that holds no others. */
+    SCALAR,
+    LIST,
+    MAP,
+    OBJECT,
+    /** An object that is written as an array of its fields. */
+    ROW,
+    ONE_OF,
+    /** What a serializer of the application's writes, or a field of any type. */
+    OPAQUE
+  }
+
+  /** A field, or a subtype. Each is its own object, for the sets that say which ones a body has. */
+  static final class Field {
+    final String name;
+    final Layout layout;
+    final boolean takesNull;
+    final boolean isAlwaysWritten;
+    private final @Nullable FieldDefault missing;
+
+    private Field(Outline holder, Outline.Member member, Layout layout) {
+      this.layout = layout;
+      name = member.name();
+      missing = member.missing();
+      takesNull = holder.takesNullAs(member);
+      isAlwaysWritten = missing != null && !member.leftOut();
+    }
+
+    /** Whether a value that left the field out would lose this content. */
+    boolean wouldLose(@Nullable Object content) {
+      if (missing == null) {
+        return false;
+      }
+      String unset = missing.initialJson();
+      return unset.equals(FieldDefault.VARIES)
+          ? content != null
+          : !Objects.equals(content, Json.parse(unset.getBytes(StandardCharsets.UTF_8)));
+    }
+  }
+
+  static final Layout OPAQUE = new Layout(() -> "any", Sort.OPAQUE);
+
+  private static final Set<String> WIDE_TYPES = Set.of("Long", "BigInteger", "BigDecimal");
+
+  final Outline outline;
+  final Sort sort;
+
+  /** An object's or a row's fields, or the subtypes of a one-of, in their order. */
+  final Map<String, Field> fields = new LinkedHashMap<>();
+
+  /** The same, also under their aliases. */
+  final Map<String, Field> byName = new HashMap<>();
+
+  /** What a list or a map holds, or an object under other names than its fields'. */
+  private @Nullable Layout element;
+
+  private Layout(Outline outline, Sort sort) {
+    this.outline = outline;
+    this.sort = sort;
+  }
+
+  static Layout of(Outline root) {
+    return of(root, new IdentityHashMap<>());
+  }
+
+  private static Layout of(Outline outline, IdentityHashMap<Outline, Layout> made) {
+    Layout known = made.get(outline);
+    if (known != null) {
+      return known;
+    }
+    Layout layout = new Layout(outline, sortOf(outline));
+    made.put(outline, layout);
+    switch (layout.sort) {
+      case LIST, MAP -> layout.element = of(outline.members().get(0), made);
+      case OBJECT, ROW, ONE_OF -> {
+        for (Outline.Member member : outline.members()) {
+          Field field = new Field(outline, member, of(member, made));
+          layout.fields.put(member.name(), field);
+          member.aliases().forEach(alias -> layout.byName.put(alias, field));
+        }
+        layout.byName.putAll(layout.fields);
+        Outline.Member further = outline.further();
+        layout.element = further == null ? null : of(further, made);
+      }
+      default -> {}
+    }
+    return layout;
+  }
+
+  /** A scalar that its field converts may be stored in any form. */
+  private static Layout of(Outline.Member member, IdentityHashMap<Outline, Layout> made) {
+    Layout layout = of(member.value(), made);
+    boolean isConverted =
+        !member.kind().equals(member.value().kind()) && !member.kind().equals(Outline.COMPUTED);
+    return isConverted && layout.sort.compareTo(Sort.SCALAR) <= 0 ? OPAQUE : layout;
+  }
+
+  private static Sort sortOf(Outline outline) {
+    return switch (outline.kind()) {
+      case "number", "float" ->
+          WIDE_TYPES.contains(outline.takes())
+              ? Sort.WIDE
+              : Set.of("Double", "Float").contains(outline.takes()) ? Sort.FRACTION : Sort.SCALAR;
+      case "text", "boolean", "bytes", "Instant" -> Sort.SCALAR;
+      case "list", "set" -> outline.members().isEmpty() ? Sort.OPAQUE : Sort.LIST;
+      case "map", "unordered-map" -> outline.members().isEmpty() ? Sort.OPAQUE : Sort.MAP;
+      case "object" -> Sort.OBJECT;
+      case "row" -> Sort.ROW;
+      case "one-of" -> Sort.ONE_OF;
+      default -> Sort.OPAQUE;
+    };
+  }
+
+  Layout element() {
+    return element == null ? OPAQUE : element;
+  }
+
+  /** Returns that of a field or a subtype, or what stands under any other name. */
+  Layout at(@Nullable Object name) {
+    Field field = byName.get(name);
+    return field == null ? element() : field.layout;
+  }
+
+  /** Returns the texts of an enum's constants. */
+  List<String> constants() {
+    return outline.constants().stream().map(EnumConstant::text).toList();
+  }
+}

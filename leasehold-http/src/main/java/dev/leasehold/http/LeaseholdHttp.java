@@ -1,0 +1,196 @@
+package dev.leasehold.http;
+
+import dev.leasehold.Leasehold;
+import dev.leasehold.Security;
+import dev.leasehold.Table;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.log.Logs;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioEventLoopGroup;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import org.slf4j.Logger;
+
+/**
+ * Serves a member's tables and procedures over HTTP and JSON, to the clients that have a token.
+ *
+ * <pre>{@code
+ * LeaseholdHttp http = LeaseholdHttp.start(leasehold, "127.0.0.1:7480");
+ * }</pre>
+ *
+ * <p>It serves every table that the member has opened or opens later, and every registered
+ * procedure, but allows nothing until a token grants it. Close it before the member.
+ */
+public final class LeaseholdHttp implements AutoCloseable {
+  private static final Logger LOG = Logs.of(LeaseholdHttp.class);
+  private static final int MOST_LOOPS = 8;
+  private static final long CLOSING_SECONDS = 10;
+
+  private final Workers workers;
+  private final EventLoopGroup loops;
+  private final ChannelGroup connections;
+  private final Channel listener;
+
+  /** The settings of a server. */
+  public static final class Builder {
+    private final Leasehold member;
+    private final Address address;
+    private final Map<String, Table<?>> views = new HashMap<>();
+    private Security security = Security.loopbackOnly();
+    private int maxConnections = 4096;
+
+    private Builder(Leasehold member, String listen) {
+      this.member = Objects.requireNonNull(member, "member");
+      address = Address.parse(listen);
+    }
+
+    /**
+     * Chooses TLS or plaintext, one of which any address but loopback needs. With TLS, clients show
+     * no certificate, since their tokens say who they are. The member's own setting does not count.
+     */
+    public Builder security(Security value) {
+      security = Objects.requireNonNull(value, "security");
+      return this;
+    }
+
+    /** Sets how many connections may be open, 4,096 by default. Each has one request at a time. */
+    public Builder maxConnections(int value) {
+      if (value < 1) {
+        throw new IllegalArgumentException("maxConnections must be positive, not " + value);
+      }
+      maxConnections = value;
+      return this;
+    }
+
+    /**
+     * Has all calls on a table go through this view of it, such as one with a {@linkplain
+     * Table#expiringAfter time to live}. Clients cannot choose one themselves.
+     */
+    public Builder through(Table<?> view) {
+      if (views.putIfAbsent(view.name(), view) != null) {
+        throw new IllegalArgumentException("The table '" + view.name() + "' is given two views");
+      }
+      return this;
+    }
+
+    /**
+     * Starts to listen.
+     *
+     * @throws IllegalArgumentException if the address is unknown, or the security does not allow it
+     * @throws IllegalStateException if it cannot listen there
+     */
+    public LeaseholdHttp start() {
+      return start(new Capacity(maxConnections));
+    }
+
+    LeaseholdHttp start(Capacity capacity) {
+      InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+      if (resolved.isUnresolved()) {
+        throw new IllegalArgumentException("The host of " + address + " is unknown");
+      } else if (!security.allows(resolved.getAddress())) {
+        throw new IllegalArgumentException(
+            "Tokens would cross the network in clear on %s. Set TLS for HTTP, choose plaintext, or listen on 127.0.0.1"
+                .formatted(address));
+      }
+      return new LeaseholdHttp(
+          new Catalog(member, Map.copyOf(views)), resolved, security, capacity);
+    }
+  }
+
+  /**
+   * Serves a member on a loopback address, such as {@code 127.0.0.1:7480}. The port 0 takes a free
+   * one. It throws as {@link Builder#start} does.
+   */
+  public static LeaseholdHttp start(Leasehold member, String listen) {
+    return builder(member, listen).start();
+  }
+
+  /** Returns the settings for serving a member at {@code host:port}. */
+  public static Builder builder(Leasehold member, String listen) {
+    return new Builder(member, listen);
+  }
+
+  private LeaseholdHttp(
+      Catalog catalog, InetSocketAddress address, Security security, Capacity capacity) {
+    workers = new Workers(capacity.maxConnections);
+    Routes routes = new Routes(catalog, workers);
+    int threads = Math.min(MOST_LOOPS, (Runtime.getRuntime().availableProcessors() + 1) / 2);
+    // The threads are not daemons, so a program that only serves HTTP runs until it closes this.
+    loops = new NioEventLoopGroup(threads, new DefaultThreadFactory("leasehold-http"));
+    ChannelGroup all = new DefaultChannelGroup(loops.next());
+    connections = all;
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    security.sslContext().ifPresent(tls -> channel.pipeline().addLast(tls(tls)));
+                    channel.pipeline().addLast(codec(), new Connection(routes, capacity));
+                    all.add(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    listener = bound.channel();
+    if (!bound.isSuccess()) {
+      stopThreads();
+      throw new IllegalStateException(
+          "Cannot serve HTTP on " + address + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    LOG.info("Serving HTTP on {}", listener.localAddress());
+  }
+
+  private static SslHandler tls(SSLContext context) {
+    SSLEngine engine = context.createSSLEngine();
+    engine.setUseClientMode(false);
+    return new SslHandler(engine);
+  }
+
+  private static HttpServerCodec codec() {
+    return new HttpServerCodec(
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(Capacity.MOST_LINE_BYTES)
+            .setMaxHeaderSize(Capacity.MOST_HEADER_BYTES));
+  }
+
+  /** Returns the port on which it listens. */
+  public int port() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  /** Stops listening, and gives the requests in flight up to 10 s. The member stays open. */
+  @Override
+  public synchronized void close() {
+    if (loops.isShuttingDown()) {
+      return;
+    }
+    listener.close().awaitUninterruptibly();
+    connections.forEach(each -> each.pipeline().fireUserEventTriggered(Connection.STOP));
+    connections.newCloseFuture().awaitUninterruptibly(CLOSING_SECONDS, TimeUnit.SECONDS);
+    stopThreads();
+  }
+
+  private void stopThreads() {
+    loops.shutdownGracefully(0, CLOSING_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly();
+    workers.close();
+  }
+}

@@ -1,0 +1,141 @@
+package dev.leasehold.http;
+
+import dev.leasehold.Limits;
+import dev.leasehold.internal.access.Token;
+import dev.leasehold.internal.access.TokenList;
+import dev.leasehold.internal.access.TokenTable;
+import dev.leasehold.internal.wire.Text;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a request's token and its call. Rights come before all else, so that no answer tells a
+ * client which tables and procedures exist beyond its own.
+ */
+final class Routes {
+  private static final String BEARER = "Bearer ";
+
+  private final TokenTable tokens;
+  private final Catalog catalog;
+  private final Workers workers;
+
+  Routes(Catalog catalog, Workers workers) {
+    this.catalog = catalog;
+    this.workers = workers;
+    tokens = new TokenTable(catalog.member);
+  }
+
+  /** Checks all that a request's head shows, so that a stranger's body is never kept. */
+  CompletableFuture<Call> admit(HttpRequest head, Executor loop) {
+    List<String> given = head.headers().getAll(HttpHeaderNames.AUTHORIZATION);
+    if (given.size() != 1 || !given.get(0).regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      return CompletableFuture.failedFuture(
+          Fault.UNAUTHORIZED.because("Send one header 'Authorization: Bearer SECRET'"));
+    }
+    String secret = given.get(0).substring(BEARER.length()).strip();
+    Supplier<CompletableFuture<Token>> token =
+        () -> tokens.read().handle((all, failure) -> find(all, failure, secret));
+    return token
+        .get()
+        .thenApplyAsync(
+            found -> {
+              Request request = new Request(head, found);
+              Call call = route(request, token);
+              request.requireNoOtherParameter();
+              return call;
+            },
+            loop);
+  }
+
+  private static Token find(@Nullable TokenList all, @Nullable Throwable failure, String secret) {
+    if (failure != null) {
+      // The client may be a stranger, and the failure may name the cluster's machines.
+      throw Fault.UNAVAILABLE.because("This member cannot read the tokens now");
+    }
+    Token token = all == null ? null : all.find(secret);
+    if (token == null) {
+      throw Fault.UNAUTHORIZED.because("The secret is wrong, or its token has been withdrawn");
+    }
+    return token;
+  }
+
+  private Call route(Request request, Supplier<CompletableFuture<Token>> token) {
+    List<String> path = request.path;
+    if (path.equals(List.of("v1", "openapi.json"))) {
+      request.requireMethod("GET");
+      return (body, loop) ->
+          CompletableFuture.supplyAsync(
+              () -> Answer.of(new OpenApi(catalog, request.token).document()), workers.callers);
+    } else if (path.size() >= 4 && path.get(0).equals("v1")) {
+      if (path.get(1).equals("tables")) {
+        return onTable(request, path.get(2), token);
+      } else if (path.get(1).equals("procedures") && path.size() == 4) {
+        request.requireMethod("POST");
+        return ProcedureCall.of(request, catalog, workers);
+      }
+    }
+    throw noRoute();
+  }
+
+  private Call onTable(Request request, String table, Supplier<CompletableFuture<Token>> token) {
+    switch (request.path.get(3)) {
+      case "keys" -> {
+        request.requireMethod("GET", "PUT", "DELETE");
+        if (request.method.equals("GET")) {
+          return new KeyReads<>(readable(request, table), workers).one(request, key(request));
+        }
+        request.require(request.token.mayWrite(table), "write", table);
+        return new KeyWrite<>(request, catalog.table(table), key(request), workers);
+      }
+      case "get" -> {
+        if (request.path.size() > 4) {
+          throw noRoute();
+        }
+        request.requireMethod("POST");
+        return new KeyReads<>(readable(request, table), workers).several();
+      }
+      case "history" -> {
+        request.requireMethod("GET");
+        request.require(request.token.mayReadHistory(table), "history", table);
+        return new HistoryCall<>(request, catalog, catalog.table(table), key(request), workers);
+      }
+      case "watch" -> {
+        request.requireMethod("GET");
+        Catalog.Served<?> served = readable(request, table);
+        String key = key(request);
+        return (body, loop) ->
+            CompletableFuture.completedFuture(
+                Answer.following(new KeyEvents<>(served, key, token, workers)));
+      }
+      default -> throw noRoute();
+    }
+  }
+
+  private Catalog.Served<?> readable(Request request, String table) {
+    request.require(request.token.mayRead(table), "read", table);
+    return catalog.table(table);
+  }
+
+  /** A parameter may stand for the path's end, since URL libraries remove a part such as "..". */
+  private static String key(Request request) {
+    String key = request.path.size() > 4 ? request.path.get(4) : request.take("key");
+    return checkKey(key == null ? "" : key);
+  }
+
+  static String checkKey(String key) {
+    try {
+      return Text.check("A key", key, Limits.MAX_KEY_BYTES);
+    } catch (IllegalArgumentException e) {
+      throw Fault.BAD_REQUEST.because(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static Problem noRoute() {
+    return Fault.NO_ROUTE.because("GET /v1/openapi.json lists the paths that this token may use");
+  }
+}

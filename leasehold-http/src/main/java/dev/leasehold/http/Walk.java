@@ -1,0 +1,74 @@
+package dev.leasehold.http;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes through a tree of {@link Json} beside its layout, and may replace its scalars. A part that
+ * does not fit its layout counts as opaque, since it is for the codec to judge.
+ */
+abstract class Walk {
+  private final List<Object> steps = new ArrayList<>();
+
+  /** Returns what is to stand in the place of a string, a number or a boolean. */
+  Object scalar(Object node, Layout layout) {
+    return node;
+  }
+
+  /** Sees an object of a class, before its fields. */
+  void object(Map<String, @Nullable Object> fields, Layout layout) {}
+
+  /** Returns where the walk is, as in {@code $.items[2].price}. */
+  final String place() {
+    StringBuilder place = new StringBuilder("$");
+    steps.forEach(step -> place.append(step instanceof Integer ? "[" + step + "]" : "." + step));
+    return place.toString();
+  }
+
+  @SuppressWarnings("unchecked") // Json makes no other maps and lists.
+  final @Nullable Object through(@Nullable Object node, Layout layout) {
+    if (node instanceof Map<?, ?> fields) {
+      fields((Map<String, @Nullable Object>) fields, layout);
+    } else if (node instanceof List<?> elements) {
+      elements((List<@Nullable Object>) elements, layout);
+    } else if (node != null) {
+      return scalar(node, layout);
+    }
+    return node;
+  }
+
+  private void fields(Map<String, @Nullable Object> fields, Layout declared) {
+    String typeProperty = declared.outline.typeProperty();
+    Layout layout = typeProperty == null ? declared : declared.at(fields.get(typeProperty));
+    if (layout.sort == Layout.Sort.OBJECT) {
+      object(fields, layout);
+    }
+    for (Map.Entry<String, @Nullable Object> field : fields.entrySet()) {
+      Layout inner = layout.at(field.getKey());
+      String typeBeside = inner.outline.outerTypeProperty();
+      inner = typeBeside == null ? inner : inner.at(fields.get(typeBeside));
+      field.setValue(step(field.getKey(), field.getValue(), inner));
+    }
+  }
+
+  private void elements(List<@Nullable Object> elements, Layout layout) {
+    List<Layout.Field> places =
+        layout.sort == Layout.Sort.ROW ? List.copyOf(layout.fields.values()) : List.of();
+    for (int i = 0; i < elements.size(); i++) {
+      Layout inner = i < places.size() ? places.get(i).layout : layout.element();
+      if (layout.sort == Layout.Sort.ONE_OF && i == 1) {
+        inner = layout.at(elements.get(0));
+      }
+      elements.set(i, step(i, elements.get(i), inner));
+    }
+  }
+
+  private @Nullable Object step(Object name, @Nullable Object node, Layout layout) {
+    steps.add(name);
+    Object replaced = through(node, layout);
+    steps.remove(steps.size() - 1);
+    return replaced;
+  }
+}

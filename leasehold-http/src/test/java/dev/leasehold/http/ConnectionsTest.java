@@ -1,0 +1,237 @@
+package dev.leasehold.http;
+
+import static dev.leasehold.http.Client.KEY;
+import static dev.leasehold.http.Client.newKey;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.Leasehold;
+import dev.leasehold.Security;
+import dev.leasehold.http.Client.Reply;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The limits, and what a server does with its connections. */
+@Timeout(120)
+class ConnectionsTest {
+  @AutoClose final Game game = new Game();
+
+  private Client serve(int connections, Duration transfer, long bytes) {
+    return game.serve(game.member, http -> http.start(new Capacity(connections, transfer, bytes)));
+  }
+
+  private static Socket send(Client client, String text) throws IOException {
+    Socket socket = new Socket(InetAddress.getByName("127.0.0.1"), client.port());
+    socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
+    return socket;
+  }
+
+  /** Returns all that a server answers until it closes the connection. */
+  private static String exchange(Client client, String text) throws IOException {
+    try (Socket socket = send(client, text)) {
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+
+  private String head(String method, String key, String... headers) {
+    return "%s /v1/tables/note/keys/%s HTTP/1.1\r\nAuthorization: Bearer %s\r\n%s: %s\r\n%s\r\n"
+        .formatted(
+            method,
+            key,
+            game.secret,
+            KEY,
+            newKey(),
+            String.join("", Stream.of(headers).map(line -> line + "\r\n").toList()));
+  }
+
+  @Test
+  void whatIsTooLargeIsRefusedBeforeItHasCome() throws IOException {
+    assertThat(
+            exchange(
+                game.admin, head("PUT", "n", "Content-Length: 7000000", "Expect: 100-continue")))
+        .startsWith("HTTP/1.1 413");
+    assertThat(exchange(game.admin, "PUT /v1/x HTTP/1.1\r\nContent-Length: 5\r\n\r\n"))
+        .startsWith("HTTP/1.1 401");
+    String chunks = ("100000\r\n" + "x".repeat(1 << 20) + "\r\n").repeat(7);
+    assertThat(exchange(game.admin, head("PUT", "n", "Transfer-Encoding: chunked") + chunks))
+        .startsWith("HTTP/1.1 413");
+    assertThat(exchange(game.admin, head("GET", "k".repeat(9000)))).startsWith("HTTP/1.1 431");
+    assertThat(exchange(game.admin, "hello\r\n\r\n")).startsWith("HTTP/1.1 400");
+  }
+
+  @Test
+  void theLargestValuePassesAndNoLargerOne() {
+    String largest = Base64.getEncoder().encodeToString(new byte[4 << 20]);
+    for (int i = 0; i < 4; i++) {
+      game.admin.put("blob/" + i, "'" + largest + "'").is(204);
+    }
+    assertThat(game.admin.get("blob/0").text()).hasSize(largest.length() + 2);
+    game.admin.put("note/n", "'" + "x".repeat((4 << 20) + 1) + "'").is(413, "too-large");
+    game.admin.send("POST", "tables/blob/get", "{'keys':['0','1','2','3']}").is(413, "too-large");
+  }
+
+  @Test
+  void aSlowClientIsDropped() throws IOException {
+    Client client = serve(10, Duration.ofMillis(500), 1 << 20);
+    assertThat(exchange(client, "GET /v1/")).isEmpty();
+    assertThat(exchange(client, head("PUT", "n", "Content-Length: 5") + "\"a"))
+        .startsWith("HTTP/1.1 408");
+    assertThat(game.notes.get("n")).isNull();
+  }
+
+  @Test
+  void aConnectionPastTheLimitIsToldToRetry() throws IOException {
+    Client client = serve(1, Duration.ofMinutes(1), 1 << 20);
+    try (Socket first = send(client, head("GET", "n"))) {
+      assertThat(first.getInputStream().read()).isEqualTo('H');
+      assertThat(client.get("note/n").is(429, "busy").header("retry-after")).isEqualTo("1");
+    }
+    while (client.get("note/n").status() == 429) {
+      Thread.onSpinWait();
+    }
+    client.get("note/n").is(404);
+  }
+
+  @Test
+  void largeBodiesShareABudgetThatSmallCallsPass() throws IOException {
+    Client client = serve(100, Duration.ofMinutes(1), 1 << 20);
+    String large = "'" + "x".repeat(20_000) + "'";
+    game.notes.put("large", large);
+    try (Socket unused =
+        send(client, head("PUT", "n", "Content-Length: 500000") + "x".repeat(1 << 17))) {
+      while (client.get("note/large").status() != 429) {
+        Thread.onSpinWait();
+      }
+      client.put("note/m", large).is(429, "busy");
+      client.put("note/m", "'small'").is(204);
+    }
+    while (client.get("note/large").status() == 429) {
+      Thread.onSpinWait();
+    }
+    client.put("note/m", large).is(204);
+  }
+
+  @Test
+  void pipelinedRequestsAreAnsweredInOrder() throws IOException {
+    String requests =
+        head("PUT", "剣", "Content-Length: 3", "Expect: 100-continue")
+            + "\"a\""
+            + head("GET", "剣").repeat(100)
+            + head("DELETE", "剣")
+            + head("GET", "剣", "Connection: close");
+    try (Socket socket = send(game.admin, "")) {
+      CompletableFuture<String> answers =
+          CompletableFuture.supplyAsync(() -> readAll(socket), task -> new Thread(task).start());
+      socket.getOutputStream().write(requests.getBytes(StandardCharsets.UTF_8));
+      List<String> statuses = new ArrayList<>(List.of("100", "204"));
+      statuses.addAll(Collections.nCopies(100, "200"));
+      statuses.addAll(List.of("204", "404"));
+      assertThat(
+              Stream.of(answers.join().split("HTTP/1.1 ", -1))
+                  .skip(1)
+                  .map(each -> each.substring(0, 3)))
+          .isEqualTo(statuses);
+    }
+  }
+
+  private static String readAll(Socket socket) {
+    try {
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  @Test
+  void closingLetsARequestInFlightEnd() throws IOException {
+    LeaseholdHttp server = LeaseholdHttp.start(game.member, "127.0.0.1:0");
+    Client client = new Client(server.port(), game.secret);
+    try (Socket idle = send(client, head("GET", "n"));
+        Socket busy = send(client, head("PUT", "n", "Content-Length: 3", "Expect: 100-continue"))) {
+      assertThat(idle.getInputStream().read()).isEqualTo('H');
+      assertThat(busy.getInputStream().read()).isEqualTo('H');
+      CompletableFuture<Void> closed =
+          CompletableFuture.runAsync(server::close, task -> new Thread(task).start());
+      assertThat(readAll(idle)).contains("404");
+      busy.getOutputStream().write("\"a\"".getBytes(StandardCharsets.UTF_8));
+      assertThat(readAll(busy)).contains("HTTP/1.1 204");
+      closed.join();
+    }
+    assertThat(game.notes.get("n")).isEqualTo("a");
+  }
+
+  @Test
+  void aMemberThatCannotServeSaysWhenToRetry() {
+    Leasehold second = game.join();
+    Client client =
+        game.serve(second.withTimeout(Duration.ofMillis(300)), LeaseholdHttp.Builder::start);
+    try (var unused = game.cluster.cutOff(second)) {
+      Reply reply = client.put("gold/a", "1").is(503, "unavailable");
+      assertThat(reply.text()).contains("'outcome':'not-run','retry':true");
+      assertThat(reply.header("retry-after")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void otherMachinesNeedTlsOrAChoice() {
+    assertThatThrownBy(() -> LeaseholdHttp.start(game.member, "0.0.0.0:0"))
+        .hasMessageContaining("in clear");
+    assertThatThrownBy(() -> LeaseholdHttp.start(game.member, "127.0.0.1:" + game.admin.port()))
+        .hasMessageContaining("Cannot serve HTTP");
+  }
+
+  @Test
+  void withTlsAClientNeedsNoCertificate(@TempDir Path folder) throws Exception {
+    Path file = folder.resolve("keys.p12");
+    List<String> keytool =
+        new ArrayList<>(
+            List.of(
+                System.getProperty("java.home") + "/bin/keytool", "-keystore", file.toString()));
+    keytool.addAll(
+        List.of(
+            "-genkeypair -keyalg EC -storepass secret -dname CN=test -ext san=ip:127.0.0.1"
+                .split(" ")));
+    assertThat(new ProcessBuilder(keytool).start().waitFor()).isZero();
+    KeyStore store = KeyStore.getInstance(file.toFile(), "secret".toCharArray());
+    KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
+    keys.init(store, "secret".toCharArray());
+    SSLContext server = SSLContext.getInstance("TLS");
+    server.init(keys.getKeyManagers(), null, null);
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(store);
+    SSLContext anonymous = SSLContext.getInstance("TLS");
+    anonymous.init(null, trust.getTrustManagers(), null);
+
+    Client client = game.serve(game.member, http -> http.security(Security.of(server)).start());
+    game.gold.put("a", 5L);
+    URI uri = URI.create("https://127.0.0.1:" + client.port() + "/v1/tables/gold/keys/a");
+    HttpClient https = HttpClient.newBuilder().sslContext(anonymous).build();
+    assertThat(
+            https
+                .send(client.request("").uri(uri).build(), HttpResponse.BodyHandlers.ofString())
+                .body())
+        .isEqualTo("\"5\"");
+    assertThat(exchange(client, head("GET", "n"))).doesNotContain("HTTP");
+  }
+}
