@@ -145,6 +145,7 @@
             <includes>
               <include>examples/*/src/**/*.java</include>
               <include>testing/faults/**/*.java</include>
+              <include>testing/http-load/*.java</include>
             </includes>
           </java>
         </configuration>

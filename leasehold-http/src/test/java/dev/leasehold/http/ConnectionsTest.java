@@ -42,7 +42,7 @@ class ConnectionsTest {
   }
 
   private static Socket send(Client client, String text) throws IOException {
-    Socket socket = new Socket(InetAddress.getByName("127.0.0.1"), client.port());
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), client.port());
     socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
     return socket;
   }

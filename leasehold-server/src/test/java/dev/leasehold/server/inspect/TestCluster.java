@@ -64,9 +64,8 @@ public final class TestCluster implements AutoCloseable {
   }
 
   Outcome run(String command, String... arguments) {
-    List<String> words =
-        new ArrayList<>(
-            List.of(command, "--config", folder.resolve("cluster.properties").toString()));
+    List<String> words = new ArrayList<>(List.of(command.split(" ")));
+    words.addAll(List.of("--config", folder.resolve("cluster.properties").toString()));
     words.addAll(List.of(arguments));
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
