@@ -59,7 +59,8 @@ class OnceTest {
     Client other =
         game.serve(second.withTimeout(Duration.ofMillis(500)), LeaseholdHttp.Builder::start);
     String key = newKey();
-    // It must still be able to read the tokens.
+    other.get("player/ada").is(200);
+    // It now knows the owner, and must still be able to read the tokens.
     second.table("leasehold.tokens", Codecs.json(TokenList.class)).prefer("all");
     try (var unused = game.cluster.loseRepliesTo(second)) {
       Reply unknown = other.run(key, "spend", "30", "player/ada").is(504, "outcome-unknown");
