@@ -103,7 +103,7 @@ final class Json {
   }
 
   private static byte[] write(@Nullable Object tree, boolean sorted) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
     try (JsonGenerator out = JsonCodec.FACTORY.createGenerator(bytes)) {
       write(out, tree, sorted);
     } catch (IOException e) {

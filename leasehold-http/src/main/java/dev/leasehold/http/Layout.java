@@ -70,6 +70,11 @@ final class Layout {
   final Outline outline;
   final Sort sort;
 
+  /** Where a one-of has its type id: among its own fields, or its holder's. Otherwise null. */
+  final @Nullable String typeProperty;
+
+  final @Nullable String outerTypeProperty;
+
   /** An object's or a row's fields, or the subtypes of a one-of, in their order. */
   final Map<String, Field> fields = new LinkedHashMap<>();
 
@@ -82,6 +87,8 @@ final class Layout {
   private Layout(Outline outline, Sort sort) {
     this.outline = outline;
     this.sort = sort;
+    typeProperty = outline.typeProperty();
+    outerTypeProperty = outline.outerTypeProperty();
   }
 
   static Layout of(Outline root) {

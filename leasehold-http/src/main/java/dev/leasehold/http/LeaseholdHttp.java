@@ -130,7 +130,7 @@ public final class LeaseholdHttp implements AutoCloseable {
       Catalog catalog, InetSocketAddress address, Security security, Capacity capacity) {
     workers = new Workers(capacity.maxConnections);
     Routes routes = new Routes(catalog, workers);
-    int threads = Math.min(MOST_LOOPS, (Runtime.getRuntime().availableProcessors() + 1) / 2);
+    int threads = Math.min(MOST_LOOPS, Runtime.getRuntime().availableProcessors());
     // The threads are not daemons, so a program that only serves HTTP runs until it closes this.
     loops = new NioEventLoopGroup(threads, new DefaultThreadFactory("leasehold-http"));
     ChannelGroup all = new DefaultChannelGroup(loops.next());

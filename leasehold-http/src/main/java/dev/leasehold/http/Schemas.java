@@ -92,7 +92,7 @@ final class Schemas {
       case LIST -> listOf(of(layout.element(), hint));
       case MAP -> object("type", "object", "additionalProperties", of(layout.element(), hint));
       case OBJECT -> reference(layout, null, null);
-      case ONE_OF -> layout.outline.typeProperty() == null ? object() : subtypes(layout, hint);
+      case ONE_OF -> layout.typeProperty == null ? object() : subtypes(layout, hint);
       case ROW, OPAQUE -> object();
     };
   }
@@ -162,7 +162,7 @@ final class Schemas {
     if (name == null) {
       name = newName(hint);
       names.put(key, name);
-      String property = layout.outline.typeProperty();
+      String property = layout.typeProperty;
       List<Object> choices = new ArrayList<>();
       Map<String, @Nullable Object> mapping = object();
       layout.fields.forEach(

@@ -1,6 +1,7 @@
 package dev.leasehold.http;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +30,10 @@ abstract class Walk {
 
   @SuppressWarnings("unchecked") // Json makes no other maps and lists.
   final @Nullable Object through(@Nullable Object node, Layout layout) {
-    if (node instanceof Map<?, ?> fields) {
+    // A failing test for an interface is slow on JDK 17, and every scalar would make two.
+    if (node instanceof LinkedHashMap<?, ?> fields) {
       fields((Map<String, @Nullable Object>) fields, layout);
-    } else if (node instanceof List<?> elements) {
+    } else if (node instanceof ArrayList<?> elements) {
       elements((List<@Nullable Object>) elements, layout);
     } else if (node != null) {
       return scalar(node, layout);
@@ -40,14 +42,14 @@ abstract class Walk {
   }
 
   private void fields(Map<String, @Nullable Object> fields, Layout declared) {
-    String typeProperty = declared.outline.typeProperty();
+    String typeProperty = declared.typeProperty;
     Layout layout = typeProperty == null ? declared : declared.at(fields.get(typeProperty));
     if (layout.sort == Layout.Sort.OBJECT) {
       object(fields, layout);
     }
     for (Map.Entry<String, @Nullable Object> field : fields.entrySet()) {
       Layout inner = layout.at(field.getKey());
-      String typeBeside = inner.outline.outerTypeProperty();
+      String typeBeside = inner.outerTypeProperty;
       inner = typeBeside == null ? inner : inner.at(fields.get(typeBeside));
       field.setValue(step(field.getKey(), field.getValue(), inner));
     }
