@@ -159,6 +159,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [What a record says of sends and timers](features/restore-and-other-sides.md)
 - [Scanning and importing](features/scan-and-import.md)
 - [Fitting into someone else's service](features/adoption.md)
+- [Serving other languages over HTTP](features/http.md)
 - [Saying what went wrong](features/diagnosis.md)
 - [Looking into a running cluster](features/inspection.md)
 - [Latencies, outcomes, the dashboard and the alerts](features/metrics.md)
