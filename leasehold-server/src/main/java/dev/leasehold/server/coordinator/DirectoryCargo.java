@@ -1,5 +1,7 @@
 package dev.leasehold.server.coordinator;
 
+import java.util.function.ObjIntConsumer;
+import dev.leasehold.server.reshape.Parcel;
 import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
@@ -81,7 +83,7 @@ final class DirectoryCargo implements Cargo {
   }
 
   @Override
-  public Scan scan(Predicate<Key> wanted) {
+  public Scan scan(Predicate<Key> wanted, byte[] rest) {
     return new LiveScan(wanted);
   }
 
@@ -105,14 +107,25 @@ final class DirectoryCargo implements Cargo {
   private final class LiveScan implements Scan {
     private final Predicate<Key> wanted;
     private int segment;
+    private boolean reading;
 
     LiveScan(Predicate<Key> wanted) {
       this.wanted = wanted;
     }
 
     @Override
-    public void next(Consumer<List<Item>> page) {
-      later.execute(() -> page.accept(read()));
+    public boolean canRead() {
+      return !reading && !isDone();
+    }
+
+    @Override
+    public void read(ObjIntConsumer<Parcel> page) {
+      reading = true;
+      later.execute(
+          () -> {
+            reading = false;
+            page.accept(Parcel.of(read()), KEYS_PER_PAGE);
+          });
     }
 
     private List<Item> read() {
@@ -137,8 +150,14 @@ final class DirectoryCargo implements Cargo {
     }
 
     @Override
-    public byte @Nullable [] frontier() {
-      return null;
+    public boolean willRead(byte[] recordKey) {
+      return false;
+    }
+
+    /** Replicas have their keys in different segments. */
+    @Override
+    public byte[] rest() {
+      return new byte[0];
     }
 
     @Override

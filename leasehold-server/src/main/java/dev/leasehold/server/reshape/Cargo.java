@@ -1,5 +1,6 @@
 package dev.leasehold.server.reshape;
 
+import java.util.function.ObjIntConsumer;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.store.Key;
 import java.util.List;
@@ -28,12 +29,21 @@ public interface Cargo {
   /** Whether the group has never served a key. */
   boolean isBlank();
 
-  /** Starts to read the records of some keys. It may ask which are wanted on any thread. */
-  Scan scan(Predicate<Key> wanted);
+  /**
+   * Starts to read the records of some keys. It may ask which are wanted on any thread.
+   *
+   * @param rest what an earlier scan on any replica had left, or nothing for all records
+   */
+  Scan scan(Predicate<Key> wanted, byte[] rest);
 
-  /** The same, for a reader that needs no values. */
+  /** The same of all records, for a reader that needs no values. */
   default Scan scanKeys(Predicate<Key> wanted) {
-    return scan(wanted);
+    return scan(wanted, new byte[0]);
+  }
+
+  /** Whether the group's own work has lately been so slow that a move should make way. */
+  default boolean isStrained() {
+    return false;
   }
 
   /** Tells the watcher of each later change to any record, or tells nobody. */
@@ -50,20 +60,29 @@ public interface Cargo {
   /** Whether another group still needs this one to learn the outcome of a commit. */
   boolean owesOutcomes();
 
-  /** One pass through the records. Each page is as it was when the scan began, or newer. */
+  /** One pass through the records. Each page is as it was at the last refresh, or newer. */
   interface Scan {
-    /** Reads the next page, which may be empty, and passes it on in a later task. */
-    void next(Consumer<List<Item>> page);
+    /** A read looks at no more than about so many records. */
+    int MOST_PASSED = 16_384;
+
+    /** Whether another read can begin, beside those that are under way. */
+    boolean canRead();
+
+    /**
+     * Reads a page, which may be empty. A later task passes it on, with the number of records that
+     * were looked at.
+     */
+    void read(ObjIntConsumer<Parcel> page);
 
     boolean isDone();
 
-    /**
-     * Returns the record key from which a page may still bring old values, so that a change from
-     * there on must wait. Null if none need wait.
-     */
-    byte @Nullable [] frontier();
+    /** Whether a later read is sure to look at this record. No read may be under way. */
+    boolean willRead(byte[] recordKey);
 
-    /** Makes the rest of the scan see all changes so far. No page may be on its way. */
+    /** Says what is left to read, or returns nothing if no other scan could go on from here. */
+    byte[] rest();
+
+    /** Makes the rest of the scan see all changes so far. No read may be under way. */
     void refresh();
 
     void close();

@@ -1,5 +1,10 @@
 package dev.leasehold.server.reshape;
 
+import dev.leasehold.server.reshape.MoveMessages.Shipment;
+import dev.leasehold.server.reshape.MoveMessages.Reopen;
+import dev.leasehold.server.reshape.MoveMessages.Round;
+import dev.leasehold.server.reshape.MoveMessages.Mark;
+import dev.leasehold.server.reshape.MoveMessages.Strained;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Timing;
@@ -26,26 +31,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One try by a source's leader at a move. Until the seal it exists only in this leader's memory, so
- * after a failure the next try starts from the beginning.
+ * One try by a source's leader at a move. If its replica has the {@link Trail} of an earlier try,
+ * and the target still has what that sent, it goes on from there.
  */
 final class Export {
   private static final Logger LOG = LoggerFactory.getLogger(Export.class);
-  private static final long PAGE_BYTES = 1 << 20;
 
-  /** A page costs a synced round at the target, so the scan goes on until it has this much. */
-  private static final long LEAST_PAGE_BYTES = 128 << 10;
+  /** A shipment costs a synced round at the target, so the scan goes on until it has this much. */
+  private static final long LEAST_SHIPMENT_BYTES = 128 << 10;
 
-  /** Changes that wait for the scan to reach them are read by the scan instead, beyond this. */
-  private static final long REFRESH_BYTES = 32 << 20;
-
-  /** A target that falls so far behind could not carry the range's load either. */
-  private static final long GIVE_UP_BYTES = 128 << 20;
-
-  /** The changes that may be left at the seal. Large values that keep changing need the growth. */
+  /**
+   * The changes that may be left at the seal. It grows with each round that leaves more, since a
+   * busy range never has so few.
+   */
   private static final long FIRST_REST_BYTES = 256 << 10;
 
-  private static final long REST_GROWTH_BYTES = 32 << 10;
   private static final long MOST_REST_BYTES = 16 << 20;
 
   /** How long transactions get to end by themselves after the seal, and then to be aborted. */
@@ -69,22 +69,21 @@ final class Export {
   private final Cargo cargo;
   private final Leadership leader;
   private final ReplicaGroup target;
-  private final Changes changes = new Changes();
   private final MapMemory memory;
-  private final long nonce;
+  private long nonce;
 
   private State state = State.OPENING;
-  private Cargo.@Nullable Scan scan;
+
+  /** The earlier try that it goes on with. */
+  private @Nullable Trail resumed;
+
+  private @Nullable Copy copy;
   private @Nullable Call call;
 
-  /** Whether a reply or a step of the log is awaited. */
-  private boolean waiting;
+  /** Whether a step of the log is awaited. */
+  private boolean logging;
 
-  /** Whether a page of the scan is. The scan reads ahead while the target takes the page before. */
-  private boolean scanning;
-
-  private List<Item> unsent = new ArrayList<>();
-  private long unsentBytes;
+  private boolean isTargetStrained;
 
   /** What the last {@link BeginUnder} has named. A server that has just started may name 0. */
   private OptionalInt generation = OptionalInt.empty();
@@ -111,7 +110,9 @@ final class Export {
     this.leader = leader;
     this.memory = memory;
     this.target = target;
-    this.nonce = env.random().nextLong();
+    Trail trail = holdings.trail();
+    this.resumed = trail != null && trail.canBeResumed() && trail.move.equals(move) ? trail : null;
+    this.nonce = resumed == null ? env.random().nextLong() : resumed.nonce;
   }
 
   /** Ends the seal that an earlier leader left, which may have asked the target to adopt. */
@@ -133,87 +134,102 @@ final class Export {
     return copied;
   }
 
-  /** Takes the next step if it can, and returns when to call it again at the latest. */
+  /** Takes the next steps if it can, and returns when to call it again at the latest. */
   long run(long now) {
-    if (holdings.map().version() != move.base()
-        || (state == State.COPYING && changes.bytes() > GIVE_UP_BYTES)) {
+    if (holdings.map().version() != move.base()) {
       end();
-    } else if (state == State.SEALED) {
-      return finish(now);
-    } else if (!waiting && now < resumeNanos) {
-      return resumeNanos;
-    } else if (state == State.OPENING && call != null && !generation.equals(memory.generation())) {
+    } else if (state == State.OPENING && !logging) {
+      return open(now);
+    } else if (state == State.COPYING && copy != null) {
+      return copy(copy, now);
+    } else if (state == State.SEALED && copy != null) {
+      return finish(copy, now);
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private long open(long now) {
+    if (call != null && !generation.equals(memory.generation())) {
       call.cancel();
       call = null;
-      waiting = false;
-      return now;
-    } else if (!waiting && state == State.OPENING) {
+    }
+    if (call == null && now < resumeNanos) {
+      return resumeNanos;
+    } else if (call == null) {
       generation = memory.generation();
-      send(
-          generation.isPresent()
-              ? new BeginUnder(generation.getAsInt(), nonce, move.to(), holdings.map())
-              : new Begin(nonce, move.to(), holdings.map()));
-    } else if (state == State.COPYING && scan != null) {
-      if (!waiting) {
-        copy(scan.isDone() && !scanning);
-      }
-      if (!scanning && !scan.isDone() && unsentBytes < PAGE_BYTES / 2) {
-        readAhead(scan);
+      if (resumed != null) {
+        send(new Reopen(nonce, resumed.reached().session(), resumed.reached().pages()));
+      } else if (generation.isPresent()) {
+        send(new BeginUnder(generation.getAsInt(), nonce, move.to(), holdings.map()));
+      } else {
+        send(new Begin(nonce, move.to(), holdings.map()));
       }
     }
     return Long.MAX_VALUE;
   }
 
-  private void copy(boolean scanned) {
-    if (unsentBytes >= LEAST_PAGE_BYTES || (scanned && !unsent.isEmpty())) {
-      sendPage(unsent);
-      unsent = new ArrayList<>();
-      unsentBytes = 0;
-    } else if (scanned && changes.bytes() <= restBytes) {
-      if (cargo.isTidying(move::takes)) {
-        return;
-      }
+  private long copy(Copy from, long now) {
+    // A target that falls so far behind could not carry the range's load either.
+    if (!from.isWhole(holdings.trail()) || from.outbox.bytes() > Trail.MOST_BYTES) {
+      LOG.warn("Group {} begins its copy to group {} again", move.from(), move.to());
+      holdings.forgetCopy(cargo);
+      end();
+      return Long.MAX_VALUE;
+    }
+    if (call == null && from.outbox.bytes() >= (from.isScanned() ? 1 : LEAST_SHIPMENT_BYTES)) {
+      List<Parcel> parcels = from.outbox.take();
+      copied += parcels.stream().mapToLong(Parcel::count).sum();
+      send(new Shipment(session, pages++, parcels));
+    }
+    if (logging) {
+      return Long.MAX_VALUE;
+    } else if (from.isScanned() && from.outbox.isEmpty() && call == null) {
+      return catchUp(from, now);
+    } else if (from.wantsNextRound(now)) {
+      nextRound(from);
+      return Long.MAX_VALUE;
+    }
+    return from.read(now, isTargetStrained || cargo.isStrained());
+  }
+
+  private long catchUp(Copy from, long now) {
+    if (from.trail.present().bytes() > restBytes) {
+      restBytes = Math.min(restBytes + restBytes / 8, MOST_REST_BYTES);
+      nextRound(from);
+    } else if (now < resumeNanos) {
+      return resumeNanos;
+    } else if (!cargo.isTidying(move::takes)) {
       log(
           new Seal(session, move),
           () -> {
             state = holdings.isSealed() ? State.SEALED : State.COPYING;
             sealedNanos = env.clock().nanos();
           });
-    } else if (scanned) {
-      restBytes = Math.min(restBytes + REST_GROWTH_BYTES, MOST_REST_BYTES);
-      sendPage(changes.take(null, Math.max(PAGE_BYTES, restBytes)));
     }
+    return Long.MAX_VALUE;
   }
 
-  private void readAhead(Cargo.Scan records) {
-    byte[] frontier = records.frontier();
-    if (frontier != null && changes.bytes() > REFRESH_BYTES) {
-      records.refresh();
-      changes.forgetFrom(frontier);
+  private void nextRound(Copy from) {
+    if (call == null) {
+      from.confirmed(session, pages, copied);
     }
-    scanning = true;
-    records.next(
-        page -> {
-          scanning = false;
-          // The changes come second, since they are newer.
-          keep(page);
-          keep(changes.take(records.frontier(), 2 * PAGE_BYTES));
+    log(
+        new Round(nonce, move, from.trail.number() + 1, from.reached()),
+        () -> {
+          if (from.isWhole(holdings.trail())) {
+            from.nextRound(env.clock().nanos());
+          }
         });
   }
 
-  private void keep(List<Item> items) {
-    unsent.addAll(items);
-    unsentBytes += items.stream().mapToLong(Item::bytes).sum();
-  }
-
-  private long finish(long now) {
+  private long finish(Copy from, long now) {
     Predicate<Key> moving = move::takes;
-    if (!cargo.isUnsettled(moving) && changes.bytes() <= 2 * restBytes + PAGE_BYTES) {
-
+    Changes rest = from.trail.present();
+    if (!cargo.isUnsettled(moving)
+        && from.isWhole(holdings.trail())
+        && rest.bytes() <= 2 * restBytes + Outbox.SHIPMENT_BYTES) {
       state = State.DECIDING;
-      send(
-          new Adopt(
-              session, pages, changes.take(null, Long.MAX_VALUE), move.next(), cargo.floors()));
+      send(new Adopt(session, pages, rest.inOrder(), move.next(), cargo.floors()));
       return Long.MAX_VALUE;
     }
     if (now - sealedNanos >= LONGEST_SEAL_NANOS || !cargo.isUnsettled(moving)) {
@@ -229,23 +245,22 @@ final class Export {
     return sealedNanos + LONGEST_SEAL_NANOS;
   }
 
-  private void sendPage(List<Item> items) {
-    copied += items.size();
-    send(new Page(session, pages++, items));
-  }
-
   private void send(Reshaping order) {
-    waiting = true;
     call = target.call(order, this::answered);
   }
 
   private void answered(Message reply) {
-    waiting = false;
     call = null;
+    isTargetStrained = reply instanceof Strained;
+    heard(reply instanceof Strained strained ? strained.session() : reply);
+  }
+
+  private void heard(Message reply) {
     if (!(reply instanceof Session answer)) {
       // The target has been removed. The map that says so also ends any seal, once it is logged.
       end();
     } else if (answer.map().version() > move.base()) {
+      state = State.DECIDING;
       log(new Learn(answer.map()), this::moved);
     } else if (state == State.OPENING) {
       opened(answer);
@@ -255,11 +270,13 @@ final class Export {
       send(new Abandon(session));
     } else if (answer.open() != session) {
       end();
+    } else if (copy != null) {
+      copy.confirmed(session, pages, copied);
     }
   }
 
   private void moved() {
-    if (scan != null) {
+    if (copy != null) {
       LOG.info(
           "Group {} has moved {} records to group {}, and held their keys for {} ms",
           move.from(),
@@ -271,30 +288,42 @@ final class Export {
   }
 
   private void opened(Session answer) {
+    Trail earlier = resumed;
     if (answer.open() == 0 || answer.nonce() != nonce) {
       resumeNanos = env.clock().nanos() + RETRY_NANOS;
+      if (earlier != null) {
+        resumed = null;
+        nonce = env.random().nextLong();
+      }
       return;
     }
     session = answer.open();
-    state = State.COPYING;
-    // This try ends with any change of the map.
-    RangeMap map = holdings.map();
-    Predicate<Key> moving = key -> map.groupOf(key) == move.from() && move.takes(key);
-    cargo.watch(
-        item -> {
-          if (moving.test(cargo.keyOf(item.key()))) {
-            changes.add(item);
+    Mark reached = earlier == null ? Mark.START : earlier.reached();
+    pages = earlier == null ? 0 : 1;
+    copied = reached.copied();
+    if (earlier != null) {
+      LOG.info("Group {} goes on with its copy after {} records", move.from(), copied);
+    }
+    // A leader that has been deposed cannot log this, and so sends nothing in the session.
+    log(
+        new Round(nonce, move, earlier == null ? 1 : earlier.number() + 1, reached),
+        () -> {
+          Trail trail = holdings.trail();
+          if (trail == null || trail.nonce != nonce || !trail.holdsFrom(reached.round() + 1)) {
+            end();
+          } else {
+            state = State.COPYING;
+            copy = new Copy(trail, cargo, env.clock().nanos());
           }
         });
-    scan = cargo.scan(moving);
   }
 
   private void log(Step step, Runnable then) {
-    waiting = true;
+    logging = true;
     leader.propose(
         step,
         () -> {
-          waiting = false;
+          logging = false;
           if (state != State.ENDED) {
             then.run();
           }
@@ -304,9 +333,8 @@ final class Export {
   void end() {
     if (state != State.ENDED) {
       state = State.ENDED;
-      cargo.watch(null);
-      if (scan != null) {
-        scan.close();
+      if (copy != null) {
+        copy.close();
       }
       if (call != null) {
         call.cancel();

@@ -1,5 +1,7 @@
 package dev.leasehold.server.reshape;
 
+import dev.leasehold.server.reshape.MoveMessages.Strained;
+import dev.leasehold.server.reshape.MoveMessages.Shipment;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
@@ -42,6 +44,9 @@ public final class Handovers {
    */
   private static final long SWEEP_DELAY_NANOS = 1000 * Timing.MILLISECOND_NANOS;
 
+  /** A copy that nobody asks to go on with must not keep history from being dropped for ever. */
+  private static final long FORGET_COPY_NANOS = 60 * Timing.SECOND_NANOS;
+
   private static final Logger LOG = LoggerFactory.getLogger(Handovers.class);
 
   private final Env env;
@@ -60,6 +65,7 @@ public final class Handovers {
   private @Nullable Sweep sweep;
   private long seenVersion;
   private long sweepNanos;
+  private long copyingNanos;
   private boolean heardMap;
 
   /** The newest map that this leader has heard of. It may not be in the log yet. */
@@ -95,6 +101,7 @@ public final class Handovers {
     this.leader = leader;
     this.memory = memory;
     this.newest = holdings.map();
+    this.copyingNanos = env.clock().nanos();
     this.peers = new PeerGroups(rpc, tier, listed);
     this.orderCheck = new OrderCheck(rpc, tier);
     this.removedGroupsAnswer = removedGroupsAnswer;
@@ -160,7 +167,7 @@ public final class Handovers {
         || (request instanceof Survey early && isUnvouched(early.map()))) {
       env.send(from, new Busy(call));
     } else if (request instanceof Order order) {
-      leader.propose(order, () -> env.send(from, new Reply(call, holdings.session())));
+      leader.propose(order, () -> env.send(from, new Reply(call, answerTo(order))));
     } else if (request instanceof Survey survey && survey.group() == holdings.group()) {
       learn(survey.map());
       // Through the log, so that a leader which has been deposed reports nothing.
@@ -176,6 +183,12 @@ public final class Handovers {
             env.send(from, new Reply(call, report()));
           });
     }
+  }
+
+  private Message answerTo(Order order) {
+    return order instanceof Shipment && cargo.isStrained()
+        ? new Strained(holdings.session())
+        : holdings.session();
   }
 
   /** Hears the coordinator's map, and answers if the one here is newer. */
@@ -285,14 +298,20 @@ public final class Handovers {
       sweep.end();
       sweep = null;
     }
+    if (export != null || holdings.trail() == null) {
+      copyingNanos = now;
+    } else if (now - copyingNanos >= FORGET_COPY_NANOS) {
+      holdings.forgetCopy(cargo);
+    }
     if (export != null && export.isCopying()) {
       // This move leaves more to sweep, and one pass through all records will do for both.
       sweepNanos = now + SWEEP_DELAY_NANOS;
     }
     if (sweep == null && holdings.sweepDue() != 0 && now >= sweepNanos) {
-      sweep = new Sweep(holdings, cargo, leader);
+      sweep = new Sweep(holdings, cargo, leader, now);
     }
     long next = export == null ? Long.MAX_VALUE : export.run(now);
+    next = sweep == null ? next : Math.min(next, sweep.run(now));
     if (export != null && export.hasEnded()) {
       export = null;
     }

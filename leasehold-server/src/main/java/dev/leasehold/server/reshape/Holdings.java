@@ -1,5 +1,8 @@
 package dev.leasehold.server.reshape;
 
+import dev.leasehold.server.reshape.MoveMessages.Shipment;
+import dev.leasehold.server.reshape.MoveMessages.Reopen;
+import dev.leasehold.server.reshape.MoveMessages.Round;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
@@ -41,6 +44,9 @@ public final class Holdings {
 
   /** Whether some may still be here. An old row among them would pass for a key's present one. */
   private boolean littered;
+
+  /** It is not replicated, and no step's outcome depends on it. */
+  private @Nullable Trail trail;
 
   /** Starts with the map of the cluster file. */
   public Holdings(int group, RangeMap founding) {
@@ -103,10 +109,17 @@ public final class Holdings {
       learn(learn.map(), cargo);
     } else if (step instanceof Begin begin) {
       begin(begin, cargo);
-    } else if (step instanceof Page page) {
-      take(page.session(), page.number(), page.items(), cargo);
+    } else if (step instanceof Reopen reopen && open && reopen.nonce() == nonce) {
+      reopen(reopen);
+    } else if (step instanceof Round round && round.move().base() == map.version()) {
+      beginRound(round, cargo);
+    } else if (step instanceof Shipment page && take(page.session(), page.number())) {
+      page.parcels().forEach(parcel -> parcel.forEach(cargo::put));
+    } else if (step instanceof Page page && take(page.session(), page.number())) {
+      page.items().forEach(cargo::put);
     } else if (step instanceof Adopt adopt) {
-      if (take(adopt.session(), adopt.number(), adopt.items(), cargo)) {
+      if (take(adopt.session(), adopt.number())) {
+        adopt.items().forEach(cargo::put);
         open = false;
         RangeMap before = map;
         map = adopt.next();
@@ -124,6 +137,45 @@ public final class Holdings {
       drop.items().stream().filter(item -> !has(cargo.keyOf(item.key()))).forEach(cargo::put);
     } else if (step instanceof Swept swept && swept.sweep() == sweeps) {
       littered = false;
+    }
+    if (trail != null && trail.move.base() != map.version()) {
+      forgetCopy(cargo);
+    }
+  }
+
+  private void beginRound(Round round, Cargo cargo) {
+    if (trail != null && trail.isFollowedBy(round)) {
+      trail.begin(round);
+      return;
+    }
+    RangeMap base = map;
+    Trail fresh = new Trail(round, key -> base.groupOf(key) == group && round.move().takes(key));
+    trail = fresh;
+    cargo.watch(
+        item -> {
+          if (!fresh.add(cargo.keyOf(item.key()), item)) {
+            forgetCopy(cargo);
+          }
+        });
+  }
+
+  @Nullable Trail trail() {
+    return trail;
+  }
+
+  /** Makes any copy from this replica start again. */
+  public void forgetCopy(Cargo cargo) {
+    trail = null;
+    cargo.watch(null);
+  }
+
+  private void reopen(Reopen wanted) {
+    if (sessions > wanted.session() || (sessions == wanted.session() && pages >= wanted.pages())) {
+      sessions++;
+      // Not zero, since there are records to sweep if it is closed.
+      pages = 1;
+    } else {
+      close();
     }
   }
 
@@ -187,7 +239,7 @@ public final class Holdings {
   }
 
   /** Returns whether this was the open session's next page. */
-  private boolean take(long session, long number, List<Item> items, Cargo cargo) {
+  private boolean take(long session, long number) {
     if (!open || session != sessions || number < pages) {
       return false;
     }
@@ -196,7 +248,6 @@ public final class Holdings {
       return false;
     }
     pages++;
-    items.forEach(cargo::put);
     return true;
   }
 

@@ -44,9 +44,37 @@ public final class MoveMessages {
   @Tag(254)
   public record ExpectLevel(Level needed) implements Order {}
 
-  /** Carries records. The pages of a session are numbered from zero. */
+  /** A {@link Shipment} as the logs of releases before 0.12.0 have it. */
   @Tag(179)
   record Page(long session, long number, List<Item> items) implements Order {}
+
+  /** Carries records. The pages of a session are numbered from zero. */
+  @Tag(680)
+  record Shipment(long session, long number, List<Parcel> parcels) implements Order {}
+
+  /**
+   * Goes on with the open session's copy under a new number, so that an earlier leader's pages are
+   * refused. Its first page is number one. A target that has not come so far closes the session.
+   */
+  @Tag(681)
+  record Reopen(long nonce, long session, long pages) implements Order {}
+
+  /** Begins a round of a copy, in the source's log. They are numbered from one. */
+  @Tag(682)
+  record Round(long nonce, Move move, long number, Mark reached) implements Step {}
+
+  /**
+   * How far a copy has come: with so many pages of a session, the target has all of a round.
+   *
+   * @param rest what the scan had left at the end of that round
+   */
+  record Mark(long round, long session, long pages, long copied, byte[] rest) {
+    static final Mark START = new Mark(0, 0, 0, 0, new byte[0]);
+  }
+
+  /** Stands for a {@link Session} from a target whose commits are slow. */
+  @Tag(683)
+  record Strained(Session session) implements Reshaping {}
 
   /** Carries the last page, and has the target serve the range. */
   @Tag(180)

@@ -3,58 +3,64 @@ package dev.leasehold.server.reshape;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.server.reshape.MoveMessages.Drop;
 import dev.leasehold.server.reshape.MoveMessages.Swept;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One pass by a leader that deletes the records of keys which its group does not have. */
 final class Sweep {
-  /** The scan reads on while so many pages are in the log. */
-  private static final int MOST_IN_LOG = 2;
+  /** So many pages are being read or in the log at once. */
+  private static final int MOST_UNDER_WAY = 3;
 
   final long number;
+  private final Cargo cargo;
   private final Leadership leader;
   private final Cargo.Scan scan;
-  private int inLog;
-  private boolean scanning;
+  private final Restraint restraint;
+  private int underWay;
   private boolean ended;
 
-  Sweep(Holdings holdings, Cargo cargo, Leadership leader) {
+  Sweep(Holdings holdings, Cargo cargo, Leadership leader, long now) {
     this.number = holdings.sweepDue();
+    this.cargo = cargo;
     this.leader = leader;
+    this.restraint = new Restraint(now);
     // A key that leaves later makes another sweep due.
     RangeMap map = holdings.map();
     int group = holdings.group();
     this.scan = cargo.scanKeys(key -> map.groupOf(key) != group);
-    next();
   }
 
-  private void next() {
-    if (ended || scanning) {
+  /** Takes the next steps, and returns when to call it again at the latest. */
+  long run(long now) {
+    while (!ended && underWay < MOST_UNDER_WAY && scan.canRead()) {
+      if (now < restraint.nextNanos()) {
+        return restraint.nextNanos();
+      }
+      restraint.began(now, cargo.isStrained());
+      underWay++;
+      scan.read((parcel, passed) -> drop(parcel));
+    }
+    if (!ended && underWay == 0 && scan.isDone()) {
+      end();
+      leader.propose(new Swept(number), () -> {});
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private void drop(Parcel page) {
+    if (ended || page.count() == 0) {
+      underWay--;
       return;
     }
-    if (scan.isDone() && inLog == 0) {
-      leader.propose(new Swept(number), () -> {});
-    } else if (!scan.isDone() && inLog < MOST_IN_LOG) {
-      scanning = true;
-      scan.next(this::drop);
-    }
-  }
-
-  private void drop(List<Item> page) {
-    scanning = false;
-    if (!ended && !page.isEmpty()) {
-      inLog++;
-      leader.propose(
-          new Drop(number, page.stream().map(item -> Item.gone(item.key())).toList()),
-          () -> {
-            inLog--;
-            next();
-          });
-    }
-    next();
+    List<Item> gone = new ArrayList<>(page.count());
+    page.forEach(item -> gone.add(Item.gone(item.key())));
+    leader.propose(new Drop(number, gone), () -> underWay--);
   }
 
   void end() {
-    ended = true;
-    scan.close();
+    if (!ended) {
+      ended = true;
+      scan.close();
+    }
   }
 }

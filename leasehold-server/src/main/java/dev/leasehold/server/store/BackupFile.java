@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.server.disk.Lz4Block;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
@@ -58,27 +59,7 @@ final class BackupFile implements Closeable {
     Buffer plain =
         new Buffer(page.stream().mapToInt(e -> 8 + e.key().length + e.value().length).sum() + 8);
     Wire.putList(plain, page, Entry::put);
-    int length = plain.readableBytes();
-    Lz4Compressor compressor = new Lz4Compressor();
-    byte[] packed = new byte[Integer.BYTES + compressor.maxCompressedLength(length)];
-    ByteBuffer.wrap(packed).putInt(length);
-    int room = packed.length - Integer.BYTES;
-    int used = compressor.compress(plain.array(), 0, length, packed, Integer.BYTES, room);
-    return Arrays.copyOf(packed, Integer.BYTES + used);
-  }
-
-  private static Buffer unpack(Buffer block) {
-    byte[] plain = new byte[block.readInt()];
-    byte[] packed = block.toArray();
-    try {
-      if (new Lz4Decompressor().decompress(packed, 0, packed.length, plain, 0, plain.length)
-          != plain.length) {
-        throw new MalformedException("a page that is shorter than it says");
-      }
-    } catch (MalformedInputException e) {
-      throw new MalformedException("a page that does not unpack: " + e.getMessage());
-    }
-    return new Buffer(plain);
+    return Lz4Block.pack(plain);
   }
 
   /** Adds a page of some records, which has been {@link #pack packed}. */
@@ -109,7 +90,7 @@ final class BackupFile implements Closeable {
       List<Entry> page;
       do {
         Buffer block = file.require();
-        page = Wire.getList(file.version() < FIRST_PACKED ? block : unpack(block), Entry::get);
+        page = Wire.getList(file.version() < FIRST_PACKED ? block : Lz4Block.unpack(block.toArray()), Entry::get);
         pages.accept(page);
         rows += rowsIn(page);
       } while (!page.isEmpty());

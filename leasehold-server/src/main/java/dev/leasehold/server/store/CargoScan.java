@@ -1,37 +1,30 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.reshape.Cargo;
 import dev.leasehold.server.reshape.Item;
+import dev.leasehold.server.reshape.Parcel;
 import dev.leasehold.store.Key;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A move's pass through a shard's records. They are not in the order of their keys' positions, so
- * all of them are looked at. That is done off the role's thread, and copies no unwanted value.
- *
- * <p>Pages come in the order of the records, but the next few stretches are read ahead side by
- * side. That pays where few records are wanted, as in a new shard's first small share.
+ * all of them are looked at. Several stretches are read, sifted and packed side by side, off the
+ * role's thread, and no unwanted value is copied.
  */
 final class CargoScan implements Cargo.Scan {
-  /** A page is one step of a log, and so many records take it a few milliseconds. */
+  /** So many records take the target's log a few milliseconds. */
   private static final int MOST_ITEMS = 4096;
-
-  private static final int MOST_PASSED = 32_768;
-
-  private static final long MOST_AHEAD_BYTES = 8 << 20;
-
-  /** What an item or a page takes on the heap, besides the records' bytes. */
-  private static final int OVERHEAD_BYTES = 64;
 
   private final Storage storage;
   private final Env env;
@@ -39,95 +32,85 @@ final class CargoScan implements Cargo.Scan {
   private final boolean values;
   private Storage.View view;
 
-  /** The stretches that are left, in order. A list that has been replaced is out of use. */
-  private Deque<Lane> lanes = new ArrayDeque<>();
+  /** The stretches that are left, by their ends. */
+  private final NavigableMap<byte[], Lane> left = new TreeMap<>(Arrays::compareUnsigned);
 
-  private byte @Nullable [] frontier = Records.KEYS;
-  private @Nullable Consumer<List<Item>> waiting;
+  /** Whether those follow the storage's files yet. */
+  private boolean divided;
+
+  private int reading;
 
   /** The wanted records, and the key of the next record unless the stretch has ended. */
-  private record Sifted(List<Item> items, long bytes, byte @Nullable [] next) {}
+  private record Sifted(Parcel parcel, int passed, byte @Nullable [] next) {}
 
   private static final class Lane {
-    final byte[] from;
+    byte[] from;
     final byte[] to;
-    final Queue<Sifted> ready = new ArrayDeque<>();
-    long readyBytes;
-
-    /** Where to read next. It is null during a read, and at the end. */
-    byte @Nullable [] next;
+    boolean busy;
 
     Lane(byte[] from, byte[] to) {
       this.from = from;
       this.to = to;
-      this.next = from;
     }
   }
 
-  CargoScan(Storage storage, Env env, Predicate<Key> wanted, boolean values) {
+  /** Takes an earlier scan's {@link #rest}, or nothing for all records. */
+  CargoScan(Storage storage, Env env, Predicate<Key> wanted, boolean values, byte[] rest) {
     this.storage = storage;
     this.env = env;
     this.wanted = wanted;
     this.values = values;
     this.view = storage.view();
-    divide(Records.KEYS);
+    this.divided = rest.length > 0;
+    if (divided) {
+      Wire.getList(new Buffer(rest), in -> new Lane(Wire.getBytes(in), Wire.getBytes(in)))
+          .forEach(lane -> left.put(lane.to, lane));
+    } else {
+      divide(List.of());
+    }
   }
 
-  private void divide(byte[] start) {
-    Deque<Lane> own = lanes;
-    Tasks.then(
-        view.read(records -> Stretches.between(records.borders())),
-        env,
-        stretches -> {
-          for (var each : stretches) {
-            if (KeyGaps.isBelow(start, each.to())) {
-              own.add(
-                  new Lane(KeyGaps.isBelow(start, each.from()) ? each.from() : start, each.to()));
-            }
-          }
-          goOn();
-        });
+  private void divide(List<byte[]> borders) {
+    left.clear();
+    Stretches.between(borders).forEach(each -> left.put(each.to(), new Lane(each.from(), each.to())));
   }
 
   @Override
-  public void next(Consumer<List<Item>> page) {
-    waiting = page;
-    env.execute(this::goOn);
+  public boolean canRead() {
+    return reading < (divided ? Math.min(Storage.View.READERS, left.size()) : 1);
   }
 
-  private void goOn() {
-    lanes.stream().limit(Storage.View.READERS).forEach(this::readAhead);
-    Consumer<List<Item>> reader = waiting;
-    Lane first = lanes.peek();
-    if (reader == null || first == null || first.ready.isEmpty()) {
+  @Override
+  public void read(ObjIntConsumer<Parcel> page) {
+    reading++;
+    if (!divided) {
+      Tasks.then(
+          view.read(Storage.Frozen::borders),
+          env,
+          borders -> {
+            reading--;
+            divided = true;
+            divide(borders);
+            page.accept(Parcel.of(List.of()), 0);
+          });
       return;
     }
-    Sifted page = first.ready.remove();
-    first.readyBytes -= page.bytes;
-    if (page.next != null) {
-      frontier = page.next;
-    } else {
-      lanes.remove();
-      frontier = lanes.isEmpty() ? null : lanes.element().from;
-    }
-    waiting = null;
-    reader.accept(page.items);
-  }
-
-  private void readAhead(Lane lane) {
-    byte[] from = lane.next;
-    if (from != null && lane.readyBytes < MOST_AHEAD_BYTES) {
-      lane.next = null;
-      Tasks.then(
-          view.read(all -> all.pass(lane.to, records -> sift(records, from))),
-          env,
-          page -> {
-            lane.ready.add(page);
-            lane.readyBytes += page.bytes;
-            lane.next = page.next;
-            goOn();
-          });
-    }
+    Lane lane = left.values().stream().filter(each -> !each.busy).findFirst().orElseThrow();
+    byte[] from = lane.from;
+    lane.busy = true;
+    Tasks.then(
+        view.read(all -> all.pass(lane.to, records -> sift(records, from))),
+        env,
+        sifted -> {
+          reading--;
+          lane.busy = false;
+          if (sifted.next == null) {
+            left.remove(lane.to);
+          } else {
+            lane.from = sifted.next;
+          }
+          page.accept(sifted.parcel, sifted.passed);
+        });
   }
 
   private Sifted sift(Storage.Cursor records, byte[] from) {
@@ -141,7 +124,7 @@ final class CargoScan implements Cargo.Scan {
           || passed >= MOST_PASSED
           || items.size() >= MOST_ITEMS
           || bytes >= Storage.PAGE_BYTES) {
-        return new Sifted(items, bytes + (items.size() + 1L) * OVERHEAD_BYTES, key);
+        return new Sifted(Parcel.of(items), passed, key);
       }
       takes = isOfSameKey(key, last) ? takes : wanted.test(Records.keyOf(key));
       last = key;
@@ -161,24 +144,38 @@ final class CargoScan implements Cargo.Scan {
 
   @Override
   public boolean isDone() {
-    return frontier == null;
+    return left.isEmpty();
   }
 
   @Override
-  public byte @Nullable [] frontier() {
-    return frontier;
+  public boolean willRead(byte[] recordKey) {
+    Map.Entry<byte[], Lane> lane = left.higherEntry(recordKey);
+    return lane != null && !KeyGaps.isBelow(recordKey, lane.getValue().from);
+  }
+
+  @Override
+  public byte[] rest() {
+    return Wire.toBytes(
+        out ->
+            Wire.putList(
+                out,
+                left.values(),
+                (to, lane) -> {
+                  Wire.putBytes(to, lane.from);
+                  Wire.putBytes(to, lane.to);
+                }));
   }
 
   @Override
   public void refresh() {
-    close();
-    view = storage.view();
-    divide(Objects.requireNonNull(frontier));
+    if (!isDone()) {
+      view.close();
+      view = storage.view();
+    }
   }
 
   @Override
   public void close() {
-    lanes = new ArrayDeque<>();
     view.close();
   }
 }

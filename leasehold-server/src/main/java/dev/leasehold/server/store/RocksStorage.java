@@ -358,7 +358,7 @@ public final class RocksStorage implements Storage {
 
   @Override
   public View view() {
-    CompletableFuture<Families.Pin> pinned = whenDrained(true, () -> database.pin());
+    CompletableFuture<Families.Pin> pinned = whenDrained(false, () -> database.pin());
     return new View() {
       /** Completes when all readers so far have returned. */
       private CompletableFuture<?> lastUse = pinned;

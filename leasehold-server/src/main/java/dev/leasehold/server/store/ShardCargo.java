@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import java.util.function.BooleanSupplier;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.server.reshape.Cargo;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * that is attached to them.
  */
 final class ShardCargo implements Cargo {
+  BooleanSupplier areCommitsSlow = () -> false;
+
   private final ShardState state;
   private final WatchedStorage storage;
   private final Env env;
@@ -92,13 +95,18 @@ final class ShardCargo implements Cargo {
   }
 
   @Override
-  public Scan scan(Predicate<Key> wanted) {
-    return new CargoScan(storage, env, wanted, true);
+  public Scan scan(Predicate<Key> wanted, byte[] rest) {
+    return new CargoScan(storage, env, wanted, true, rest);
   }
 
   @Override
   public Scan scanKeys(Predicate<Key> wanted) {
-    return new CargoScan(storage, env, wanted, false);
+    return new CargoScan(storage, env, wanted, false, new byte[0]);
+  }
+
+  @Override
+  public boolean isStrained() {
+    return areCommitsSlow.getAsBoolean();
   }
 
   @Override
@@ -106,7 +114,7 @@ final class ShardCargo implements Cargo {
     storage.watcher = watcher;
   }
 
-  /** Whether this replica is sending keys to another shard. It is not replicated. */
+  /** Whether this replica knows of a copy to another shard. It is not replicated. */
   boolean isBeingCopied() {
     return storage.watcher != null;
   }

@@ -170,6 +170,8 @@ final class ShardHistory implements Keeper {
     if (step.mayDrop() && !holdings.holdsOthers()) {
       for (TableHistory table : tables.allKept()) {
         if (table.dropOld()) {
+          // A copy that went on would leave its target a part of the period.
+          holdings.forgetCopy(state.cargo);
           // The count may have gone back with the disks, and a reader may hold any that it had
           // reached.
           table.raiseDrops(summary.leastVersions.highest());

@@ -116,6 +116,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   private ShardState takeUpStorage() {
     ShardState stored = new ShardState(storage, founding, env, audit, storage.headBytes());
     stored.keepers.get(Archive.class).isReplayingEarlierLog = () -> !log.level().has(Level.V0_12);
+    stored.cargo.areCommitsSlow = times::areCommitsSlow;
     stored.digest.onFound = this::report;
     return stored;
   }

@@ -191,6 +191,8 @@ final class ShardState {
   private void resume(Resume order) {
     if (order.history() > summary.resumedHistory) {
       summary.resumedHistory = order.history();
+      // The target may have been sent writes that are now lost.
+      holdings.forgetCopy(cargo);
       summary.versionFloor = Math.max(summary.versionFloor, order.versionFloor());
       summary.leastVersions =
           summary.leastVersions.with(RangeFloors.of(holdings, order.versionFloor()));

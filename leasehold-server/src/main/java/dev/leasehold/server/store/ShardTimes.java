@@ -37,7 +37,7 @@ final class ShardTimes {
 
   private static final long UNKNOWN = Long.MIN_VALUE;
 
-  private static final long SLOW_REPLICATION_NANOS = 15 * Timing.MILLISECOND_NANOS;
+  private static final long SLOW_COMMIT_NANOS = 15 * Timing.MILLISECOND_NANOS;
 
   private final Env env;
   private final Durations commitQueue = new Durations();
@@ -49,7 +49,8 @@ final class ShardTimes {
   /** While an entry of this leader's is applied, how long it took to replicate; otherwise 0. */
   private long replicatedNanos;
 
-  private long usualReplicatedNanos;
+  private long usualCommitNanos;
+  private long lastCommitNanos;
 
   ShardTimes(Env env) {
     this.env = env;
@@ -71,14 +72,14 @@ final class ShardTimes {
   void apply(long readyNanos, Runnable applying) {
     replicatedNanos = Math.max(0, arrivedNanos() - readyNanos);
     replication.add(replicatedNanos);
-    usualReplicatedNanos += (replicatedNanos - usualReplicatedNanos) / 8;
     applying.run();
     replicatedNanos = 0;
   }
 
-  /** Whether entries have lately been so slow that background work should make way. */
+  /** Whether commits have lately been so slow that background work should make way. */
   boolean areCommitsSlow() {
-    return usualReplicatedNanos > SLOW_REPLICATION_NANOS;
+    return usualCommitNanos > SLOW_COMMIT_NANOS
+        && env.clock().nanos() - lastCommitNanos < Timing.SECOND_NANOS;
   }
 
   /** Counts a request that is answered now, and returns what its answer says of its time. */
@@ -87,6 +88,10 @@ final class ShardTimes {
       return Spent.NONE;
     }
     long nanos = env.clock().nanos() - sinceNanos;
+    if (kind == Kind.COMMIT) {
+      usualCommitNanos += (nanos - usualCommitNanos) / 64;
+      lastCommitNanos = sinceNanos + nanos;
+    }
     long replicating =
         switch (kind) {
           case COMMIT -> Math.min(nanos, replicatedNanos);

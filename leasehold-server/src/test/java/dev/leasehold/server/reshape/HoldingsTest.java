@@ -175,7 +175,7 @@ class HoldingsTest {
     }
 
     @Override
-    public Scan scan(Predicate<Key> wanted) {
+    public Scan scan(Predicate<Key> wanted, byte[] rest) {
       throw new UnsupportedOperationException("Only a leader scans");
     }
 

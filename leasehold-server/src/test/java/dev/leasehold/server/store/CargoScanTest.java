@@ -18,7 +18,7 @@ class CargoScanTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 1000})
-  void eachWantedRecordComesOnceInOrderAndNoOlderThanTheLastRefresh(int pagesPerRefresh) {
+  void eachWantedRecordComesOnceAndNoOlderThanTheLastRefresh(int turnsPerRefresh) {
     List<byte[]> keys =
         IntStream.range(0, 4000)
             .mapToObj(i -> Records.claimKey(new Key("table", "k" + i)))
@@ -26,28 +26,34 @@ class CargoScanTest {
             .sorted(Arrays::compareUnsigned)
             .toList();
     Predicate<Key> wanted = key -> key.position() % 3 > 0;
+    Predicate<byte[]> isWanted = key -> wanted.test(Records.keyOf(key));
     writeAll(keys, 0);
-    CargoScan scan = new CargoScan(storage, cluster.env(), wanted, true);
+    CargoScan scan = new CargoScan(storage, cluster.env(), wanted, true, new byte[0]);
 
     List<Item> items = new ArrayList<>();
-    for (int pages = 1, refreshes = 0; !scan.isDone(); pages++) {
-      if (pages % pagesPerRefresh == 0) {
+    for (int turns = 1, refreshes = 0; !scan.isDone(); turns++) {
+      if (turns % turnsPerRefresh == 0) {
         writeAll(keys, ++refreshes);
         scan.refresh();
+      } else if (turns % 3 == 0) {
+        scan.close();
+        scan = new CargoScan(storage, cluster.env(), wanted, true, scan.rest());
       }
-      byte[] before = scan.frontier();
       int start = items.size();
-      scan.next(items::addAll);
+      while (scan.canRead()) {
+        scan.read((page, passed) -> page.forEach(items::add));
+      }
       assertThat(items).hasSize(start);
       cluster.settle();
       for (Item item : items.subList(start, items.size())) {
         assertThat(item.value()[0]).isEqualTo((byte) refreshes);
-        assertThat(KeyGaps.isBelow(item.key(), before)).isFalse();
-        assertThat(scan.isDone() || KeyGaps.isBelow(item.key(), scan.frontier())).isTrue();
+        assertThat(scan.willRead(item.key())).isFalse();
       }
+      long left = keys.stream().filter(isWanted).filter(scan::willRead).count();
+      assertThat(items.size() + left).isEqualTo(keys.stream().filter(isWanted).count());
     }
-    assertThat(items.stream().map(Item::key).toArray())
-        .isEqualTo(keys.stream().filter(key -> wanted.test(Records.keyOf(key))).toArray());
+    assertThat(items.stream().map(Item::key).sorted(Arrays::compareUnsigned).toArray())
+        .isEqualTo(keys.stream().filter(isWanted).toArray());
   }
 
   private void writeAll(List<byte[]> keys, int round) {
