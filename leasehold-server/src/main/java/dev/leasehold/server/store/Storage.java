@@ -160,7 +160,7 @@ public interface Storage extends AutoCloseable {
   /** The records as they were at one moment. */
   interface View extends AutoCloseable {
     /** So many readers run side by side, of all views together. */
-    int READERS = 4;
+    int READERS = 6;
 
     /** Runs {@code reader} in the background. */
     <T> CompletableFuture<T> read(Function<Frozen, T> reader);
