@@ -1,7 +1,5 @@
 package dev.leasehold.server.coordinator;
 
-import java.util.function.ObjIntConsumer;
-import dev.leasehold.server.reshape.Parcel;
 import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
@@ -11,12 +9,14 @@ import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.coordinator.RosterMessages.Roster;
 import dev.leasehold.server.reshape.Cargo;
 import dev.leasehold.server.reshape.Item;
+import dev.leasehold.server.reshape.Parcel;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,9 @@
 package dev.leasehold.server.reshape;
 
-import java.util.function.ObjIntConsumer;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.store.Key;
-import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package dev.leasehold.server.reshape;
 
-import dev.leasehold.server.reshape.MoveMessages.Strained;
-import dev.leasehold.server.reshape.MoveMessages.Shipment;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
@@ -18,7 +16,9 @@ import dev.leasehold.server.reshape.MoveMessages.BeginUnder;
 import dev.leasehold.server.reshape.MoveMessages.Learn;
 import dev.leasehold.server.reshape.MoveMessages.Order;
 import dev.leasehold.server.reshape.MoveMessages.Seal;
+import dev.leasehold.server.reshape.MoveMessages.Shipment;
 import dev.leasehold.server.reshape.MoveMessages.Step;
+import dev.leasehold.server.reshape.MoveMessages.Strained;
 import dev.leasehold.server.reshape.PlanMessages.Report;
 import dev.leasehold.server.reshape.PlanMessages.Survey;
 import java.util.Collection;

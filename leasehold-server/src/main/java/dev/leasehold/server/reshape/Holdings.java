@@ -1,8 +1,5 @@
 package dev.leasehold.server.reshape;
 
-import dev.leasehold.server.reshape.MoveMessages.Shipment;
-import dev.leasehold.server.reshape.MoveMessages.Reopen;
-import dev.leasehold.server.reshape.MoveMessages.Round;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
@@ -13,13 +10,15 @@ import dev.leasehold.server.reshape.MoveMessages.Begin;
 import dev.leasehold.server.reshape.MoveMessages.Drop;
 import dev.leasehold.server.reshape.MoveMessages.Learn;
 import dev.leasehold.server.reshape.MoveMessages.Page;
+import dev.leasehold.server.reshape.MoveMessages.Reopen;
+import dev.leasehold.server.reshape.MoveMessages.Round;
 import dev.leasehold.server.reshape.MoveMessages.Seal;
 import dev.leasehold.server.reshape.MoveMessages.Session;
+import dev.leasehold.server.reshape.MoveMessages.Shipment;
 import dev.leasehold.server.reshape.MoveMessages.Step;
 import dev.leasehold.server.reshape.MoveMessages.Swept;
 import dev.leasehold.server.reshape.MoveMessages.Unseal;
 import dev.leasehold.store.Key;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state that says which keys a group serves, and how far a move has come. */

@@ -10,7 +10,9 @@ import java.util.function.Supplier;
 final class Outbox {
   private static final long PARCEL_BYTES = 1 << 20;
 
-  /** A shipment costs a synced round at the target, and holds its commits up while it is applied. */
+  /**
+   * A shipment costs a synced round at the target, and holds its commits up while it is applied.
+   */
   static final long SHIPMENT_BYTES = 4 << 20;
 
   private static final long LARGEST_SHIPMENT_BYTES = 16 << 20;

@@ -7,7 +7,8 @@
  *
  * <ol>
  *   <li>The source's leader opens a session at the target, and copies the range and whatever
- *       changes in it meanwhile. The source still serves, and the target does not. The copy goes in rounds that the source logs, so its next leader goes on from the last that arrived.
+ *       changes in it meanwhile. The source still serves, and the target does not. The copy goes in
+ *       rounds that the source logs, so its next leader goes on from the last that arrived.
  *   <li>The source logs a seal. It holds requests for the range, and lets their transactions end.
  *   <li>It sends the last changes, and the target logs that it adopts the range. That step creates
  *       the next version of the map.

@@ -1,19 +1,15 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.server.disk.Lz4Block;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
+import dev.leasehold.server.disk.Lz4Block;
 import dev.leasehold.server.store.Storage.Entry;
-import io.airlift.compress.MalformedInputException;
-import io.airlift.compress.lz4.Lz4Compressor;
-import io.airlift.compress.lz4.Lz4Decompressor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -90,7 +86,10 @@ final class BackupFile implements Closeable {
       List<Entry> page;
       do {
         Buffer block = file.require();
-        page = Wire.getList(file.version() < FIRST_PACKED ? block : Lz4Block.unpack(block.toArray()), Entry::get);
+        page =
+            Wire.getList(
+                file.version() < FIRST_PACKED ? block : Lz4Block.unpack(block.toArray()),
+                Entry::get);
         pages.accept(page);
         rows += rowsIn(page);
       } while (!page.isEmpty());

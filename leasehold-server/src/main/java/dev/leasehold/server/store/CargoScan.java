@@ -72,7 +72,8 @@ final class CargoScan implements Cargo.Scan {
 
   private void divide(List<byte[]> borders) {
     left.clear();
-    Stretches.between(borders).forEach(each -> left.put(each.to(), new Lane(each.from(), each.to())));
+    Stretches.between(borders)
+        .forEach(each -> left.put(each.to(), new Lane(each.from(), each.to())));
   }
 
   @Override

@@ -1,12 +1,12 @@
 package dev.leasehold.server.store;
 
-import java.util.function.BooleanSupplier;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.server.reshape.Cargo;
 import dev.leasehold.server.reshape.Item;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Key;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
