@@ -171,7 +171,7 @@ final class CargoScan implements Cargo.Scan {
   public void refresh() {
     if (!isDone()) {
       view.close();
-      view = storage.view();
+      view = storage.briefView();
     }
   }
 

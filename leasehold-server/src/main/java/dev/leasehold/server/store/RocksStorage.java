@@ -358,7 +358,16 @@ public final class RocksStorage implements Storage {
 
   @Override
   public View view() {
-    CompletableFuture<Families.Pin> pinned = whenDrained(false, () -> database.pin());
+    return view(true);
+  }
+
+  @Override
+  public View briefView() {
+    return view(false);
+  }
+
+  private View view(boolean flush) {
+    CompletableFuture<Families.Pin> pinned = whenDrained(flush, () -> database.pin());
     return new View() {
       /** Completes when all readers so far have returned. */
       private CompletableFuture<?> lastUse = pinned;

@@ -116,6 +116,11 @@ public interface Storage extends AutoCloseable {
   /** Returns all the records as they are now. */
   View view();
 
+  /** The same for a reader that soon takes another, so that it is not worth a flush. */
+  default View briefView() {
+    return view();
+  }
+
   /** Does the work of {@link Role#bytesPerSecond}, on any thread. */
   default long bytesPerSecond() {
     return Role.ANY_RATE;

@@ -125,6 +125,11 @@ final class WatchedStorage implements Storage {
   }
 
   @Override
+  public View briefView() {
+    return storage.briefView();
+  }
+
+  @Override
   public boolean congested() {
     return storage.congested();
   }
