@@ -40,6 +40,15 @@ final class Families implements AutoCloseable {
   private static final int MOST_FAMILIES = 512;
 
   /**
+   * So with each so many families, a period needs as many bytes again to be busy. Making them then
+   * takes the same small share of the writer's time, however many there are.
+   */
+  private static final int CHEAP_FAMILIES = 16;
+
+  /** Stands for the bytes of a period that is to stay in the shared family. */
+  private static final long STAYS = Long.MIN_VALUE;
+
+  /**
    * An earlier release's period stays where it is if it is this many times as large as a busy one.
    */
   private static final int TOO_LARGE_TO_MOVE = 8;
@@ -187,16 +196,23 @@ final class Families implements AutoCloseable {
     batch.clear();
   }
 
+  private long busyBytes() {
+    return busyBytes * (1 + map().all().size() / CHEAP_FAMILIES);
+  }
+
   private boolean becomesBusy(byte[] period, long moreBytes) {
-    long bytes = sharedBytes.merge(period, moreBytes, Long::sum);
-    return bytes >= busyBytes && bytes - moreBytes < busyBytes;
+    boolean busy = sharedBytes.merge(period, moreBytes, Long::sum) >= busyBytes();
+    if (busy) {
+      sharedBytes.put(period, STAYS);
+    }
+    return busy;
   }
 
   private void giveFamily(byte[] period) throws RocksDBException {
     Range range = Range.startingWith(period);
     ColumnFamilyHandle shared = map().shared;
     if (map().all().size() >= MOST_FAMILIES
-        || bytesIn(shared, range) > TOO_LARGE_TO_MOVE * busyBytes) {
+        || bytesIn(shared, range) > (TOO_LARGE_TO_MOVE - 1) * busyBytes + busyBytes()) {
       return;
     }
     String name = Family.newName(period);

@@ -190,6 +190,20 @@ class FamiliesTest {
     return Collections.max(files, Comparator.comparing(file -> file.toFile().length()));
   }
 
+  /** Each family makes the next dearer, and 300 that came and went once stalled the writer. */
+  @Test
+  void theMoreFamiliesThereAreTheBusierAPeriodMustBe() throws IOException {
+    try (Database database = open(BUFFER_BYTES, CACHE_BYTES)) {
+      for (int period = 0; period < 100; period++) {
+        fill(database, period, 70);
+      }
+      assertThat(families(database)).isEqualTo(32);
+      fill(database, 99, 70);
+      assertThat(families(database)).isEqualTo(33);
+      assertThat(database.get(key(98, 69))).isNotNull();
+    }
+  }
+
   @Test
   void onlyABusyPeriodGetsAFamily() throws IOException {
     try (Database database = open(BUFFER_BYTES, CACHE_BYTES)) {
