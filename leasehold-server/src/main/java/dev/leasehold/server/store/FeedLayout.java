@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.store.Feeds;
@@ -12,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * The feeds' part of a shard's {@link Records}. They have eras and periods as history has.
  *
  * <pre>
- * 6 feed era period part serial position key version   an entry's body
- * 9 feed era period key version                        its serial, so that an erasure finds it
+ * 6 feed era period part serial position key version     an entry's body
+ * 6 feed era period part serial position key 1 version   one of the {@link FeedDeltas}
+ * 9 feed era period key version                          its {@link Locator}, by which a key finds it
  * </pre>
  *
  * The part and the position are the key's. For the serial, see {@link HistoryTables}.
@@ -73,11 +75,51 @@ final class FeedLayout implements Kind {
     return Records.written(at(feed, period, part, place));
   }
 
-  static byte[] entryKey(HistorySetting feed, long period, long serial, Key key, long version) {
+  /** An entry's serial and, unless it is whole, the version and the serial of its base. */
+  record Locator(long serial, long baseVersion, long baseSerial) {
+    private static final long NONE = -1;
+
+    static Locator whole(long serial) {
+      return new Locator(serial, NONE, NONE);
+    }
+
+    boolean hasBase() {
+      return baseVersion != NONE;
+    }
+
+    byte[] toBytes() {
+      Buffer out = Records.scratch();
+      Wire.putNumber(out, serial);
+      if (hasBase()) {
+        Wire.putNumber(out, baseVersion);
+        Wire.putNumber(out, baseSerial);
+      }
+      return Records.written(out);
+    }
+
+    static Locator get(Buffer in) {
+      long serial = Wire.getNumber(in);
+      return in.isReadable()
+          ? new Locator(serial, Wire.getNumber(in), Wire.getNumber(in))
+          : whole(serial);
+    }
+
+    static Locator of(byte[] value) {
+      return get(new Buffer(value));
+    }
+  }
+
+  static byte[] entryKey(HistorySetting feed, long period, Locator at, Key key, long version) {
     long position = key.position();
-    Buffer out = at(feed, period, Feeds.partOf(position), new Place(serial, position));
+    Buffer out = at(feed, period, Feeds.partOf(position), new Place(at.serial, position));
     Encodings.putKey(out, key);
-    return Records.written(out.writeLong(version));
+    return Records.written((at.hasBase() ? out.writeByte(1) : out).writeLong(version));
+  }
+
+  static boolean isDelta(byte[] entryKey) {
+    Buffer in = afterPeriod(entryKey).skipBytes(PLACE_BYTES);
+    in.skipBytes(Wire.getCount(in));
+    return in.skipBytes(Wire.getCount(in)).readableBytes() > Long.BYTES;
   }
 
   static byte[] locatorKey(HistorySetting feed, long period, Key key, long version) {

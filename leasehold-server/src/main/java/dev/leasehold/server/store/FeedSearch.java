@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.store.Key;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.server.store.FeedLayout.Place;
 import dev.leasehold.server.store.Storage.Entry;
@@ -139,32 +140,33 @@ final class FeedSearch {
       records.forEach(
           FeedLayout.entriesFrom(setting, period, part, start),
           FeedLayout.entriesFrom(setting, period, part, end),
-          record -> take(record, room, records));
+          record -> take(record, period, room, records));
     }
     found.sort(Comparator.comparing(Found::place));
   }
 
-  private boolean take(Entry record, Room room, Storage.Sorted records) {
+  private boolean take(Entry record, long period, Room room, Storage.Sorted records) {
     Place place = Place.of(record.key());
     if (room.isUsedUp()) {
       end = place;
       return false;
     }
-    FeedQuery.Entry entry =
-        new FeedQuery.Entry(
-            FeedLayout.keyIn(record.key()), FeedLayout.versionOf(record.key()), record.value());
-    if (place.position() < query.from() || place.position() >= to || isErased(entry, records)) {
+    Key key = FeedLayout.keyIn(record.key());
+    long version = FeedLayout.versionOf(record.key());
+    if (place.position() < query.from() || place.position() >= to || isErased(key, version, records)) {
       room.passed++;
     } else {
+      FeedQuery.Entry entry =
+          new FeedQuery.Entry(key, version, FeedDeltas.bodyOf(record, setting, period, records));
       room.fill(entry);
       found.add(new Found(place, entry));
     }
     return true;
   }
 
-  private boolean isErased(FeedQuery.Entry entry, Storage.Sorted records) {
-    byte[] mark = mayHaveMarks ? records.get(ErasureMarks.of(entry.key())) : null;
-    return mark != null && entry.version() < Records.numberIn(mark);
+  private boolean isErased(Key key, long version, Storage.Sorted records) {
+    byte[] mark = mayHaveMarks ? records.get(ErasureMarks.of(key)) : null;
+    return mark != null && version < Records.numberIn(mark);
   }
 
   FeedQuery.Page page() {

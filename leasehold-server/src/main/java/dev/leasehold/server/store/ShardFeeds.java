@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.server.store.FeedLayout.Locator;
 import dev.leasehold.internal.shard.FeedMessages.ReadFeed;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.store.Attachment;
@@ -54,24 +55,39 @@ final class ShardFeeds implements Keeper {
       Commit.Write write = commit.writes().get(i);
       for (int j = 0; j < write.attachments().size(); j++) {
         if (write.attachments().get(j) instanceof Attachment.Published published) {
-          publish(commit.member(), write.key(), write.row().version(), published);
+          publish(commit.member(), write, published);
         }
       }
     }
   }
 
-  private void publish(long member, Key key, long version, Attachment.Published published) {
+  private void publish(long member, Commit.Write write, Attachment.Published published) {
     if (published.body().length == 0 || !tables.of(published.feed()).setting().isOn()) {
       return;
     }
+    Key key = write.key();
+    long version = write.row().version();
     TableHistory feed = tables.open(published.feed());
     long serial = tables.nextSerial(key.position(), member, published.timeMillis());
     long period = feed.file(published.timeMillis(), Feeds.partOf(key.position()), serial);
+    byte[] body = published.body();
+    FeedDeltas.Filed filed =
+        mayShorten(write, body)
+            ? FeedDeltas.shorten(storage, feed.setting(), period, serial, key, version, body)
+            : null;
+    Locator locator = filed == null ? Locator.whole(serial) : filed.locator();
     storage.put(
-        FeedLayout.entryKey(feed.setting(), period, serial, key, version), published.body());
-    storage.put(
-        FeedLayout.locatorKey(feed.setting(), period, key, version), Records.numberValue(serial));
+        FeedLayout.entryKey(feed.setting(), period, locator, key, version),
+        filed == null ? body : filed.value());
+    storage.put(FeedLayout.locatorKey(feed.setting(), period, key, version), locator.toBytes());
     filedEntries++;
+  }
+
+  /** Another replica may have an earlier release's entry, which is whole, in its snapshot. */
+  private boolean mayShorten(Commit.Write write, byte[] body) {
+    return FeedDeltas.isLarge(body)
+        && !write.erases()
+        && !state.keepers.get(Archive.class).isReplayingEarlierLog.getAsBoolean();
   }
 
   @Override
@@ -111,11 +127,11 @@ final class ShardFeeds implements Keeper {
         if (keys.size() >= Erasures.MOST_DELETED) {
           return false;
         }
-        long serial = Records.numberIn(cursor.value());
+        Locator at = Locator.of(cursor.value());
         keys.add(locator);
         keys.add(
             FeedLayout.entryKey(
-                feed.setting(), period, serial, key, FeedLayout.versionOf(locator)));
+                feed.setting(), period, at, key, FeedLayout.versionOf(locator)));
       }
     }
     return true;

@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import java.util.Random;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -98,6 +99,63 @@ class ShardFeedTest extends ThreeShards {
       assertThat(reader.misses).isZero();
     }
     assertThat(stored(home)).isZero();
+  }
+
+  @Test
+  void aLargeValuesSmallChangesTakeLittleRoomAndAreReadWhole(@TempDir Path folder)
+      throws IOException {
+    new HistoryCluster(cluster).set(new HistorySetting(EVENTS, 1, 1, 3_600_000, 0)).join();
+    Key key = inSharedPart(0);
+    List<String> values = inventories(905_000, 200);
+    for (int i = 0; i < values.size(); i++) {
+      publish(cluster, i + 1, values.get(i), key);
+      if (i == 100) {
+        home.changeLeaderBySnapshot(folder);
+        moveAll(0, 1);
+      }
+    }
+    assertThat(new Reader(key).drain(cluster).wordsOf(key).equals(values)).isTrue();
+    assertThat(storedBytes(other)).isLessThan(200 * 905_000 / 50);
+  }
+
+  @Test
+  void aLargeEntryOutlivesTheErasureAndThePeriodBeforeIt() {
+    new HistoryCluster(cluster).set(new HistorySetting(EVENTS, 1, 1, KEEP_MILLIS, 0)).join();
+    List<String> values = inventories(40_000, 9);
+    for (int i = 0; i < 6; i++) {
+      long nowMillis = cluster.env().clock().wallMillis();
+      cluster.commit(publishing(nowMillis, i + 1, values.get(i), i == 3, a)).join();
+    }
+    cluster.pass(3000);
+    assertThat(new Reader(a).drain(cluster).wordsOf(a)).isEqualTo(values.subList(3, 6));
+    assertThat(storedBytes(home)).isBetween(40_000L, 42_000L);
+
+    cluster.pass(KEEP_MILLIS / 2);
+    for (int i = 6; i < 9; i++) {
+      publish(cluster, i + 1, values.get(i), a);
+    }
+    cluster.pass(KEEP_MILLIS * 3 / 4);
+    assertThat(new Reader(a).drain(cluster).wordsOf(a)).isEqualTo(values.subList(6, 9));
+  }
+
+  /** Each differs from the last in one item, which is of another length. */
+  private static List<String> inventories(int bytes, int count) {
+    Random random = new Random(1);
+    StringBuilder text = new StringBuilder();
+    while (text.length() < bytes) {
+      text.append("{\"id\":").append(random.nextInt(1_000_000)).append(",\"kind\":\"sword\"},");
+    }
+    List<String> all = new ArrayList<>();
+    while (all.size() < count) {
+      int at = random.nextInt(bytes - 100);
+      all.add(text.replace(at, at + 20, "{\"id\":" + random.nextLong() + "}").toString());
+    }
+    return all;
+  }
+
+  private static long storedBytes(TestShards.Shard shard) {
+    Storage storage = shard.storages.get(0);
+    return storage.bytesIn(FeedLayout.ENTRIES, Database.Range.startingWith(FeedLayout.ENTRIES).to());
   }
 
   @Test
