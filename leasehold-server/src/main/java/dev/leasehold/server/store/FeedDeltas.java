@@ -71,7 +71,8 @@ final class FeedDeltas {
       return record.value();
     }
     Buffer in = new Buffer(record.value());
-    byte[] base = records.get(baseKey(feed, period, FeedLayout.keyIn(record.key()), Locator.get(in)));
+    byte[] base =
+        records.get(baseKey(feed, period, FeedLayout.keyIn(record.key()), Locator.get(in)));
     byte[] delta = in.toArray();
     if (base == null || !Undo.left(delta, base)) {
       throw new IllegalStateException("The storage has lost the base of a feed's entry");

@@ -1,8 +1,8 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;

@@ -1,12 +1,12 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.store.Key;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.server.store.FeedLayout.Place;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistorySetting;
+import dev.leasehold.store.Key;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -153,7 +153,9 @@ final class FeedSearch {
     }
     Key key = FeedLayout.keyIn(record.key());
     long version = FeedLayout.versionOf(record.key());
-    if (place.position() < query.from() || place.position() >= to || isErased(key, version, records)) {
+    if (place.position() < query.from()
+        || place.position() >= to
+        || isErased(key, version, records)) {
       room.passed++;
     } else {
       FeedQuery.Entry entry =

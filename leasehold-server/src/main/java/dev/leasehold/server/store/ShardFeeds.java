@@ -1,8 +1,8 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.server.store.FeedLayout.Locator;
 import dev.leasehold.internal.shard.FeedMessages.ReadFeed;
 import dev.leasehold.server.replication.Figure;
+import dev.leasehold.server.store.FeedLayout.Locator;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Feeds;
@@ -130,8 +130,7 @@ final class ShardFeeds implements Keeper {
         Locator at = Locator.of(cursor.value());
         keys.add(locator);
         keys.add(
-            FeedLayout.entryKey(
-                feed.setting(), period, at, key, FeedLayout.versionOf(locator)));
+            FeedLayout.entryKey(feed.setting(), period, at, key, FeedLayout.versionOf(locator)));
       }
     }
     return true;

@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import java.util.Random;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -155,7 +155,8 @@ class ShardFeedTest extends ThreeShards {
 
   private static long storedBytes(TestShards.Shard shard) {
     Storage storage = shard.storages.get(0);
-    return storage.bytesIn(FeedLayout.ENTRIES, Database.Range.startingWith(FeedLayout.ENTRIES).to());
+    return storage.bytesIn(
+        FeedLayout.ENTRIES, Database.Range.startingWith(FeedLayout.ENTRIES).to());
   }
 
   @Test
