@@ -66,7 +66,7 @@ class HistoryErasureTest extends ThreeShards {
     keep();
     history.write(1, "secret", a, c);
     cluster.pass(1000);
-    cluster.stop(body -> body.getClass().getSimpleName().equals("Page"));
+    cluster.stop(body -> body.getClass().getSimpleName().equals("Shipment"));
     history.move(0, 1);
     history.erase(2, a);
     cluster.pass(waitMillis);

@@ -32,7 +32,7 @@ class HistorySettingTest extends ThreeShards {
   void aMoveTakesTheSettingAndTheRecordsToANewShard() {
     cluster.call(0, new KeepHistory(ON, cluster.map())).join();
     history.write(1, "before", a);
-    cluster.stop(body -> body.getClass().getSimpleName().equals("Page"));
+    cluster.stop(body -> body.getClass().getSimpleName().equals("Shipment"));
     history.move(0, 1);
     cluster.pass(1000);
     assertThat(history.write(2, "during", a)).isTrue();
@@ -51,7 +51,7 @@ class HistorySettingTest extends ThreeShards {
 
   @Test
   void aSettingThatComesDuringACopyMovesToo() {
-    cluster.stop(body -> body.getClass().getSimpleName().equals("Page"));
+    cluster.stop(body -> body.getClass().getSimpleName().equals("Shipment"));
     history.move(0, 1);
     cluster.call(0, new KeepHistory(ON, cluster.map())).join();
     history.write(1, "during", a);

@@ -130,7 +130,7 @@ class ShardTimersTest extends ThreeShards {
     land(putting(b, 1, timer(b, "resident", 9000)));
     assertThat(all()).hasSize(4);
     HistoryCluster shapes = new HistoryCluster(cluster);
-    cluster.stop(body -> body.getClass().getSimpleName().equals("Page"));
+    cluster.stop(body -> body.getClass().getSimpleName().equals("Shipment"));
     shapes.move(0, 1);
     land(running(2, ran));
     cluster.resume();
