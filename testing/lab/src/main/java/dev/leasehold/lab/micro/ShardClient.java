@@ -2,13 +2,13 @@ package dev.leasehold.lab.micro;
 
 import dev.leasehold.History;
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
-import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.RemoteStore;
 import dev.leasehold.internal.shard.ShardMessages;
-import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
@@ -20,7 +20,6 @@ import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
@@ -30,8 +29,8 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends shards what a member would for commands on its own keys, at a fifth of a member's cost, and
- * checks the answers. All but the constructor runs on its node's thread.
+ * Sends a store what a member would for commands on its own keys, at a fifth of a member's cost,
+ * and checks the answers. All but the constructor runs on its node's thread.
  */
 final class ShardClient {
   static final String TABLE = "inventory";
@@ -84,13 +83,12 @@ final class ShardClient {
     this.versions = new long[keys];
     node =
         Node.bind(
-            new NodeSettings("load", Envelopes.reader(ShardMessages.READER))
+            new NodeSettings(
+                    "load", Envelopes.reader(ShardMessages.READER.or(CoordinatorMessages.READER)))
                 .clusterId(cluster.clusterId())
                 .security(cluster.protection().load()));
     Rpc rpc = new Rpc(node.env());
-    store =
-        new ShardedStore(
-            rpc, new Layout("", List.of(), List.of(), cluster.shards(), Duration.ZERO));
+    store = RemoteStore.of(rpc, cluster.layout());
     node.start(rpc);
   }
 

@@ -12,21 +12,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code lab shard}: real servers, and clients that send the shards commits without members. */
+/** {@code lab shard}: real servers, and clients that send the store commits without members. */
 @CommandLine.Command(
     name = "shard",
-    description = "Measures the bundled store alone: writes with request ids and history.")
+    description = "Measures the store alone: writes with request ids and history.")
 public final class ShardCommand implements Callable<Integer> {
   private static final int CLIENTS = 2;
   private static final long MILLISECOND_NANOS = 1_000_000;
@@ -81,8 +83,8 @@ public final class ShardCommand implements Callable<Integer> {
     try (Processes processes = new Processes(folder, List.of(folder));
         Cluster servers =
             new Cluster(processes, cluster, Build.OWN, false, Ports::reserve, 0, null)) {
-      if (servers.file().shards().isEmpty()) {
-        throw new IllegalArgumentException("lab shard measures only the bundled store");
+      if (servers.file().shards().isEmpty() && servers.file().gateways().isEmpty()) {
+        throw new IllegalArgumentException("lab shard reaches PostgreSQL only through gateways");
       }
       for (int i = 0; i < CLIENTS; i++) {
         clients.add(
@@ -159,7 +161,7 @@ public final class ShardCommand implements Callable<Integer> {
       double cpuBefore = cpuSeconds;
       cpuSeconds = cpuSeconds(processes);
       System.out.printf(
-          "%5d s  %,9d writes/s  p50 %.1f  p99 %.1f  most %.0f ms  %.1f us of all replicas' CPU%n",
+          "%5d s  %,9d writes/s  p50 %.1f  p99 %.1f  most %.0f ms  %.1f us of the servers' CPU%n",
           at,
           times.getTotalCount() / every,
           times.getValueAtPercentile(50) / 1e3,
@@ -170,6 +172,9 @@ public final class ShardCommand implements Callable<Integer> {
   }
 
   private static double cpuSeconds(Processes processes) {
-    return Usage.cpuSeconds(processes).getOrDefault("store", 0.0);
+    Map<String, Double> seconds = Usage.cpuSeconds(processes);
+    return Stream.of("store", "gateway", "postgres")
+        .mapToDouble(kind -> seconds.getOrDefault(kind, 0.0))
+        .sum();
   }
 }
