@@ -46,5 +46,17 @@ public final class Limits {
   /** The most bytes that those may hold together, with their names and about 100 for each. */
   public static final int MAX_EFFECT_BYTES = 4 << 20;
 
+  /** The most {@linkplain Index indexes} of one table. */
+  public static final int MAX_INDEXES = 8;
+
+  /** The most fields of one index. */
+  public static final int MAX_INDEX_FIELDS = 4;
+
+  /** How many bytes of UTF-8 at the start of a text an index sorts by, and a query may name. */
+  public static final int MAX_INDEXED_TEXT_BYTES = 255;
+
+  /** The most keys in one page of a {@link Query}. */
+  public static final int MAX_INDEX_PAGE = 1000;
+
   private Limits() {}
 }

@@ -2,6 +2,7 @@ package dev.leasehold;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -187,6 +188,20 @@ public interface Table<V> {
    * the table, it removes no key whose time is up, and lists one that nothing has removed yet.
    */
   Page<String> keys(String prefix, @Nullable String after, int limit);
+
+  /**
+   * Returns the index of this table over these fields, which exists once some process has called
+   * {@link Index#create}. It is cheap to make.
+   *
+   * @param fields one to four names, as the JSON has them. Write {@code wallet.gold} for a nested
+   *     field, and {@code -price} to sort by one from the highest down. A field that is being moved
+   *     or renamed is {@code wallet.gold|gold}: the first that a value has counts.
+   * @throws IllegalArgumentException if a field is not written so
+   */
+  Index<V> index(String... fields);
+
+  /** Returns this table's indexes, whichever process created them. */
+  List<Index<V>> indexes();
 
   /** Returns the calls that keep and read the past of this table's keys. It is cheap to make. */
   History<V> history();

@@ -215,6 +215,28 @@ public interface Store extends AutoCloseable {
   }
 
   /**
+   * Whether it can keep indexes. If so, it also keeps history, and:
+   *
+   * <ul>
+   *   <li>An index is a {@link HistorySetting} that is off, under a name that gives its table and
+   *       fields. It exists while that setting's era is odd.
+   *   <li>The store makes the entries from the values, and changes them in the step in which a
+   *       commit lands. Commits bring nothing for them.
+   * </ul>
+   */
+  default boolean keepsIndexes() {
+    return false;
+  }
+
+  /**
+   * Reads a page of an index. For each key it sees every commit that anyone could see before this
+   * call, but it need not see all keys at one moment.
+   */
+  default Call readIndex(IndexQuery query, Consumer<IndexQuery.Page> reply) {
+    throw new UnsupportedOperationException("This store cannot keep indexes");
+  }
+
+  /**
    * Returns how long ago the store last answered, if it asks its database at least once a second,
    * and otherwise 0. Any thread may call it.
    */

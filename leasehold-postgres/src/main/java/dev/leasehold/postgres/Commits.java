@@ -19,10 +19,15 @@ import java.util.stream.Stream;
 
 /** Sends commits through the procedure {@code commit_4}. */
 final class Commits implements Lane.Work<Commits.Pending> {
+  /** No row is at this epoch. A commit that names it is rejected, unless it has landed before. */
+  private static final long NO_EPOCH = -1;
+
   private final RowAges ages;
   private final IdsAhead idsAhead;
+  private final IndexUpkeep indexes;
 
-  Commits(RowAges ages, IdsAhead idsAhead) {
+  Commits(RowAges ages, IdsAhead idsAhead, IndexUpkeep indexes) {
+    this.indexes = indexes;
     this.idsAhead = idsAhead;
     this.ages = ages;
   }
@@ -45,7 +50,12 @@ final class Commits implements Lane.Work<Commits.Pending> {
     parts.sort(Comparator.comparing(part -> part.write().key()));
     idsAhead.note(parts.stream().map(BatchedWrite::write).toList());
     RowAges.Moment sent = ages.now();
-    String[] answer = call(session, parts).split(";", -1);
+    String text = call(session, parts);
+    while (text.isEmpty()) {
+      indexes.known = Indexes.read(session);
+      text = call(session, parts);
+    }
+    String[] answer = text.split(";", -1);
     ages.saw(answer[2], sent);
     BitSet rejected = numbers(answer[0]);
     rejected.andNot(numbers(answer[1]));
@@ -55,7 +65,8 @@ final class Commits implements Lane.Work<Commits.Pending> {
     }
   }
 
-  private static String call(Session session, List<BatchedWrite> parts) throws SQLException {
+  private String call(Session session, List<BatchedWrite> parts) throws SQLException {
+    IndexColumns entries = new IndexColumns(session, indexes.known, parts);
     List<Brought<Receipt>> receipts = BatchedWrite.gather(parts, Commit.Write::archive);
     List<Object> columns = new ArrayList<>();
     Collections.addAll(
@@ -65,7 +76,8 @@ final class Commits implements Lane.Work<Commits.Pending> {
         Columns.numbers(parts, part -> part.commit().sequence()),
         Columns.numbers(parts, part -> part.commit().showOldMillis()),
         Columns.bytes(parts, BatchedWrite::key),
-        Columns.numbers(parts, part -> part.write().epoch()),
+        Columns.numbers(
+            parts, part -> entries.unfit.get(part.number()) ? NO_EPOCH : part.write().epoch()),
         Columns.numbers(parts, part -> part.write().row().version()),
         Columns.numbers(parts, part -> part.write().row().newestRequestMillis()),
         Columns.bytes(parts, part -> part.write().row().ledger()),
@@ -84,6 +96,7 @@ final class Commits implements Lane.Work<Commits.Pending> {
       columns.addAll(FeedColumns.of(parts));
       columns.addAll(TimerColumns.of(parts));
     }
+    columns.addAll(entries.columns());
     return session.call(String.class, "commit_4", columns.toArray());
   }
 

@@ -1,11 +1,13 @@
 package dev.leasehold.postgres;
 
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.index.Definition;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.HistorySetting;
+import dev.leasehold.store.IndexQuery;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
 import dev.leasehold.store.Store;
@@ -33,6 +35,7 @@ final class OpenStore implements Store {
   private final Lane<HistoryRemovals.Erasure> arguments;
   private final Lane<FeedReads.Ask> feeds;
   private final Lane<TimerReads.Ask> timers;
+  private final Lane<IndexReads.Ask> queries;
   private final List<Lane<?>> lanes;
   private final Supplier<Duration> retention;
   private final Admission admission;
@@ -46,8 +49,11 @@ final class OpenStore implements Store {
     idsAhead = admission.idsAhead;
     retention = admission::retention;
     alterations = new Alterations(database, sessions.get(0));
-    commits = connections.lane(new Commits(database.ages, idsAhead), engine, Lane.Kind.COMMITS);
-    erasures = connections.lane(new Commits(database.ages, idsAhead), engine, Lane.Kind.ERASURES);
+    IndexUpkeep indexes = new IndexUpkeep();
+    commits =
+        connections.lane(new Commits(database.ages, idsAhead, indexes), engine, Lane.Kind.COMMITS);
+    erasures =
+        connections.lane(new Commits(database.ages, idsAhead, indexes), engine, Lane.Kind.ERASURES);
     loads = connections.lane(new Loads(database.ages, retention), engine, Lane.Kind.LOADS);
     reads =
         connections.lane(
@@ -59,9 +65,12 @@ final class OpenStore implements Store {
     arguments = connections.lane(HistoryRemovals::eraseArguments, engine, Lane.Kind.CHORES);
     feeds = connections.lane(FeedReads::send, engine, Lane.Kind.CHORES);
     timers = connections.lane(TimerReads::send, engine, Lane.Kind.CHORES);
+    queries = connections.lane(IndexReads::send, engine, Lane.Kind.CHORES);
     lanes =
-        List.of(commits, erasures, reads, scans, loads, pages, settings, arguments, feeds, timers);
-    upkeep = new Upkeep(database, connections, admission);
+        List.of(
+            commits, erasures, reads, scans, loads, pages, settings, arguments, feeds, timers,
+            queries);
+    upkeep = new Upkeep(database, connections, admission, indexes);
     connections.start(sessions);
     upkeep.start();
   }
@@ -126,7 +135,11 @@ final class OpenStore implements Store {
 
   @Override
   public Call setHistory(HistorySetting setting, Consumer<HistorySetting> reply) {
-    return settings.add(HistorySettings.set(setting, reply));
+    Consumer<HistorySetting> then =
+        setting.table().startsWith(Definition.PREFIX)
+            ? reply.andThen(set -> upkeep.tendIndexes())
+            : reply;
+    return settings.add(HistorySettings.set(setting, then));
   }
 
   @Override
@@ -167,6 +180,24 @@ final class OpenStore implements Store {
   @Override
   public Call readTimers(TimerQuery query, Consumer<TimerQuery.Page> reply) {
     return timers.add(new TimerReads.Ask(query, reply));
+  }
+
+  @Override
+  public boolean keepsIndexes() {
+    return true;
+  }
+
+  @Override
+  public Call readIndex(IndexQuery query, Consumer<IndexQuery.Page> reply) {
+    return queries.add(
+        new IndexReads.Ask(
+            query,
+            page -> {
+              if (page.state() == IndexQuery.State.BUILDING) {
+                upkeep.tendIndexes();
+              }
+              reply.accept(page);
+            }));
   }
 
   @Override

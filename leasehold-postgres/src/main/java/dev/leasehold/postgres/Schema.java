@@ -22,7 +22,7 @@ final class Schema {
    * Counts changes to the procedures that processes of the same format need not know of. They are
    * replaced by the first process with a higher revision, and earlier ones then call the new ones.
    */
-  private static final int REVISION = 14;
+  private static final int REVISION = 15;
 
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
 
@@ -66,6 +66,7 @@ final class Schema {
       IF NOT %9$s THEN
       %10$s
       END IF;
+      %11$s
       IF is_new THEN
         PERFORM leasehold.alter_rows() FROM unnest(leasehold.unaltered_tables());
       END IF;
@@ -121,6 +122,8 @@ final class Schema {
                   "history.sql",
                   "feeds.sql",
                   "timers.sql",
+                  "indexes.sql",
+                  "rights.sql",
                   "history-removal.sql",
                   "alterations.sql"),
               hasTable("calls"),
@@ -131,7 +134,8 @@ final class Schema {
                   "history-tables.sql",
                   "feed-tables.sql",
                   "timer-tables.sql",
-                  "format-4-rights.sql")));
+                  "format-4-rights.sql"),
+              script("index-tables.sql")));
     } catch (SQLException e) {
       if (!INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
         throw e;

@@ -40,9 +40,11 @@ final class Upkeep {
   private final Admission admission;
   private final Lane<Chore<?>> chores;
   private final HistoryPurge history = new HistoryPurge();
+  private final IndexUpkeep indexes;
   private final Thread thread = new Thread(this::run, "leasehold-postgres-upkeep");
 
   private volatile boolean closed;
+  private volatile boolean indexesAreDue;
 
   /** The retention comes with the anchor. A process that is cut off may have missed a raise. */
   private boolean knowsRetention;
@@ -55,7 +57,8 @@ final class Upkeep {
   private long historyAtNanos = purgeAtNanos + PERIOD_NANOS;
   private boolean historyFromStart;
 
-  Upkeep(Database database, Connections connections, Admission admission) {
+  Upkeep(Database database, Connections connections, Admission admission, IndexUpkeep indexes) {
+    this.indexes = indexes;
     this.database = database;
     this.connections = connections;
     this.admission = admission;
@@ -72,6 +75,12 @@ final class Upkeep {
   void close() {
     closed = true;
     thread.interrupt();
+  }
+
+  /** Hears, on any thread, that an index may need building or deleting. */
+  void tendIndexes() {
+    indexesAreDue = true;
+    LockSupport.unpark(thread);
   }
 
   private void run() {
@@ -104,8 +113,16 @@ final class Upkeep {
     } else if (!history.isInPass() && now - historyAtNanos >= 0) {
       history.beginPass(historyFromStart);
       historyFromStart = false;
+      if (indexes.known.stamp() > 0) {
+        tendIndexes();
+      }
     } else if (history.next() != null) {
       purgeHistory(Objects.requireNonNull(history.next()));
+    } else if (indexesAreDue) {
+      indexesAreDue = false;
+      if (Boolean.TRUE.equals(await(indexes::step))) {
+        indexesAreDue = true;
+      }
     } else {
       LockSupport.parkNanos(
           Math.min(heartbeatAtNanos - now, Math.min(purgeAtNanos - now, historyAtNanos - now)));

@@ -12,5 +12,9 @@
  * call looks for the earlier ones in {@code Progress}, and so stands for them. {@code Upkeep} keeps
  * the anchor small, and purges. {@code IdsAhead} has the coordinator remember the {@code Dates} of
  * ids that a restore's horizon would not cover.
+ *
+ * <p>Indexes: {@code IndexColumns} makes the entries of a batch's values, by the {@code Indexes}
+ * that the database last named. {@code IndexUpkeep} builds new ones, and {@code IndexReads} queries
+ * them.
  */
 package dev.leasehold.postgres;

@@ -82,7 +82,8 @@ END $$;
 -- every row, and then writes those of the commits that fit. A new value keeps so many bytes of the old
 -- one's head and tail. It answers the commits that did not fit, those that had landed earlier, and a
 -- snapshot. "recorded" says which writes bring their records, and "with_changes" which publish in their table's
--- feed. A batch leaves out each group of arguments from there on that it has no use for.
+-- feed. A batch leaves out each group of arguments from there on that it has no use for. If its entries were made
+-- by other indexes than the present ones, it does nothing and answers nothing.
 --
 -- Starting a statement costs several times what one more row does, so none is in a loop. A lateral
 -- subquery with a limit, and a join on ctid, each leave the planner only one plan. Arrays are unnested
@@ -108,6 +109,8 @@ CREATE OR REPLACE PROCEDURE leasehold.commit_4(
   timer_commits bigint[] = NULL, timer_keys bytea[] = NULL, timer_names bytea[] = NULL, timer_tokens bigint[] = NULL,
   timer_dues bigint[] = NULL, timer_positions bigint[] = NULL, timer_failures bigint[] = NULL,
   timer_commands bytea[] = NULL, timer_bodies bytea[] = NULL,
+  index_stamp bigint = 0, index_commits bigint[] = NULL, index_ids bigint[] = NULL, index_keys bytea[] = NULL,
+  index_bytes bytea[] = NULL, index_expiries bigint[] = NULL,
   INOUT answer text = NULL) LANGUAGE plpgsql
 AS $$
 DECLARE
@@ -121,7 +124,15 @@ BEGIN
     COMMIT;
     SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   END IF;
-  answer := leasehold.enter_3(ticket, known_lineage, declared);
+  -- By this lock the builder of a new index knows which batches to wait for.
+  answer := pg_advisory_xact_lock_shared(1818583411, 20)::text || leasehold.enter_3(ticket, known_lineage, declared);
+  IF leasehold.has_format_4() THEN
+    IF index_stamp <> (SELECT coalesce(sum(era), 0) FROM leasehold.index_settings()) THEN
+      answer := '';
+      COMMIT;
+      RETURN;
+    END IF;
+  END IF;
   IF true = ANY (claims) THEN
     PERFORM leasehold.make_rows(keys, epochs, claims);
   END IF;
@@ -185,6 +196,9 @@ BEGIN
     AS w(place, commit, member, sequence, show_old, epoch, version, newest_request,
          ledger, value, head, tail)
   WHERE r.ctid = w.place AND w.commit <> ALL (unfit);
+  IF index_commits IS NOT NULL THEN
+    PERFORM leasehold.put_index_entries(unfit, index_commits, index_ids, index_keys, index_bytes, index_expiries);
+  END IF;
   IF true = ANY (erases) THEN
     PERFORM leasehold.erase_past(ARRAY(
       SELECT w.key FROM unnest(keys, erases, commits) AS w(key, erases, commit)

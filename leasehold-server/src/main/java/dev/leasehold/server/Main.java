@@ -12,10 +12,12 @@ import dev.leasehold.server.inspect.GetCommand;
 import dev.leasehold.server.inspect.HistoryCommand;
 import dev.leasehold.server.inspect.HotKeysCommand;
 import dev.leasehold.server.inspect.ImportCommand;
+import dev.leasehold.server.inspect.IndexCommand;
 import dev.leasehold.server.inspect.KeepChangesCommand;
 import dev.leasehold.server.inspect.KeepHistoryCommand;
 import dev.leasehold.server.inspect.KeysCommand;
 import dev.leasehold.server.inspect.MembersCommand;
+import dev.leasehold.server.inspect.QueryCommand;
 import dev.leasehold.server.inspect.RepairCommand;
 import dev.leasehold.server.inspect.RequestCommand;
 import dev.leasehold.server.inspect.RestoreKeyCommand;
@@ -56,6 +58,8 @@ import picocli.CommandLine;
       TablesCommand.class,
       SchemaCommand.class,
       KeysCommand.class,
+      IndexCommand.class,
+      QueryCommand.class,
       RepairCommand.Put.class,
       RepairCommand.Delete.class,
       RepairCommand.Erase.class,

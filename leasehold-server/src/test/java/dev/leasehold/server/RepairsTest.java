@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.Feed;
+import dev.leasehold.Index;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdBuilder;
 import dev.leasehold.LeaseholdException;
@@ -14,6 +15,7 @@ import dev.leasehold.Table;
 import dev.leasehold.Topic;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.api.IndexAudit;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.disk.Folders;
@@ -47,7 +49,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Repairs real servers, and interrupts the commands. The writes that follow must be in their keys'
- * histories, reach their consumers in a rising order, and have their timers run: P11 to P13.
+ * histories, reach their consumers in a rising order, and have their timers run: P11 to P13. An
+ * index must agree with its table: P14.
  */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Tag("long")
@@ -127,6 +130,7 @@ class RepairsTest extends ServersOnFolders {
       member.events(ROUNDS).keepFor(KEPT);
       gold(member).changes().keepFor(KEPT);
       gold(member).history().keepFor(KEPT);
+      scores(member).index("round").create();
       stop(shard);
       stop(List.of(coordinator));
       start(List.of(coordinator));
@@ -217,6 +221,7 @@ class RepairsTest extends ServersOnFolders {
       gold(member).history().keepFor(KEPT);
       gold(member).changes().keepFor(KEPT);
       member.events(ROUNDS).keepFor(KEPT);
+      scores(member).index("round").create();
     }
   }
 
@@ -239,7 +244,23 @@ class RepairsTest extends ServersOnFolders {
         until(() -> has(changes, key, now) && has(events, key, now));
       }
       assertThat(member.events(ROUNDS).keptFor()).contains(KEPT);
+      checkIndex(scores(member), now);
     }
+  }
+
+  record Score(long round) {}
+
+  private static Table<Score> scores(Leasehold member) {
+    return member.table("score", Codecs.json(Score.class));
+  }
+
+  /** The index agrees with whichever earlier writes the repairs have left, and with new ones. */
+  private void checkIndex(Table<Score> scores, long now) {
+    KEYS.forEach(key -> scores.put(now % 3 + key, new Score(now)));
+    Index<Score> byRound = scores.index("round");
+    until(byRound::isReady);
+    assertThat(byRound.where(now).keys(null, 100).items()).hasSameSizeAs(KEYS);
+    assertThat(new IndexAudit(byRound).run()).isEmpty();
   }
 
   private static void receive(Map<String, Feed.Item<Long>> receiver, Feed.Item<Long> item) {

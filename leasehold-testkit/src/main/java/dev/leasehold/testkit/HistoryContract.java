@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The part of {@link StoreContract} about history. It is skipped for a store that keeps none. */
-abstract class HistoryContract extends ScanContract {
+abstract class HistoryContract extends IndexContract {
   private final HistorySetting on = new HistorySetting(table, 1, 1, LONG.toMillis(), 0);
   private final HistorySetting off = new HistorySetting(table, 2, 2, 0, 0);
 

@@ -6,6 +6,7 @@ import dev.leasehold.store.Commit;
 import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.HistorySetting;
+import dev.leasehold.store.IndexQuery;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
 import dev.leasehold.store.Store;
@@ -113,6 +114,11 @@ public record StoreClient(Store store, Executor engine) {
 
   public TimerQuery.Page readTimers(TimerQuery query) {
     return call(reply -> store.readTimers(query, reply));
+  }
+
+  /** Calls {@link Store#readIndex}. */
+  public IndexQuery.Page readIndex(IndexQuery query) {
+    return call(reply -> store.readIndex(query, reply));
   }
 
   private <T> T call(Function<Consumer<T>, Call> call) {

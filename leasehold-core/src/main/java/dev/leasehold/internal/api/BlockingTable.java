@@ -6,6 +6,7 @@ import dev.leasehold.CodecException;
 import dev.leasehold.Command;
 import dev.leasehold.Feed;
 import dev.leasehold.History;
+import dev.leasehold.Index;
 import dev.leasehold.Owner;
 import dev.leasehold.Page;
 import dev.leasehold.RequestId;
@@ -13,10 +14,12 @@ import dev.leasehold.Table;
 import dev.leasehold.TableKey;
 import dev.leasehold.Watch;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.key.Entries;
 import dev.leasehold.internal.key.Entry;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
@@ -173,6 +176,16 @@ final class BlockingTable<V> implements Table<V> {
   @Override
   public Page<String> keys(String prefix, @Nullable String after, int limit) {
     return gate.await(calls.keys(prefix, after, limit));
+  }
+
+  @Override
+  public Index<V> index(String... fields) {
+    return new TableIndex<>(gate, calls, Definition.of(name(), fields));
+  }
+
+  @Override
+  public List<Index<V>> indexes() {
+    return TableIndex.allOf(gate, calls);
   }
 
   @Override

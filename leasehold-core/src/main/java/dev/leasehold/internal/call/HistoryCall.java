@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.internal.index.Definition;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistoryQuery;
@@ -9,7 +10,9 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Makes one of the store's calls about history, or about the feed that is its key's table. */
+/**
+ * Makes one of the store's calls about history, or about the feed or index that is its key's table.
+ */
 public final class HistoryCall<T> extends Inquiry<T> {
   private final BiFunction<Store, Consumer<T>, Call> question;
   private @Nullable T answer;
@@ -25,21 +28,28 @@ public final class HistoryCall<T> extends Inquiry<T> {
 
   @Override
   void attempt() {
-    boolean ofFeed = Feeds.isFeed(key.table());
     if (answer != null) {
       succeed(answer);
     } else if (!router.context.hasStore()) {
       router.backOff(this);
-    } else if (ofFeed
-        ? router.context.store().keepsFeeds()
-        : router.context.store().keepsHistory()) {
+    } else if (lacking(router.context.store()) == null) {
       asked = question.apply(router.context.store(), this::heard);
     } else {
       router.end(this);
       completion.fail(
           new UnsupportedOperationException(
-              "This store cannot keep " + (ofFeed ? "feeds" : "history")));
+              "This store cannot keep " + lacking(router.context.store())));
     }
+  }
+
+  /** Names what the call is about, if the store cannot keep that. */
+  private @Nullable String lacking(Store store) {
+    if (Feeds.isFeed(key.table())) {
+      return store.keepsFeeds() ? null : "feeds";
+    } else if (key.table().startsWith(Definition.PREFIX)) {
+      return store.keepsIndexes() ? null : "indexes";
+    }
+    return store.keepsHistory() ? null : "history";
   }
 
   private void heard(T reply) {

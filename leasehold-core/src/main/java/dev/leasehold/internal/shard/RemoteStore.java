@@ -23,6 +23,7 @@ import dev.leasehold.store.Commit;
 import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.HistoryQuery;
 import dev.leasehold.store.HistorySetting;
+import dev.leasehold.store.IndexQuery;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import dev.leasehold.store.TimerQuery;
@@ -144,6 +145,17 @@ public abstract class RemoteStore implements Store {
   @Override
   public Call readTimers(TimerQuery query, Consumer<TimerQuery.Page> reply) {
     return TimerCalls.read(this, query, reply);
+  }
+
+  /** A gateway whose store keeps none says that each is absent. */
+  @Override
+  public boolean keepsIndexes() {
+    return true;
+  }
+
+  @Override
+  public Call readIndex(IndexQuery query, Consumer<IndexQuery.Page> reply) {
+    return MergedIndex.start(this, query, reply);
   }
 
   /** Does nothing: the transport writes each turn's messages together. */

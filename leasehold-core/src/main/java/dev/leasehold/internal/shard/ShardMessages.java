@@ -34,6 +34,7 @@ public final class ShardMessages {
       ScanMessages.READER
           .or(HistoryMessages.READER)
           .or(FeedMessages.READER)
+          .or(IndexMessages.READER)
           .or(TimerMessages.READER);
 
   /** Reads these messages. A shard needs its role's reader, which reads more. */

@@ -41,6 +41,11 @@ public final class ExpiryHeader {
         : NEVER;
   }
 
+  /** Returns how many of the stored bytes are the header. */
+  public static int lengthIn(byte[] stored) {
+    return startsWithMark(stored) ? BYTES : 0;
+  }
+
   /** Returns the bytes that the codec made. */
   public static byte[] strip(byte[] stored) {
     return startsWithMark(stored) ? Arrays.copyOfRange(stored, BYTES, stored.length) : stored;

@@ -22,6 +22,9 @@ public final class TableNames {
     if (Feeds.isFeed(name)) {
       throw new IllegalArgumentException("The name '" + name + "' is reserved for a feed");
     }
+    if (name.startsWith("leasehold.index/")) {
+      throw new IllegalArgumentException("The name '" + name + "' is reserved for an index");
+    }
     return name;
   }
 }

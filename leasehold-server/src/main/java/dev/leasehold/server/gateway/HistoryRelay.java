@@ -6,16 +6,19 @@ import dev.leasehold.internal.shard.HistoryMessages.HistorySettings;
 import dev.leasehold.internal.shard.HistoryMessages.KeepHistory;
 import dev.leasehold.internal.shard.HistoryMessages.ListHistory;
 import dev.leasehold.internal.shard.HistoryMessages.ReadHistory;
+import dev.leasehold.internal.shard.IndexMessages.IndexRead;
+import dev.leasehold.internal.shard.IndexMessages.ReadIndex;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.HistoryQuery;
+import dev.leasehold.store.IndexQuery;
 import dev.leasehold.store.Store;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Passes members' requests about history on to a gateway's store. */
+/** Passes members' requests about history and indexes on to a gateway's store. */
 final class HistoryRelay {
   private HistoryRelay() {}
 
@@ -25,6 +28,8 @@ final class HistoryRelay {
       return new HistoryRead(HistoryQuery.Page.none(read.query().key().table()), false);
     } else if (request instanceof ListHistory) {
       return new HistorySettings(List.of());
+    } else if (request instanceof ReadIndex) {
+      return new IndexRead(IndexQuery.Page.of(IndexQuery.State.ABSENT));
     }
     return request instanceof EraseArguments ? new Verdict(true) : null;
   }
@@ -33,6 +38,8 @@ final class HistoryRelay {
   static @Nullable Call pass(Store store, Message request, Consumer<Message> reply) {
     if (request instanceof ReadHistory read) {
       return store.readHistory(read.query(), page -> reply.accept(new HistoryRead(page, true)));
+    } else if (request instanceof ReadIndex read && store.keepsIndexes()) {
+      return store.readIndex(read.query(), page -> reply.accept(new IndexRead(page)));
     } else if (request instanceof KeepHistory keep) {
       return store.setHistory(
           keep.setting(), newest -> reply.accept(new HistorySettings(List.of(newest))));

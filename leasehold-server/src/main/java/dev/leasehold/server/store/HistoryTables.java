@@ -1,10 +1,12 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.store.HistorySteps.Age;
 import dev.leasehold.store.Feeds;
 import dev.leasehold.store.HistorySetting;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +31,9 @@ final class HistoryTables {
 
   /** Those of them that are feeds of changes, by their tables' names. */
   private final Map<String, TableHistory> changes = new HashMap<>();
+
+  /** Those that stand for indexes, and so keep nothing. */
+  private final List<TableHistory> indexes = new ArrayList<>();
 
   /**
    * The serial of the last entry of any feed. It does not fall when keys move, so it orders the
@@ -87,6 +92,10 @@ final class HistoryTables {
     return known != null && known.setting().isOn() ? known : null;
   }
 
+  List<TableHistory> indexes() {
+    return indexes;
+  }
+
   List<TableHistory> all() {
     return List.copyOf(tables.values());
   }
@@ -102,6 +111,8 @@ final class HistoryTables {
     String source = Feeds.tableOf(table.setting().table());
     if (source != null) {
       changes.put(source, table);
+    } else if (table.setting().table().startsWith(Definition.PREFIX)) {
+      indexes.add(table);
     }
     return table;
   }

@@ -58,6 +58,9 @@ interface Keeper {
     storage.put(record.key(), record.value());
   }
 
+  /** Hears that a move has written or deleted a key's row or its patch. */
+  default void rowReplaced(byte[] recordKey) {}
+
   /** Hears that a move or a restore has brought all of its records. */
   default void adopted() {}
 

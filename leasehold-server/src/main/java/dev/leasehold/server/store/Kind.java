@@ -21,6 +21,14 @@ interface Kind {
   /** Returns the bytes with which its records' keys start. No other kind uses them. */
   byte[] firstBytes();
 
+  /**
+   * Whether all replicas have the same records. If not, only snapshots carry them, and their first
+   * bytes are above all shared ones.
+   */
+  default boolean isShared() {
+    return true;
+  }
+
   /** Returns the key that a record moves with. */
   Key keyOf(byte[] recordKey);
 

@@ -17,7 +17,8 @@ final class Kinds {
           new HistoryLayout(),
           new FeedLayout(),
           new TimerLayout(),
-          new ReceiptLayout());
+          new ReceiptLayout(),
+          new IndexLayout());
 
   private static final @Nullable Kind[] BY_FIRST_BYTE = new Kind[1 << Byte.SIZE];
 
@@ -30,11 +31,11 @@ final class Kinds {
     }
   }
 
-  /** The end of all their records. */
+  /** The end of the records that all replicas have alike. */
   static final byte[] END = {
     (byte)
         (IntStream.range(0, BY_FIRST_BYTE.length)
-                .filter(first -> BY_FIRST_BYTE[first] != null)
+                .filter(first -> BY_FIRST_BYTE[first] != null && BY_FIRST_BYTE[first].isShared())
                 .max()
                 .orElseThrow()
             + 1)

@@ -8,9 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +128,14 @@ final class Leading {
   /** Returns a new queue of reads of an index. */
   RangeReads<RangeReads.SortedWork> sortedReads(Storage.Index index) {
     RangeReads<RangeReads.SortedWork> queue = RangeReads.in(index, state, lockWaits, env);
+    onTurnEnd(queue::endTurn);
+    return queue;
+  }
+
+  /** Returns a new queue of reads that are done in some other way, so many at a time. */
+  <W> RangeReads<W> reads(
+      int mostInBatch, Function<List<W>, CompletableFuture<List<Runnable>>> read) {
+    RangeReads<W> queue = new RangeReads<>(state, lockWaits, env, mostInBatch, read);
     onTurnEnd(queue::endTurn);
     return queue;
   }

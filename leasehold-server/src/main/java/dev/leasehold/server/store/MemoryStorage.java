@@ -28,6 +28,22 @@ public final class MemoryStorage implements Storage {
   private final TreeMap<byte[], byte[]> records = new TreeMap<>(Arrays::compareUnsigned);
   private final KeyGaps gaps = new KeyGaps();
 
+  private final long indexBytes;
+
+  public MemoryStorage() {
+    this(ShardRole.TABLE_BYTES);
+  }
+
+  /** With a few kilobytes for indexes, a few dozen keys make them merge often. */
+  public MemoryStorage(long indexBytes) {
+    this.indexBytes = indexBytes;
+  }
+
+  @Override
+  public long indexBytes() {
+    return indexBytes;
+  }
+
   @Override
   public byte @Nullable [] get(byte[] key) {
     return records.get(key);

@@ -16,9 +16,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's queue of reads of ranges: of scans, history, feeds or timers. One batch at a time is
- * read in the background, so they cannot crowd it. Groups of requests, such as the scans of each
- * table, take turns.
+ * A leader's queue of reads of ranges: of scans, history, feeds, timers or indexes. One batch at a
+ * time is read in the background, so they cannot crowd it. Groups of requests, such as the scans of
+ * each table, take turns.
  *
  * @param <W> one request's part in the background
  */
@@ -59,6 +59,7 @@ final class RangeReads<W> {
   private final ShardState state;
   private final LockWaits lockWaits;
   private final Env env;
+  private final int mostInBatch;
   private final Function<List<W>, CompletableFuture<List<Runnable>>> background;
   private final FairQueue<Waiting<W>> waiting = new FairQueue<>(Waiting::group);
   private final Set<Caller> callers = new HashSet<>();
@@ -69,6 +70,16 @@ final class RangeReads<W> {
       LockWaits lockWaits,
       Env env,
       Function<List<W>, CompletableFuture<List<Runnable>>> background) {
+    this(state, lockWaits, env, MOST_IN_BATCH, background);
+  }
+
+  RangeReads(
+      ShardState state,
+      LockWaits lockWaits,
+      Env env,
+      int mostInBatch,
+      Function<List<W>, CompletableFuture<List<Runnable>>> background) {
+    this.mostInBatch = mostInBatch;
     this.background = background;
     this.state = state;
     this.lockWaits = lockWaits;
@@ -144,7 +155,7 @@ final class RangeReads<W> {
     }
     List<Caller> askers = new ArrayList<>();
     List<W> batch = new ArrayList<>();
-    while (batch.size() < MOST_IN_BATCH && !waiting.isEmpty()) {
+    while (batch.size() < mostInBatch && !waiting.isEmpty()) {
       Waiting<W> next = waiting.remove();
       W work = next.read.begin();
       if (work == null) {

@@ -42,6 +42,9 @@ final class ShardCargo implements Cargo {
     }
     state.summary.watchedRequestMillis = Long.MAX_VALUE;
     state.rows.replaced(item.key());
+    if (Records.isRow(item.key()) || Records.isPatch(item.key())) {
+      state.keepers.forEach(keeper -> keeper.rowReplaced(item.key()));
+    }
   }
 
   @Override

@@ -58,6 +58,11 @@ public interface Storage extends AutoCloseable {
     return ShardRole.TABLE_BYTES;
   }
 
+  /** Returns the memory for the recent changes of all indexes together. */
+  default long indexBytes() {
+    return ShardRole.TABLE_BYTES;
+  }
+
   void put(byte[] key, byte[] value);
 
   void delete(byte[] key);

@@ -197,7 +197,8 @@ class ReportsTest {
           session, List.of(Loads.claim(1, key, 1, claim -> {}), Loads.read(key, read -> {})));
       Commit commit = TestMember.commitOf(write("bank", 1, version, "x".repeat(500)));
       Commits.Pending pending = new Commits.Pending(commit, landed -> assertThat(landed).isTrue());
-      new Commits(new RowAges(() -> 0), idsAhead).send(session, List.of(pending));
+      new Commits(new RowAges(() -> 0), idsAhead, new IndexUpkeep())
+          .send(session, List.of(pending));
       pending.deliver();
     }
     Upkeep.purge(session, TestServer.RETENTION, 0);

@@ -99,7 +99,7 @@ class WholeDatabaseTest {
         " from pg_indexes where schemaname = 'leasehold'"
             + " and tablename not in ('rows', 'receipts') and indexname not like '%pkey' order by 1";
     List<String> definitions = SERVER.sql("select indexdef" + indexes);
-    assertThat(definitions).hasSize(6);
+    assertThat(definitions).hasSize(7);
 
     for (String index : SERVER.sql("select indexname" + indexes)) {
       SERVER.sql("drop index leasehold." + index);

@@ -8,6 +8,7 @@ enum Extra {
   HISTORY,
   FEED,
   TIMERS,
+  INDEXES,
   STOP;
 
   String option() {

@@ -90,6 +90,11 @@ public final class Main implements Callable<Integer> {
     add(Extra.TIMERS, on);
   }
 
+  @Option(names = "--indexes", description = "Store values as JSON, and index and query them.")
+  void indexes(boolean on) {
+    add(Extra.INDEXES, on);
+  }
+
   @Option(
       names = "--stop",
       description =

@@ -46,6 +46,9 @@ import java.util.stream.Stream;
 
 /** The production roles on simulated logs, with their audits wired to the checks. */
 final class Servers implements AutoCloseable {
+  /** So little that an index is merged after every few writes. */
+  private static final long INDEX_BYTES = 6000;
+
   private static final int PORT = 7400;
 
   /** A lease entry of 0.7.2: a member with an id from that release's clock joins, and leaves. */
@@ -248,7 +251,7 @@ final class Servers implements AutoCloseable {
                       fileOf(shard),
                       shard,
                       mix.retention(),
-                      new MemoryStorage(),
+                      new MemoryStorage(INDEX_BYTES),
                       new StoreAudit(shard, first));
               // Behind gateways the shards play a database, which the coordinator does not know.
               return layout.shards().isEmpty()

@@ -105,6 +105,7 @@ public final class Simulation {
     World world = new World(seed, trace);
     Mix mix = Mix.draw(world, favourite, extras);
     boolean feeds = extras.contains(Extra.FEED);
+    Trails.writeJson(extras.contains(Extra.INDEXES));
     world.trace(() -> "MIX " + mix);
     int gateways = seed % 6 == 3 ? world.random().nextInt(1, 4) : 0;
     try (Cluster cluster = new Cluster(world, mix, gateways)) {
@@ -120,8 +121,13 @@ public final class Simulation {
       if (hasTimers) {
         timers.play();
       }
+      Searches searches = new Searches(cluster);
+      if (extras.contains(Extra.INDEXES) && gateways == 0) {
+        searches.play();
+      }
       simulation.storm(seed % 3 == 2, extras.contains(Extra.STOP) && !mix.gentle());
       timers.stop();
+      searches.stop();
       simulation.recover();
       if (consumers != null) {
         consumers.stop();
@@ -134,6 +140,7 @@ public final class Simulation {
         simulation.fallIdle();
       }
       simulation.readEverythingAfresh();
+      searches.check(cluster.services.get(0));
       if (keeper != null) {
         keeper.check(cluster.services.get(0));
       }
@@ -147,6 +154,8 @@ public final class Simulation {
       return new Result(seed, null, world.digest(), cluster.counts);
     } catch (RuntimeException | Violation | AssertionError | StackOverflowError e) {
       return new Result(seed, e, world.digest(), Map.of());
+    } finally {
+      Trails.writeJson(false);
     }
   }
 

@@ -40,6 +40,12 @@ class SimulationTest {
   }
 
   @Test
+  void aQueryShowsEveryAcknowledgedWriteAndNothingElse() throws ReflectiveOperationException {
+    assertThat(Main.run("--seeds", seeds(200), "--indexes")).isZero();
+    assertThat(Main.run("--first", "201", "--seeds", seeds(80), "--indexes", "--expiry")).isZero();
+  }
+
+  @Test
   void everyTimerRunsOnceAndNoneEarly() throws ReflectiveOperationException {
     assertThat(Main.run("--seeds", seeds(400), "--timers")).isZero();
   }

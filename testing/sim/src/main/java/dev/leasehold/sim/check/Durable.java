@@ -1,6 +1,7 @@
 package dev.leasehold.sim.check;
 
 import dev.leasehold.Limits;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Trails;
@@ -110,6 +111,7 @@ public final class Durable {
         "versions",
         () -> key + " went from version " + past.version + " to " + row.version());
     past.version = row.version();
+    past.committedNanos = world.now();
     int kept = 0;
     if (trail != null && past.trail != null && trail[0] == past.trail[0]) {
       int[] old = past.trail;
@@ -156,6 +158,12 @@ public final class Durable {
   /** Returns how many commits a key has had. */
   public int commits(int key) {
     return past(key).trails.size() - 1;
+  }
+
+  /** Does the same, but leaves out a last commit that its owner may not be showing yet. */
+  public int commitsShown(int key) {
+    long hiddenNanos = Timing.surelyAfter(Timing.SHOW_OLD_VALUE_MILLIS * World.MILLISECOND);
+    return commits(key) - (past(key).committedNanos > world.now() - hiddenNanos ? 1 : 0);
   }
 
   /** Returns the key's value after so many commits, and each one since. */
@@ -231,6 +239,7 @@ public final class Durable {
     long epoch;
     long version;
     long replacedNanos = -1;
+    long committedNanos = Long.MIN_VALUE;
     boolean heldLargeValue;
   }
 }

@@ -25,7 +25,15 @@ public final class Trails {
   /** Past the sizes at which members treat results, loans and receipts differently. */
   private static final int[] PADDING_BYTES = {0, 0, 0, 0, 20 << 10, 20 << 10, 70 << 10, 300 << 10};
 
+  /** Each run has a thread to itself. */
+  private static final ThreadLocal<Boolean> WRITES_JSON = ThreadLocal.withInitial(() -> false);
+
   private Trails() {}
+
+  /** Has this thread's run store a trail as JSON with its length and its head, for indexes. */
+  public static void writeJson(boolean json) {
+    WRITES_JSON.set(json);
+  }
 
   /** Returns the last request that wrote the trail, or 0 if the key is absent. */
   public static int head(int @Nullable [] trail) {
@@ -33,9 +41,12 @@ public final class Trails {
   }
 
   public static int @Nullable [] decode(byte @Nullable [] bytes) {
-    return bytes == null
-        ? null
-        : parse(new String(ExpiryHeader.strip(bytes), StandardCharsets.US_ASCII).strip());
+    if (bytes == null) {
+      return null;
+    }
+    String text = new String(ExpiryHeader.strip(bytes), StandardCharsets.US_ASCII).strip();
+    return parse(
+        text.startsWith("{") ? text.substring(text.indexOf('[') + 1, text.indexOf(']')) : text);
   }
 
   static int[] extend(int @Nullable [] trail, int request) {
@@ -76,7 +87,17 @@ public final class Trails {
       Mishaps.reach(Mishaps.Point.CODEC);
       int padding =
           head(trail) < FIRST_BULKY_REQUEST ? 0 : PADDING_BYTES[head(trail) % PADDING_BYTES.length];
-      return (print(trail) + " ".repeat(padding)).getBytes(StandardCharsets.US_ASCII);
+      String text =
+          WRITES_JSON.get()
+              ? "{\"trail\":["
+                  + print(trail)
+                  + "],\"length\":"
+                  + trail.length
+                  + ",\"head\":"
+                  + head(trail)
+                  + "}"
+              : print(trail);
+      return (text + " ".repeat(padding)).getBytes(StandardCharsets.US_ASCII);
     }
 
     @Override

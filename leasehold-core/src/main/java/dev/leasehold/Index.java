@@ -1,0 +1,60 @@
+package dev.leasehold;
+
+import java.util.List;
+
+/**
+ * A JSON table's keys, sorted by some fields of their values. Get one from {@link Table#index}.
+ *
+ * <pre>{@code
+ * Index<Lot> byPrice = lots.index("type", "price").create();
+ * Page<Page.Item<Lot>> cheapest = byPrice.where("sword").page(null, 50);
+ * Page<String> dearest = byPrice.where("sword").below(1000).descending().keys(null, 50);
+ * }</pre>
+ *
+ * <p>The store changes an index in the same step as the value, whichever process or command writes
+ * it. A query shows every write that was acknowledged before it began, and none that never
+ * committed. From the first page to the last, a key whose fields do not change comes exactly once,
+ * in order. One whose fields do change may come twice, or not at all. A page is not one snapshot.
+ *
+ * <p>An index reads the JSON as it is stored:
+ *
+ * <ul>
+ *   <li>A key is left out if any of the fields is missing or null, or is an object or a list. That
+ *       includes a value that was stored before its class got the field, until it is written again.
+ *   <li>Numbers sort by their exact value. Text sorts by Unicode code point, so capitals come
+ *       first, and only its first {@link Limits#MAX_INDEXED_TEXT_BYTES} bytes count. An enum is the
+ *       text of its name. Dates and times sort by time, whatever their offsets.
+ *   <li>A field may hold another type in some values. Booleans then come first, then numbers, and
+ *       then text. A range finds only values of its own type, so 5 never matches "5".
+ *   <li>Keys whose fields are all equal sort by their names.
+ * </ul>
+ *
+ * <p>The index itself is the query for all of its keys. It is cheap to make, and thread-safe.
+ */
+public interface Index<V> extends Query<V> {
+  /** Returns its fields, which are its only name. */
+  List<String> fields();
+
+  /**
+   * Has the store keep this index from now on, unless it does already, and returns it. Call it at
+   * each start, or once. The store sorts in the keys that exist while the table serves. This waits
+   * for that for at most the timeout, and a large table takes longer; see {@link #isReady}.
+   *
+   * @throws IllegalArgumentException if the table's class has no such field, or one that cannot be
+   *     sorted
+   * @throws IllegalStateException if the table has {@link Limits#MAX_INDEXES} others
+   * @throws NotAppliedException if the store did not answer in time. It may have the index even so;
+   *     call this again.
+   */
+  Index<V> create();
+
+  /** Returns whether it has been created, and can answer queries now. */
+  boolean isReady();
+
+  /**
+   * Removes the index for every process, if it exists. No value changes.
+   *
+   * @throws NotAppliedException as {@link #create} does
+   */
+  void drop();
+}

@@ -1,0 +1,179 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.internal.index.Definition;
+import dev.leasehold.internal.index.EntryMaker;
+import dev.leasehold.internal.key.OwnedTable;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.IndexQuery;
+import dev.leasehold.store.IndexQuery.Entry;
+import dev.leasehold.store.Key;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills one page of a query. It asks the store for entries, and reads a key as any read does if its
+ * value is wanted or its time is up. Such a key is then placed by the value that was read.
+ */
+public final class IndexCall extends Inquiry<IndexCall.Result> {
+  /** A page ends once its values take this much. */
+  private static final int MOST_BYTES = 1 << 20;
+
+  /** Bounds what comes at once, should values be far larger than they have been. */
+  private static final int MOST_READS = 100;
+
+  /** A shard that has just been given keys or an index is often ready within these waits. */
+  private static final int MOST_WAITS = 3;
+
+  private static final long FIRST_WAIT_NANOS = 40 * Timing.MILLISECOND_NANOS;
+
+  /** A key, its place, and its value if that was read. */
+  public record Found(String name, byte[] entry, byte @Nullable [] value) {}
+
+  /** A page, and the entry after which the next begins, if there may be one. */
+  public record Result(List<Found> found, byte @Nullable [] next) {}
+
+  private final Definition index;
+  private final OwnedTable table;
+  private final IndexQuery whole;
+  private final boolean wantsValues;
+  private final Map<String, Found> found = new LinkedHashMap<>();
+  private @Nullable EntryMaker maker;
+
+  /** The store's last answer, and how many of its entries have been taken up. */
+  private IndexQuery.Page part = IndexQuery.Page.of(IndexQuery.State.READY);
+
+  private int taken;
+  private int reads;
+  private long valueBytes;
+  private int waits;
+
+  public IndexCall(
+      Router router,
+      Definition index,
+      OwnedTable table,
+      IndexQuery query,
+      boolean wantsValues,
+      Completion<Result> completion) {
+    super(router, new Key(index.table(), "*"), Waits.STORE, completion);
+    this.index = index;
+    this.table = table;
+    this.whole = query;
+    this.wantsValues = wantsValues;
+  }
+
+  @Override
+  void attempt() {
+    byte[] next = part.next();
+    if (!router.context.hasStore()) {
+      router.backOff(this);
+    } else if (router.context.store().keepsIndexes()) {
+      IndexQuery rest = next == null ? whole : whole.after(next, whole.limit() - found.size());
+      asked = router.context.store().readIndex(rest, this::heard);
+    } else {
+      fail(new UnsupportedOperationException("This store cannot keep indexes"));
+    }
+  }
+
+  private void heard(IndexQuery.Page page) {
+    if (router.context.isAbandoned()) {
+      return;
+    }
+    asked = null;
+    if (page.state() == IndexQuery.State.READY) {
+      part = page;
+      taken = 0;
+      takeUp();
+    } else if (page.state() == IndexQuery.State.BUILDING && waits < MOST_WAITS) {
+      router.pause(this, FIRST_WAIT_NANOS << waits++);
+    } else if (page.state() == IndexQuery.State.BUILDING) {
+      fail(new NotAppliedException("The index " + index + " is being built. Ask again later"));
+    } else {
+      fail(new IllegalStateException("There is no index " + index + ". Create it first"));
+    }
+  }
+
+  private void fail(RuntimeException failure) {
+    router.end(this);
+    completion.fail(failure);
+  }
+
+  /** Goes through the entries, with no more reads out than the page is likely to have room for. */
+  private void takeUp() {
+    long dueMillis = router.context.env.clock().expiryMillis();
+    reads++;
+    for (long likely = valueBytes; taken < part.entries().size() && likely < MOST_BYTES; ) {
+      Entry entry = part.entries().get(taken++);
+      byte[] bytes = entry.bytes();
+      String name = index.nameIn(bytes);
+      if (wantsValues || (entry.expiresMillis() != 0 && entry.expiresMillis() <= dueMillis)) {
+        likely += Math.max(table.likelyBytes(), MOST_BYTES / MOST_READS);
+        read(name);
+      } else {
+        found.put(name, new Found(name, bytes, null));
+      }
+    }
+    readEnded();
+  }
+
+  private void read(String name) {
+    reads++;
+    Completion<Value> done =
+        Completion.of(
+            value -> {
+              if (!hasEnded()) {
+                place(name, value);
+                readEnded();
+              }
+            },
+            () -> {
+              if (!hasEnded()) {
+                fail(
+                    new NotAppliedException("The query could not read " + table.name + "/" + name));
+              }
+            });
+    router.start(new ReadCall(router, new Key(table.name, name), table, done), deadlineNanos);
+  }
+
+  private void place(String name, Value value) {
+    if (maker == null) {
+      maker = new EntryMaker(List.of(index));
+    }
+    byte[] entry = maker.read(value.bytes()).entry(0, name.getBytes(StandardCharsets.UTF_8));
+    if (entry != null && whole.covers(entry)) {
+      found.put(name, new Found(name, entry, wantsValues ? value.bytes() : null));
+      valueBytes += wantsValues ? value.size() : 0;
+    }
+  }
+
+  private void readEnded() {
+    if (--reads > 0 || hasEnded()) {
+      return;
+    }
+    boolean mustEnd =
+        valueBytes >= MOST_BYTES || router.context.now() > deadlineNanos - timeoutNanos() / 2;
+    if (taken < part.entries().size()) {
+      if (mustEnd) {
+        end(part.entries().get(taken - 1).bytes());
+      } else {
+        takeUp();
+      }
+    } else if (mustEnd || part.next() == null || found.size() >= whole.limit()) {
+      end(part.next());
+    } else {
+      attempt();
+    }
+  }
+
+  private void end(byte @Nullable [] next) {
+    List<Found> page = new ArrayList<>(found.values());
+    page.sort(Comparator.comparing(Found::entry, whole.order()));
+    succeed(new Result(page, next));
+  }
+}

@@ -1,0 +1,206 @@
+package dev.leasehold.internal.index;
+
+import dev.leasehold.Limits;
+import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Text;
+import dev.leasehold.store.IndexQuery;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Date;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries of an index that a query asks for, and their order.
+ *
+ * @param leading the first fields, which are the same in all of them
+ * @param fixed how many fields those are
+ * @param type the type of the bounds on the next field, or 0 if it has none
+ * @param from the lowest entry that it may have
+ * @param to what all of its entries are below
+ */
+public record Selection(
+    Definition index,
+    byte[] leading,
+    int fixed,
+    int type,
+    byte[] from,
+    byte[] to,
+    boolean backwards) {
+  /** Above any byte with which a field or a key's name starts. */
+  private static final byte HIGHEST = (byte) 0xFF;
+
+  /** Selects a whole index. */
+  public static Selection all(Definition index) {
+    return new Selection(index, new byte[0], 0, 0, new byte[0], new byte[] {HIGHEST}, false);
+  }
+
+  /** Keeps the entries whose next field has this value. */
+  public Selection where(Object value) {
+    if (type != 0) {
+      throw new IllegalArgumentException("Name the values of the leading fields before any range");
+    }
+    byte[] start = after(encode(value));
+    return new Selection(index, start, fixed + 1, 0, start, past(start), backwards);
+  }
+
+  /** Keeps the entries whose next field is of this value's type, and on one side of it. */
+  public Selection bounded(Object value, boolean isLowerBound, boolean isIncluded) {
+    byte[] field = encode(value);
+    byte[] start = after(field);
+    Selection typed = ofTypeOf(field);
+    return isLowerBound != next().descends()
+        ? typed.within(isIncluded ? start : past(start), to)
+        : typed.within(from, isIncluded ? past(start) : start);
+  }
+
+  /** Keeps the entries whose next field is a text with this start. */
+  public Selection startingWith(String text) {
+    Buffer out = new Buffer(Long.BYTES);
+    SortKeys.putTextStart(out, checked(text));
+    byte[] start = after(out.toArray());
+    byte[] end = start.clone();
+    end[end.length - 1]++;
+    return ofTypeOf(out.toArray()).within(start, end);
+  }
+
+  /** Returns the same entries, from the index's last to its first. */
+  public Selection descending() {
+    return new Selection(index, leading, fixed, type, from, to, true);
+  }
+
+  private Selection ofTypeOf(byte[] field) {
+    int wanted = field[0] & SortKeys.TYPE_MASK;
+    if (type != 0 && type != wanted) {
+      throw new IllegalArgumentException("The bounds on " + next() + " are of different types");
+    }
+    byte[] lowest = after(new byte[] {(byte) wanted});
+    byte[] highest = after(new byte[] {(byte) (wanted | ~SortKeys.TYPE_MASK)});
+    Selection typed = new Selection(index, leading, fixed, wanted, from, to, backwards);
+    return next().descends() ? typed.within(highest, lowest) : typed.within(lowest, highest);
+  }
+
+  private Selection within(byte[] low, byte[] high) {
+    return new Selection(
+        index,
+        leading,
+        fixed,
+        type,
+        Arrays.compareUnsigned(low, from) > 0 ? low : from,
+        Arrays.compareUnsigned(high, to) < 0 ? high : to,
+        backwards);
+  }
+
+  private Definition.Field next() {
+    if (fixed == index.fields().size()) {
+      throw new IllegalArgumentException("The index " + index + " has no further field to ask of");
+    }
+    return index.fields().get(fixed);
+  }
+
+  /** Returns the leading fields, and then these bytes in the next field's direction. */
+  private byte[] after(byte[] field) {
+    byte[] bytes = EntryMaker.join(leading, field);
+    if (next().descends()) {
+      SortKeys.invert(bytes, leading.length, bytes.length);
+    }
+    return bytes;
+  }
+
+  private static byte[] past(byte[] fields) {
+    return EntryMaker.join(fields, new byte[] {HIGHEST});
+  }
+
+  /** Encodes a value as it would be if a JSON codec had stored it. */
+  private static byte[] encode(@Nullable Object value) {
+    Buffer out = new Buffer(Long.BYTES);
+    if (value instanceof Boolean flag) {
+      SortKeys.putBoolean(out, flag);
+    } else if (value instanceof Number number) {
+      SortKeys.putNumber(out, decimal(number));
+    } else if (value instanceof Instant instant) {
+      SortKeys.putInstant(out, instant);
+    } else if (value instanceof OffsetDateTime time) {
+      SortKeys.putInstant(out, time.toInstant());
+    } else if (value instanceof ZonedDateTime time) {
+      SortKeys.putInstant(out, time.toInstant());
+    } else if (value != null && value.getClass() == Date.class) {
+      SortKeys.putInstant(out, ((Date) value).toInstant());
+    } else {
+      SortKeys.putText(out, checked(textOf(value)));
+    }
+    return out.toArray();
+  }
+
+  private static BigDecimal decimal(Number number) {
+    try {
+      return new BigDecimal(number.toString());
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException("An index cannot be asked for " + number, e);
+    }
+  }
+
+  private static String textOf(@Nullable Object value) {
+    if (value instanceof Enum<?> constant) {
+      return constant.name();
+    } else if (value instanceof LocalDateTime time) {
+      return DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
+    } else if (value instanceof LocalTime time) {
+      return DateTimeFormatter.ISO_LOCAL_TIME.format(time);
+    } else if (value instanceof CharSequence
+        || value instanceof Character
+        || value instanceof UUID
+        || value instanceof LocalDate) {
+      return value.toString();
+    }
+    throw new IllegalArgumentException(
+        value == null
+            ? "An index cannot be asked for null, since it leaves out keys whose field is null"
+            : "An index cannot be asked for a %s. Give the number, text or boolean that the JSON holds"
+                .formatted(value.getClass().getName()));
+  }
+
+  private static String checked(String text) {
+    return text.isEmpty()
+        ? text
+        : Text.check("A text in a query", text, Limits.MAX_INDEXED_TEXT_BYTES);
+  }
+
+  /** Returns the query for a page, which goes on from a {@link #cursor} if one is given. */
+  public IndexQuery query(@Nullable String cursor, int limit) {
+    IndexQuery first = new IndexQuery(index.name(), from, to, backwards, limit);
+    return cursor == null ? first : first.after(entryIn(cursor), limit);
+  }
+
+  /** Returns a text that stands for an entry's place. It starts with a digest of the index. */
+  public String cursor(byte[] entry) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(EntryMaker.join(mark(), entry));
+  }
+
+  private byte[] mark() {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(index.name().hashCode()).array();
+  }
+
+  private byte[] entryIn(String cursor) {
+    try {
+      byte[] bytes = Base64.getUrlDecoder().decode(cursor);
+      if (bytes.length > Integer.BYTES
+          && bytes.length <= Integer.BYTES + IndexQuery.MOST_ENTRY_BYTES
+          && Arrays.equals(mark(), Arrays.copyOf(bytes, Integer.BYTES))) {
+        return Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length);
+      }
+    } catch (IllegalArgumentException notBase64) {
+      // It is refused as any other text is.
+    }
+    throw new IllegalArgumentException("That is not the 'next' of a page of the index " + index);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.shard.IndexMessages.IndexRead;
+import dev.leasehold.internal.shard.IndexMessages.ReadIndex;
+import dev.leasehold.server.index.LayeredIndex;
+import dev.leasehold.server.index.Shelf;
+import dev.leasehold.store.IndexQuery;
+import dev.leasehold.store.Key;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a leader answers queries. Tables take turns. A batch's blocks are fetched in the background,
+ * and its pages are then read on the role's thread, so writes wait for no disk and for one batch.
+ */
+final class IndexQueries {
+  private static final int MOST_IN_BATCH = 48;
+
+  private record Asked(Caller caller, ReadIndex read) {}
+
+  private final ShardState state;
+  private final ShardIndexes indexes;
+  private final Shelf shelf;
+  private final RangeReads<Asked> reads;
+
+  IndexQueries(ShardState state, ShardIndexes indexes, Shelf shelf, Leading leading) {
+    this.state = state;
+    this.indexes = indexes;
+    this.shelf = shelf;
+    this.reads = leading.reads(MOST_IN_BATCH, this::read);
+  }
+
+  /** Takes a query that came before this replica last made sure that it leads. */
+  void add(Caller caller, ReadIndex read) {
+    LayeredIndex index = indexes.named(read.query().index());
+    String table = index == null ? "" : index.definition.table();
+    reads.add(
+        caller,
+        table,
+        write -> write.key().table().equals(table),
+        () -> caller.correctMap(read.map(), state.holdings) ? null : new Asked(caller, read));
+  }
+
+  private CompletableFuture<List<Runnable>> read(List<Asked> batch) {
+    List<Shelf.Place> blocks =
+        batch.stream().flatMap(asked -> needs(asked.read.query()).stream()).distinct().toList();
+    CompletableFuture<List<Runnable>> done = new CompletableFuture<>();
+    shelf.fetch(
+        blocks,
+        () -> {
+          batch.forEach(this::answer);
+          done.complete(List.of());
+        });
+    return done;
+  }
+
+  private List<Shelf.Place> needs(IndexQuery query) {
+    LayeredIndex index = indexes.named(query.index());
+    return index == null ? List.of() : index.needs(query);
+  }
+
+  /** Keys may have left since the batch began. Those that are only sealed were current then. */
+  private void answer(Asked asked) {
+    if (!indexes.isStopped() && !asked.caller.correctMap(asked.read.map(), state.holdings)) {
+      LayeredIndex index = indexes.named(asked.read.query().index());
+      indexes.queries++;
+      asked.caller.reply(
+          new IndexRead(
+              index == null
+                  ? IndexQuery.Page.of(IndexQuery.State.ABSENT)
+                  : index.page(asked.read.query(), own(index.definition.table()))));
+    }
+  }
+
+  /** Leaves out the keys that a move has brought early or left behind, if there may be any. */
+  private @Nullable Predicate<byte[]> own(String table) {
+    return state.holdings.holdsOthers()
+        ? name -> state.holdings.has(new Key(table, new String(name, StandardCharsets.UTF_8)))
+        : null;
+  }
+}

@@ -1,0 +1,181 @@
+package dev.leasehold.server.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.Codecs;
+import dev.leasehold.Index;
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.Table;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.TestPorts;
+import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.config.Protection;
+import dev.leasehold.server.inspect.TestCluster.Outcome;
+import dev.leasehold.server.process.Server;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Indexes where they meet the operator's commands, on real servers and disks. */
+@Timeout(180)
+@Tag("long")
+class IndexCommandsTest {
+  private static final int KEYS = 3000;
+
+  public record Lot(String type, long price) {}
+
+  @TempDir Path folder;
+  private TestCluster cluster;
+  private Table<Lot> lots;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = new TestCluster(folder, 1, Protection.LOOPBACK);
+    lots = member();
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void anOperatorCreatesQueriesVerifiesAndDropsAnIndex() {
+    lots.put("a", new Lot("sword", 30));
+    lots.put("b", new Lot("sword", 4));
+    lots.put("c", new Lot("7", 1));
+    lots.put("d", new Lot(null, 1));
+    assertThat(cluster.run("index", "lot").out()).contains("has no index");
+    assertThat(cluster.run("index", "lot", "--create", "type,price"))
+        .isEqualTo(new Outcome(0, "type,price\n", ""));
+
+    assertThat(query("--where", "sword").out().lines()).containsExactly("lot/b", "lot/a");
+    assertThat(query("--where", "\"7\"", "--values").out())
+        .contains("lot/c {\"type\":\"7\",\"price\":1}");
+    assertThat(query("--where", "sword", "--at-least", "5").out().lines()).containsExactly("lot/a");
+    JsonNode first =
+        cluster.json("query", "lot", "--by", "type,price", "--descending", "--limit", "1");
+    assertThat(query("--descending", "--after=" + first.get("next").asText()).out().lines())
+        .containsExactly("lot/b", "lot/c");
+    assertThat(query("--after", "x").err()).contains("not the 'next'").doesNotContain("Exception");
+    assertThat(cluster.run("query", "lot", "--by", "price").err())
+        .contains("The table has type,price");
+
+    assertThat(verify().out()).contains("has 3 entries. 1 keys are left out");
+    assertThat(cluster.run("index", "lot", "--create=-prize").err()).contains("Check the names");
+    assertThat(cluster.run("index", "lot", "--drop", "type,price").out().strip())
+        .isEqualTo("-prize");
+  }
+
+  @Test
+  void theCommandsThatWriteKeysKeepAnIndexRight() throws IOException {
+    Index<Lot> byPrice = lots.index("type", "price").create();
+    cluster.run("keep-history", "lot", "1d");
+    Path file = folder.resolve("lots.jsonl");
+    Files.write(
+        file,
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(
+                i -> "{\"key\":\"k%s\",\"value\":{\"type\":\"axe\",\"price\":%s}}".formatted(i, i))
+            .toList());
+    assertThat(cluster.run("import", "lot", file.toString()).status()).isZero();
+    String imported = cluster.json("history", "lot/k1").at("/writes/0/record").asText();
+    lots.put("k1", new Lot("axe", 9));
+    assertThat(byPrice.keys(null, 9).items()).containsExactly("k2", "k3", "k1");
+
+    assertThat(cluster.run("restore-key", "lot/k1", "--to", imported, "--yes").status()).isZero();
+    lots.erase("k2");
+    assertThat(byPrice.keys(null, 9).items()).containsExactly("k1", "k3");
+  }
+
+  @Test
+  void anIndexStaysRightWhileShardsComeAndGoAndRestart() throws IOException {
+    writeAll(0);
+    lots.index("type", "price").create();
+    Address added = TestPorts.servers(1).get(0);
+    file().withShard(1, List.of(added)).overwrite(folder.resolve("cluster.properties"));
+    start(added);
+
+    long round = checkUntil(runBeside("add-shard", added.toString()), 0);
+    cluster.closeMembers();
+    cluster.servers.values().forEach(Server::abort);
+    for (Address server : file().servers()) {
+      start(server);
+    }
+    lots = member();
+    lots.delete("k7");
+    TestCluster.until(lots.index("type", "price")::isReady);
+    checkUntil(runBeside("remove-shard", "shard-1"), round);
+  }
+
+  /** Keys that no round writes must come once each, whichever shard has them. */
+  private long checkUntil(CompletableFuture<Outcome> command, long first) {
+    Index<Lot> byPrice = lots.index("type", "price");
+    long round = first;
+    do {
+      writeAll(++round);
+      try {
+        assertThat(byPrice.where("still").keys(null, 1000).items()).hasSize(KEYS / 10);
+        assertThat(byPrice.where("axe").below(round).keys(null, 1000).items()).isEmpty();
+      } catch (NotAppliedException e) {
+        assertThat(e).hasMessageContaining("being built");
+      }
+    } while (!command.isDone());
+    assertThat(command.join().err()).isEmpty();
+    TestCluster.until(byPrice::isReady);
+    assertThat(verify().out()).contains("It agrees with the table");
+    return round;
+  }
+
+  private void writeAll(long round) {
+    lots.putAll(
+        IntStream.range(0, KEYS)
+            .filter(i -> i != 7 || round == 0)
+            .filter(i -> i % 10 != 0 || round == 0)
+            .boxed()
+            .collect(
+                Collectors.toMap(
+                    i -> "k" + i,
+                    i -> new Lot(i % 10 == 0 ? "still" : i == 7 ? "sold" : "axe", round))));
+  }
+
+  private Outcome query(String... options) {
+    List<String> all = new ArrayList<>(List.of("lot", "--by", "type,price"));
+    all.addAll(List.of(options));
+    return cluster.run("query", all.toArray(String[]::new));
+  }
+
+  private Outcome verify() {
+    return cluster.run("index", "lot", "--verify", "type,price");
+  }
+
+  private CompletableFuture<Outcome> runBeside(String command, String argument) {
+    return CompletableFuture.supplyAsync(
+        () -> cluster.run(command, argument), task -> new Thread(task).start());
+  }
+
+  private void start(Address server) throws IOException {
+    cluster.servers.put(
+        server, Server.start(file(), server, folder.resolve("data-" + server.port())));
+  }
+
+  private Table<Lot> member() {
+    return cluster.member(builder -> builder).table("lot", Codecs.json(Lot.class));
+  }
+
+  private ClusterFile file() throws IOException {
+    return ClusterFile.read(folder.resolve("cluster.properties"));
+  }
+}
