@@ -58,7 +58,7 @@ spec:
           lifecycle:
             preStop:
               sleep: {seconds: 5}
-          # No CPU limit: a member that is throttled for 3 s loses its lease.
+          # No CPU limit: a member that is throttled for 2 s loses its lease.
           resources:
             requests: {cpu: "1", memory: 1Gi}
             limits: {memory: 1Gi}

@@ -34,7 +34,7 @@ final class RebuildCoordinatorCommand implements Callable<Integer> {
     ClusterFile cluster = config.read();
     requireStopped(cluster);
     // The new coordinator will know nothing of the leases that the old one granted.
-    TimeUnit.NANOSECONDS.sleep(Timing.surelyAfter(Timing.LEASE_NANOS));
+    TimeUnit.NANOSECONDS.sleep(Timing.surelyAfter(Timing.REBUILD_GAP_NANOS));
     // Something may have started one again meanwhile, or another command have edited the file.
     int highest = requireStopped(config.read());
     ClusterFile rebuilt = cluster.edit(config.path, file -> above(highest, file));

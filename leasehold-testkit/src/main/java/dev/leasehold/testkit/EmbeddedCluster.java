@@ -96,7 +96,7 @@ public final class EmbeddedCluster implements AutoCloseable {
   }
 
   /**
-   * Loses all messages to and from a member, so its lease ends in 3 s and its keys go to others. It
+   * Loses all messages to and from a member, so its lease ends in 2 s and its keys go to others. It
    * still reaches a store given to {@link #start(Store.Provider)}.
    */
   public Fault cutOff(Leasehold member) {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One exception: coordinators that come back empty, with their clock set back, grant lower
  * epochs. The store makes an owner outbid only one that has been claimed. So an epoch that has not
- * is given up after the length of a lease, for which those coordinators grant none.
+ * is given up after {@link Timing#REBUILD_GAP_NANOS}, for which those coordinators grant none.
  *
  * <p>Such a key may be lent, and the borrower's commit then claims the epoch.
  */
@@ -161,7 +161,7 @@ public final class UnownedWrites {
         Until.after(
             context.now(),
             context.env.clock().wallMillis(),
-            Timing.surelyWithin(Timing.LEASE_NANOS));
+            Timing.surelyWithin(Timing.REBUILD_GAP_NANOS));
     ownership.asked(
         state,
         context

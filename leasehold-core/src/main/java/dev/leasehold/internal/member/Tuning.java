@@ -103,6 +103,9 @@ public final class Tuning {
   /** A borrower that still talks gets longer, so that a slow store does not fence every loan. */
   public static final long LONGEST_LOAN_NANOS = 1000 * MS;
 
+  /** The same while nobody waits for the key. It outlasts the borrower's usual timeout. */
+  public static final long LONGEST_UNWANTED_LOAN_NANOS = 3000 * MS;
+
   /** How often a member asks to keep a loan or a reservation, while its code runs aside. */
   public static final long EXTEND_LOAN_NANOS = 200 * MS;
 

@@ -5,8 +5,17 @@ public final class Timing {
   public static final long MILLISECOND_NANOS = 1_000_000;
   public static final long SECOND_NANOS = 1000 * MILLISECOND_NANOS;
 
-  /** How long the coordinator counts a lease, from when it received the renewal. */
-  public static final long LEASE_NANOS = 3000 * MILLISECOND_NANOS;
+  /**
+   * How long the coordinator counts a lease, from when it received the renewal. It is a second
+   * shorter than a call's usual timeout, so a write that waits for a dead owner still succeeds.
+   */
+  public static final long LEASE_NANOS = 2000 * MILLISECOND_NANOS;
+
+  /**
+   * The least time between a coordinator's end and its successor's first grant. It outlasts a
+   * lease, and what the earlier one has said may be relied on for this long.
+   */
+  public static final long REBUILD_GAP_NANOS = 3000 * MILLISECOND_NANOS;
 
   /** The most, in percent, by which two machines' clock rates may differ. */
   public static final int CLOCK_RATE_MARGIN_PERCENT = 2;

@@ -49,6 +49,7 @@ class TuningTest {
         2 * LeaseKeeper.RENEWAL_NANOS,
         Tuning.STALE_LEASE_NANOS,
         Timing.LEASE_NANOS,
+        Timing.REBUILD_GAP_NANOS,
         Tuning.HUNG_NANOS);
     ascending(
         Tuning.FIRST_PAUSE_NANOS,

@@ -48,12 +48,12 @@ final class Applicants {
     Stream<Address> holders = table.holders().stream().map(each -> each.member.address());
     return new Running(
         Stream.concat(holders, heardNanos.keySet().stream()).toList(),
-        clock.nanos() - sinceNanos >= Timing.LEASE_NANOS);
+        clock.nanos() - sinceNanos >= Timing.REBUILD_GAP_NANOS);
   }
 
   private void forgetSilent() {
     Iterator<Long> times = heardNanos.values().iterator();
-    while (times.hasNext() && clock.nanos() - times.next() >= Timing.LEASE_NANOS) {
+    while (times.hasNext() && clock.nanos() - times.next() >= Timing.REBUILD_GAP_NANOS) {
       times.remove();
     }
   }

@@ -14,13 +14,13 @@ import dev.leasehold.server.replication.ReplicatedLog;
 /**
  * One replica's knowledge that its coordinator has not been rebuilt behind its back.
  *
- * <p>A rebuild needs the old coordinator to be stopped for a lease. So one that has had a quorum
+ * <p>A rebuild needs the old coordinator to be stopped for a while. So one that has had a quorum
  * all along is still the cluster's, and renews leases even while the store is down. After a longer
  * gap, as after a restart of all replicas, only the store can say. It is kept in memory alone,
  * since any folder may be one from before the rebuild.
  */
 final class Assurance {
-  private static final long LASTS_NANOS = Timing.surelyWithin(Timing.LEASE_NANOS);
+  private static final long LASTS_NANOS = Timing.surelyWithin(Timing.REBUILD_GAP_NANOS);
   private static final long ASK_GAP_NANOS = 250 * Timing.MILLISECOND_NANOS;
 
   private final Env env;

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 final class MandateLeader {
   /** A predecessor that was left running renews leases until it next asks a shard. */
   static final long EARLIER_LEASES_NANOS =
-      Timing.surelyAfter(Timing.LEASE_NANOS + 2 * ShardFences.ASK_GAP_NANOS);
+      Timing.surelyAfter(Timing.REBUILD_GAP_NANOS + 2 * ShardFences.ASK_GAP_NANOS);
 
   private static final long EXPLAIN_GAP_NANOS = 5 * Timing.SECOND_NANOS;
   private static final long NEVER = Long.MAX_VALUE;

@@ -27,7 +27,7 @@ final class OpenQuestions<T> {
   long ask(T whom) {
     long now = env.clock().nanos();
     Iterator<Asked<T>> oldestFirst = byCall.values().iterator();
-    while (oldestFirst.hasNext() && now - oldestFirst.next().nanos >= Timing.LEASE_NANOS) {
+    while (oldestFirst.hasNext() && now - oldestFirst.next().nanos >= Timing.REBUILD_GAP_NANOS) {
       oldestFirst.remove();
     }
     long call = env.random().nextLong(Long.MAX_VALUE);

@@ -89,7 +89,7 @@ public final class LostData {
     Running running;
     try (Calls calls = new Calls(cluster)) {
       Inquiry inquiry = new Inquiry(cluster, calls);
-      long endNanos = Clock.SYSTEM.nanos() + 2 * Timing.LEASE_NANOS;
+      long endNanos = Clock.SYSTEM.nanos() + 2 * Timing.REBUILD_GAP_NANOS;
       running = inquiry.running();
       while (!running.isSurelyNobody() && Clock.SYSTEM.nanos() < endNanos) {
         LockSupport.parkNanos(100 * Timing.MILLISECOND_NANOS);

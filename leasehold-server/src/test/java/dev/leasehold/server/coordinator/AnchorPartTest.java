@@ -103,7 +103,7 @@ class AnchorPartTest {
   void aRestoreWaitsUntilEveryLeaseHasEnded() {
     Renew renew = join();
     Anchor restored = new Anchor(3, "restored", "a", 0, List.of());
-    for (int millis = 0; millis < 2500; millis += 500) {
+    for (int millis = 0; millis < 1500; millis += 500) {
       move(ORIGINAL, restored);
       List<Message> answers = script.call(renew);
       script.run(500, true);

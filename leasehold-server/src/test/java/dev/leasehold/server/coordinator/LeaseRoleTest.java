@@ -54,7 +54,7 @@ class LeaseRoleTest {
 
   @Test
   void afterALoggedSilenceNoRenewalIsGrantedUntilTheLogHasTakenItBack() {
-    script.run(2000, true);
+    script.run(1000, true);
     script.quorum();
     List<Message> first = script.call(renew);
     List<Message> second = script.call(renew);
@@ -66,7 +66,7 @@ class LeaseRoleTest {
 
   @Test
   void aRenewalThatArrivesOnceExpiryIsProposedIsNotGranted() {
-    script.run(3000, true);
+    script.run(2000, true);
     assertThat(script.entries).hasSize(1);
     List<Message> answers = script.call(renew);
     script.quorum();
@@ -122,7 +122,7 @@ class LeaseRoleTest {
   @Test
   void theTimeForWhichALeaderHasNoQuorumDoesNotCount() {
     script.run(10_000, false);
-    script.run(1000, true);
+    script.run(600, true);
     assertStillAMember();
   }
 

@@ -185,7 +185,7 @@ class MandateTest {
 
     assertThat(isRenewed(renew)).as("its folder may be from before a rebuild").isFalse();
     shards.forEach(shard -> shard.down = false);
-    script.run(2000, true);
+    script.run(1000, true);
     assertThat(isRenewed(renew)).isTrue();
     shards.forEach(shard -> shard.down = true);
 

@@ -95,7 +95,7 @@ class FaultScenarioTest extends Stage {
     }
     long startNanos = world.now();
     write(b);
-    assertThat(world.now() - startNanos).isBetween(2500 * MILLISECOND, 6 * SECOND);
+    assertThat(world.now() - startNanos).isBetween(1500 * MILLISECOND, 5 * SECOND);
     assertThat(cluster.servers.ownership.expiries()).isOne();
   }
 
@@ -150,7 +150,7 @@ class FaultScenarioTest extends Stage {
     assertThat(read(b)).containsExactly(first);
     assertThat(heir.leasehold().stats().served()).isZero();
     int written = write(b);
-    assertThat(world.now() - startNanos).isGreaterThan(2500 * MILLISECOND);
+    assertThat(world.now() - startNanos).isGreaterThan(1500 * MILLISECOND);
     assertThat(read(heir)).containsExactly(first, written);
   }
 

@@ -79,10 +79,10 @@ class OrphansTest {
   @Test
   void writesWaitInTheirMemberAndThenNeedOneCommitEach() {
     a.crash();
-    world.runFor(SECOND);
+    world.runFor(500 * MILLISECOND);
     List<Answer> answers = callAll(b, Kind.COMMAND);
 
-    world.runFor(SECOND);
+    world.runFor(500 * MILLISECOND);
     assertThat(answers).isEmpty();
     assertThat(world.runUntil(() -> answers.size() == KEYS, 1200 * MILLISECOND)).isTrue();
 
@@ -112,9 +112,9 @@ class OrphansTest {
   @Test
   void readsThatASlowStoreHoldsUpBesideThemAskForNoGrant() {
     a.crash();
-    world.runFor(SECOND);
+    world.runFor(500 * MILLISECOND);
     callAll(b, Kind.COMMAND);
-    world.runFor(1200 * MILLISECOND);
+    world.runFor(700 * MILLISECOND);
     cluster.slowStore(300 * MILLISECOND, 2 * SECOND);
 
     List<Answer> reads = new ArrayList<>();

@@ -54,7 +54,7 @@ public final class DemoCommand implements Callable<Integer> {
 
             The killed server owned {orphaned_keys} keys. The others had taken them all over \
             {recovery_ms} ms later,
-            once its 3 s lease had run out. Meanwhile the slowest read of one took \
+            once its 2 s lease had run out. Meanwhile the slowest read of one took \
             {longest_affected_read_ms} ms.
             Calls that ran out of time, and got an error that is safe to retry: {errors}.
             All other keys went on: p99 was {other_read_p99_ms} ms for reads and \

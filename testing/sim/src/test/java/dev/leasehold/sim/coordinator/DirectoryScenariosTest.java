@@ -266,10 +266,12 @@ class DirectoryScenariosTest {
   @Test
   void aRecallForAnEarlierMemberOnTheSameAddressIsIgnored() {
     a.acquire(KEY);
+    // The recall comes 2 s after this, when the lease has yet to end.
+    Reply reply = b.waitFor(KEY, a);
+    fleet.run(1000);
     a.kill();
     Service successor = fleet.start(a.machine.name(), fleet.layout.coordinators());
-    Reply reply = b.waitFor(KEY, a);
-    fleet.within(3100, reply::granted);
+    fleet.within(2100, reply::granted);
     assertThat(counts().recalls()).isPositive();
     assertThat(successor.recalled).isEmpty();
   }

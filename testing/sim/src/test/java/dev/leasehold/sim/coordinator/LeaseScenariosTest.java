@@ -52,7 +52,7 @@ class LeaseScenariosTest {
     int before = a.renewals;
     fleet.within(600, () -> a.renewals > before);
     a.kill();
-    fleet.throughout(2900, () -> !fleet.expired(a.id()));
+    fleet.throughout(1900, () -> !fleet.expired(a.id()));
     fleet.within(150, () -> fleet.expired(a.id()));
 
     Members members = b.query(fleet.layout.coordinators(), new ListMembers(), Members.class);
@@ -96,14 +96,14 @@ class LeaseScenariosTest {
 
   @Test
   void aNewLeaderHonoursARenewalThatEndedALoggedSilence() {
-    a.machine.pause(2300 * MILLISECOND);
-    fleet.run(2200);
+    a.machine.pause(1300 * MILLISECOND);
+    fleet.run(1200);
     int before = a.renewals;
     fleet.within(500, () -> a.renewals > before);
     a.kill();
     fleet.leases.elect();
 
-    fleet.throughout(2900, () -> !fleet.expired(a.id()));
+    fleet.throughout(1900, () -> !fleet.expired(a.id()));
     fleet.within(1000, () -> fleet.expired(a.id()));
   }
 
