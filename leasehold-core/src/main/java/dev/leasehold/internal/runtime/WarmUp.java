@@ -6,6 +6,8 @@ import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
 import dev.leasehold.RequestId;
 import dev.leasehold.Security;
+import dev.leasehold.Table;
+import dev.leasehold.Transfer;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.log.Logs;
@@ -14,6 +16,8 @@ import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.Timing;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -25,10 +29,14 @@ import org.slf4j.Logger;
  * Has a new JVM load and compile a member's code before the first real call. Otherwise it does so
  * in the second in which its users arrive, and they wait. Two throwaway members call each other
  * over loopback, with {@link StubServers} for their servers, so the real cluster sees none of it.
+ *
+ * <p>One of them is then killed, and the other takes its keys. Without that the JVM would load and
+ * compile the code of a failure when a real member dies, and throw away what it had compiled.
  */
 final class WarmUp {
   private static final Logger LOG = Logs.of(WarmUp.class);
   private static final AtomicBoolean HELD = new AtomicBoolean();
+  private static final String TABLE = "leasehold.warm-up";
 
   /** The JVM compiles a method after 200 to 300 calls. */
   private static final int KEYS = 400;
@@ -41,6 +49,11 @@ final class WarmUp {
   /** A starved JVM takes seconds over its first call. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  /** One orphan in this many also gets a write that cannot wait for the lease. */
+  private static final int IMPATIENT_SHARE = 8;
+
+  private static final Duration IMPATIENT_TIMEOUT = Duration.ofMillis(100);
+
   private static final Command<String, String, String> SET =
       new Command<>(
           "set",
@@ -52,15 +65,31 @@ final class WarmUp {
             return value;
           });
 
+  private static final Transfer<String, String, String, String> SET_BOTH =
+      new Transfer<>(
+          "set-both",
+          1,
+          Codecs.string(),
+          Codecs.string(),
+          (from, to, value) -> {
+            from.set(value);
+            to.set(value);
+            return value;
+          });
+
+  private final Leasehold survivor;
+  private final Table<String> table;
   private final AsyncTable<String> first;
   private final AsyncTable<String> second;
 
   private final long untilNanos;
   private final AtomicInteger keys = new AtomicInteger();
 
-  private WarmUp(Leasehold first, Leasehold second) {
-    this.first = first.table("leasehold.warm-up", Codecs.string()).async();
-    this.second = second.table("leasehold.warm-up", Codecs.string()).async();
+  private WarmUp(Leasehold survivor, Leasehold victim) {
+    this.survivor = survivor;
+    table = survivor.table(TABLE, Codecs.string());
+    first = table.async();
+    second = victim.table(TABLE, Codecs.string()).async();
     untilNanos = Clock.SYSTEM.nanos() + LONGEST_NANOS;
   }
 
@@ -87,28 +116,53 @@ final class WarmUp {
                 .clusterId(clusterId)
                 .admitNewcomers())) {
       servers.start(new StubServers(servers.env(), clusterId));
-      try (Leasehold first = member(servers, security);
-          Leasehold second = member(servers, security)) {
-        WarmUp warmUp = new WarmUp(first, second);
-        Stream.generate(warmUp::playKeys)
-            .limit(KEYS_AT_ONCE)
-            .toList()
-            .forEach(CompletableFuture::join);
+      try (Leasehold survivor = member(servers, security, Hooks.NONE)) {
+        CompletableFuture<MemberProcess> process = new CompletableFuture<>();
+        Leasehold victim = member(servers, security, whenStarted(process));
+        WarmUp warmUp;
+        try {
+          warmUp = new WarmUp(survivor, victim);
+          Stream.generate(warmUp::playKeys)
+              .limit(KEYS_AT_ONCE)
+              .toList()
+              .forEach(CompletableFuture::join);
+        } finally {
+          process.join().abort();
+        }
+        warmUp.takeOrphans();
         return warmUp.keys.get();
       }
     }
   }
 
-  private static Leasehold member(Node servers, Security security) {
+  private static Hooks whenStarted(CompletableFuture<MemberProcess> started) {
+    return new Hooks() {
+      @Override
+      public void started(MemberProcess process) {
+        started.complete(process);
+      }
+    };
+  }
+
+  private static Leasehold member(Node servers, Security security, Hooks hooks) {
     return Leasehold.builder()
         .coordinators(servers.env().self().toString())
         .security(security)
-        .register(SET)
+        .register(SET, SET_BOTH)
         .timeout(TIMEOUT)
         .startTimeout(TIMEOUT)
-        .maxMemoryBytes(1 << 20)
-        .callbackExecutor(Runnable::run)
+        .maxMemoryBytes(8 << 20)
+        .hooks(hooks)
         .start();
+  }
+
+  private static String played(int number) {
+    return "played-" + number;
+  }
+
+  /** Names a key that only the victim uses, so that the survivor has no hint for it. */
+  private static String unseen(int number) {
+    return "unseen-" + number;
   }
 
   /**
@@ -117,10 +171,12 @@ final class WarmUp {
    */
   private CompletableFuture<Void> playKeys() {
     int number = keys.incrementAndGet();
-    String key = Integer.toString(number);
+    String key = played(number);
+    String other = unseen(number);
     return first
         .get(key)
         .thenCompose(absent -> first.apply(key, SET, key, RequestId.of(number, Instant.now())))
+        .thenCompose(written -> CompletableFuture.allOf(first.prefer(key), second.prefer(other)))
         .thenCompose(taken -> second.update(key, value -> key))
         .thenCompose(
             found ->
@@ -132,8 +188,26 @@ final class WarmUp {
         .thenCompose(written -> second.prefer(key))
         .thenCompose(
             moved ->
+                survivor.transactAsync(SET_BOTH, table.key(key), table.key("new-" + number), key))
+        .thenCompose(
+            traded ->
                 number < KEYS && Clock.SYSTEM.nanos() < untilNanos
                     ? playKeys()
                     : CompletableFuture.completedFuture(null));
+  }
+
+  /** Reads and writes all keys of the dead member at once, as its users do when they reconnect. */
+  private void takeOrphans() {
+    AsyncTable<String> impatient = table.withTimeout(IMPATIENT_TIMEOUT).async();
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (int number = 1; number <= keys.get(); number++) {
+      String key = number % 2 == 0 ? played(number) : unseen(number);
+      if (number % IMPATIENT_SHARE == 0) {
+        calls.add(impatient.apply(key, SET, key).exceptionally(timedOut -> key));
+      }
+      calls.add(first.get(key));
+      calls.add(first.apply(key, SET, key));
+    }
+    calls.forEach(CompletableFuture::join);
   }
 }

@@ -20,7 +20,7 @@ class WarmUpTest {
 
   private static long engineThreads() {
     return Thread.getAllStackTraces().keySet().stream()
-        .filter(thread -> thread.getName().matches("leasehold-(engine|lease|rehearsal).*"))
+        .filter(thread -> thread.getName().matches("leasehold-(engine|lease|warm-up).*"))
         .count();
   }
 }
