@@ -9,6 +9,7 @@ import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.owner.Host;
 import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
@@ -20,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +40,9 @@ final class DirectReads {
     final List<ReadCall> calls;
     List<ReadCall> next = List.of();
     @Nullable Call call;
+
+    /** A write that needs the same row. */
+    @Nullable Consumer<Store.Reading> writer;
 
     Flight(List<ReadCall> calls) {
       this.calls = calls;
@@ -64,7 +67,10 @@ final class DirectReads {
       if (Budgets.isLarge(value.size())) {
         largeCameNanos = nowNanos;
       }
-      rows.accept(key, reading);
+      host.coldKeys.read(key, reading);
+      if (writer == null) {
+        host.ownership.unowned.saw(key, reading);
+      }
       Spent spent = context.storeSpent(Phase.CALLER);
       boolean awaited = false;
       for (ReadCall each : calls) {
@@ -75,6 +81,9 @@ final class DirectReads {
       }
       if (!awaited) {
         flow.cameLate(value);
+      }
+      if (writer != null) {
+        writer.accept(reading);
       }
     }
 
@@ -88,7 +97,7 @@ final class DirectReads {
       boolean mayBeNext =
           largeCameNanos >= nowNanos - Tuning.RESEND_NANOS
               && nowNanos - sentNanos < Tuning.ABANDON_NANOS;
-      if (calls.isEmpty() && !mayBeNext) {
+      if (calls.isEmpty() && writer == null && !mayBeNext) {
         Objects.requireNonNull(call).cancel();
         end(this);
       } else {
@@ -103,18 +112,32 @@ final class DirectReads {
   private final Context context;
   private final FlowControl flow;
   private final Budgets budgets;
-  private final BiConsumer<Key, Store.Reading> rows;
+  private final Host host;
   private final Map<Key, Flight> flights = new HashMap<>();
 
   /** While large values keep coming, any shard's answer may be behind them on the link. */
   private long largeCameNanos = Long.MIN_VALUE;
 
-  /** {@code rows} hears of each row before its calls do. */
-  DirectReads(Context context, FlowControl flow, BiConsumer<Key, Store.Reading> rows) {
-    this.rows = rows;
+  DirectReads(Context context, FlowControl flow, Host host) {
+    this.host = host;
     this.flow = flow;
     this.context = context;
     budgets = new Budgets(context);
+    host.ownership.unowned.rows.share(this::join);
+  }
+
+  private @Nullable Call join(Key key, Consumer<Store.Reading> writer) {
+    Flight flight = flights.get(key);
+    if (flight == null || flight.writer != null) {
+      return null;
+    }
+    flight.writer = writer;
+    return () -> flight.writer = writer.equals(flight.writer) ? null : flight.writer;
+  }
+
+  /** Whether most of the reads that are out are probably of a dead owner's keys. */
+  boolean areOfOrphans(long nowNanos) {
+    return host.ownership.unowned.areOrphans(flights.size(), nowNanos);
   }
 
   /** Arranges for {@link ReadCall#stored}, or returns false if there is no room now. */

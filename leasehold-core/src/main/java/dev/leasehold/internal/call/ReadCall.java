@@ -121,7 +121,8 @@ public final class ReadCall extends PendingCall {
         askOtherNanos +=
             Math.min(3 * router.flow.outageOf(key).readQueuedNanos(), Tuning.RESEND_NANOS);
         router.route(this, entry, hinted, false);
-      } else if (router.flow.outageOf(key).isDown()) {
+      } else if (router.flow.outageOf(key).isDown()
+          && !router.directReads.areOfOrphans(admittedNanos)) {
         askOtherNanos = Long.MAX_VALUE;
         lookForOwner();
       }
@@ -224,7 +225,9 @@ public final class ReadCall extends PendingCall {
       } else {
         succeed(stored);
       }
-    } else if (!askedOwner && stored == null && router.flow.outageOf(key).isCrowded()) {
+    } else if (!askedOwner
+        && stored == null
+        && (router.flow.outageOf(key).isCrowded() || router.directReads.areOfOrphans(nowNanos))) {
       // Every read waits as long, and to ask about each would overrun the directory as well.
       askOtherNanos = TimerWheel.looselyAfter(nowNanos + Tuning.RESEND_NANOS);
     } else if (!askedOwner && stored == null && isOnlyWrittenHere()) {

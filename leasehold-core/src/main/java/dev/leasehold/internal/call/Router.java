@@ -97,7 +97,7 @@ public final class Router {
             turnGuard,
             this::borrow,
             ExpireCall.removals(this));
-    directReads = new DirectReads(context, flow, host.coldKeys::read);
+    directReads = new DirectReads(context, flow, host);
     runnerChoice = new RunnerChoice(context, keys, hints, key -> host.take(key, null));
   }
 

@@ -54,6 +54,11 @@ final class SilentOwners {
     return peers.isSilent(peers.at(member.address()), member.id(), context.now());
   }
 
+  /** As {@link #isSilent}, for one who does not wait for that member. */
+  boolean isKnownSilent(Member member) {
+    return peers.isKnownSilent(member);
+  }
+
   /** Adds a key, which waits here unless {@link #movedToDirectory} follows. */
   void add(Member owner, KeyState state) {
     Objects.requireNonNull(state.taking()).silentOwner = owner;

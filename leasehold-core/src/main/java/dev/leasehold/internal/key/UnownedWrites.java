@@ -40,6 +40,10 @@ public final class UnownedWrites {
   /** A key that is still busy after so many commits is taken at once. */
   private static final int MOST_COMMITS = 2;
 
+  /** While more keys than this are being loaded, one that is late only waits in their queue. */
+  private static final int FEW_KEYS = 32;
+
+  public final RowReads rows;
   private final Context context;
   private final Ownership ownership;
   private final SilentOwners silentOwners;
@@ -53,6 +57,7 @@ public final class UnownedWrites {
     this.ownership = ownership;
     this.silentOwners = silentOwners;
     this.hints = hints;
+    rows = new RowReads(context);
   }
 
   /**
@@ -90,6 +95,26 @@ public final class UnownedWrites {
   /** Whether another member has lately ended or fallen silent. */
   private boolean expectsOrphans(long nowNanos) {
     return lostOwnerNanos > nowNanos - Tuning.ORPHANS_NANOS;
+  }
+
+  /** Whether so many cold keys, which all wait at once, are probably a dead owner's. */
+  public boolean areOrphans(int keys, long nowNanos) {
+    return keys > FEW_KEYS && expectsOrphans(nowNanos);
+  }
+
+  /** Hears of a row that was read for a caller, and for no write. An orphan's is kept for one. */
+  public void saw(Key key, Store.Reading reading) {
+    if (!context.joined() || !expectsOrphans(context.now())) {
+      return;
+    }
+    Member owner = context.roster().find(reading.owner());
+    if (owner != null
+        ? silentOwners.isKnownSilent(owner)
+        : reading.owner() != Store.Reading.NOBODY && context.roster().isOver(reading)) {
+      rows.keep(key, reading);
+    } else {
+      rows.forget(key);
+    }
   }
 
   /** Whether orphans have just been written that had waited here, or that met a queue. */
@@ -151,7 +176,9 @@ public final class UnownedWrites {
   /** A slow store must not delay the writes that have an owner to go to. */
   void rowIsLate(KeyState state) {
     lateRowNanos = context.now();
-    look(state);
+    if (!areOrphans(ownership.takes(), lateRowNanos)) {
+      look(state);
+    }
   }
 
   private void look(KeyState state) {
@@ -202,18 +229,16 @@ public final class UnownedWrites {
       return;
     }
     taking.read =
-        context
-            .store()
-            .read(
-                state.key,
-                reading -> {
-                  if (!context.isAbandoned()) {
-                    taking.reading = reading;
-                    taking.trustedNanos = context.now() + Timing.surelyAfter(reading.waitNanos());
-                    state.table.named.tried(reading.owner() != Store.Reading.UNKNOWN);
-                    goOn(state);
-                  }
-                });
+        rows.read(
+            state.key,
+            reading -> {
+              if (!context.isAbandoned()) {
+                taking.reading = reading;
+                taking.trustedNanos = context.now() + Timing.surelyAfter(reading.waitNanos());
+                state.table.named.tried(reading.owner() != Store.Reading.UNKNOWN);
+                goOn(state);
+              }
+            });
   }
 
   /** Takes the next step that the row, the roster and the directory's answer allow. */
@@ -314,6 +339,7 @@ public final class UnownedWrites {
     }
     boolean claims = taking.unclaimed;
     taking.unclaimed = false;
+    rows.forget(state.key);
     return claims;
   }
 }

@@ -131,7 +131,10 @@ public final class Tuning {
   public static final long ABANDON_NANOS = 10_000 * MS;
 
   /** For how long after a member has ended or fallen silent its keys are expected to be used. */
-  public static final long ORPHANS_NANOS = 5000 * MS;
+  public static final long ORPHANS_NANOS = 10_000 * MS;
+
+  /** How long an orphan's row, once read, is kept for a write. An old one may cost a fence. */
+  public static final long ORPHANS_ROW_NANOS = 4000 * MS;
 
   /** For how long after many orphans have been woken their writes come before any grant. */
   public static final long RECOVERING_NANOS = 1000 * MS;

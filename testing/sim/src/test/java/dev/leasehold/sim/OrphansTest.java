@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
+import dev.leasehold.internal.lease.DirectoryMessages.Guess;
 import dev.leasehold.internal.lease.DirectoryMessages.Look;
 import dev.leasehold.internal.lease.LeaseMessages.RosterNews;
 import dev.leasehold.internal.lease.Living;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Member A owns far more keys than may wait for it at the directory, and B comes to use them. */
 class OrphansTest {
@@ -126,6 +128,60 @@ class OrphansTest {
 
     assertThat(reads).hasSize(10).allMatch(Answer::settled);
     assertThat(keysOf(b)).isEqualTo(AT_DIRECTORY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void aReadAndTheWriteThatFollowsItShareOneRow(int gapMillis) {
+    loseA();
+
+    List<Answer> reads = callAll(b, Kind.GET);
+    world.runFor(gapMillis * MILLISECOND);
+    List<Answer> writes = callAll(b, Kind.COMMAND);
+    world.runFor(3 * SECOND);
+
+    assertThat(reads).hasSize(KEYS).allMatch(Answer::settled);
+    assertThat(writes).hasSize(KEYS).allMatch(each -> each.outcome() == Answer.Outcome.APPLIED);
+    assertThat(sent(ReadKey.class)).isLessThan(KEYS * 5 / 4);
+  }
+
+  /** B's row is old by the time that it writes, so the store rejects that commit. */
+  @Test
+  void aKeptRowLosesNoWriteOfAnotherMember() {
+    loseA();
+    callAll(b, Kind.GET);
+    world.runFor(2 * SECOND);
+    cluster.await(c, request(Kind.COMMAND, LAST), null);
+
+    Answer answer = cluster.await(b, request(Kind.COMMAND, LAST), null);
+
+    assertThat(answer.outcome()).isEqualTo(Answer.Outcome.APPLIED);
+    assertThat(cluster.servers.durable.trail(LAST)).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"GET", "COMMAND"})
+  void rowsThatAreLateSendNoFloodToTheDirectory(Kind kind) {
+    learnThatRowsNameOwners();
+    loseA();
+    world.runFor(2 * SECOND);
+    sentByB.clear();
+    cluster.slowStore(700 * MILLISECOND, SECOND);
+
+    List<Answer> answers = callAll(b, kind);
+    world.runFor(690 * MILLISECOND);
+
+    assertThat(sent(Guess.class) + sent(Look.class)).isLessThan(KEYS / 10);
+    world.runFor(3 * SECOND);
+    assertThat(answers).hasSize(KEYS).allMatch(Answer::settled);
+  }
+
+  /** Kills A, which B finds out by calling it. */
+  private void loseA() {
+    a.crash();
+    b.call(request(Kind.COMMAND, 0), null, answer -> {});
+    world.runFor(500 * MILLISECOND);
+    sentByB.clear();
   }
 
   @Test
