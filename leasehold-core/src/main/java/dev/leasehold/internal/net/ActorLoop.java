@@ -27,6 +27,9 @@ import org.slf4j.Logger;
  * {@link Actor#endTurn}, then the writes. The actor's next deadline becomes the selector's timeout,
  * so a timer costs no scheduled task.
  *
+ * <p>A backlog of tasks is taken in slices, and to the actor each slice is a turn. It goes through
+ * a turn's calls step by step, so with thousands each step would find its objects out of the cache.
+ *
  * <p>A turn is taken under a lock, and the wait for the sockets is outside it. So while this thread
  * sleeps, a caller can take a turn of its own and write to the socket, which saves a wake-up.
  */
@@ -50,6 +53,9 @@ final class ActorLoop implements Executor {
 
   /** Linux lets a timer run this late, to share its interrupt. */
   private static final long OVERSLEEP_NANOS = 50_000;
+
+  /** A slice has this many tasks, or one for each message that it began with if that is more. */
+  private static final int SLICE_TASKS = 128;
 
   @SuppressWarnings("UnnecessaryLambda") // A marker, known by its identity.
   private static final Runnable END_OF_TURN = () -> {};
@@ -76,6 +82,8 @@ final class ActorLoop implements Executor {
   private @Nullable Actor actor;
   private LongUnaryOperator flush = now -> Long.MAX_VALUE;
   private boolean actorRan;
+  private boolean endOfTurnIsQueued;
+  private int messagesInSlice;
   private long actorNanos;
   private boolean inline;
   private volatile long inlineNanos = -WATCHFUL_NANOS;
@@ -135,6 +143,7 @@ final class ActorLoop implements Executor {
     actor = null;
     actorNanos = Long.MAX_VALUE;
     tasks.clear();
+    endOfTurnIsQueued = false;
   }
 
   /** Closes the sockets and ends the thread, after the present turn. Any thread may call. */
@@ -253,6 +262,7 @@ final class ActorLoop implements Executor {
       batching.heard(from);
     }
     actorRan = true;
+    messagesInSlice++;
     try {
       actor.receive(from, message);
     } catch (Throwable failure) {
@@ -347,12 +357,11 @@ final class ActorLoop implements Executor {
       if (ending) {
         return;
       }
-      poller.handle(now);
-      runTasks();
-      if (actorRan || now >= actorNanos) {
-        endTurn();
+      long dueNanos = slice(now);
+      while (endOfTurnIsQueued && !stopped) {
+        poller.await(0);
+        dueNanos = slice(Clock.SYSTEM.nanos());
       }
-      long dueNanos = write(now);
       wakeNanos =
           now - inlineNanos < WATCHFUL_NANOS
               ? Math.min(dueNanos, now + WATCHFUL_SLEEP_NANOS)
@@ -368,6 +377,16 @@ final class ActorLoop implements Executor {
     }
   }
 
+  private long slice(long now) {
+    messagesInSlice = 0;
+    poller.handle(now);
+    runTasks();
+    if (actorRan || now >= actorNanos) {
+      endTurn();
+    }
+    return write(now);
+  }
+
   /** Writes what the turn sent, and returns when the next turn is due. */
   private long write(long now) {
     long flushNanos = flush.applyAsLong(now);
@@ -378,10 +397,18 @@ final class ActorLoop implements Executor {
     if (actor == null || tasks.isEmpty()) {
       return;
     }
-    // Tasks that arrive from now on wait for the next turn, so none can starve the sockets.
-    tasks.add(END_OF_TURN);
-    for (Runnable task = tasks.poll(); task != null && task != END_OF_TURN; task = tasks.poll()) {
-      runTask(task);
+    if (!endOfTurnIsQueued) {
+      // Tasks that arrive from now on wait for the next turn, so that this one ends.
+      tasks.add(END_OF_TURN);
+      endOfTurnIsQueued = true;
+    }
+    for (int left = Math.max(SLICE_TASKS, messagesInSlice); left > 0 && endOfTurnIsQueued; left--) {
+      Runnable task = tasks.poll();
+      if (task == null || task == END_OF_TURN) {
+        endOfTurnIsQueued = false;
+      } else {
+        runTask(task);
+      }
     }
   }
 

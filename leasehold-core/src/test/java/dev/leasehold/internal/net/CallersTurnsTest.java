@@ -77,6 +77,26 @@ class CallersTurnsTest {
   }
 
   @Test
+  void aBacklogOfTasksIsTakenInSlicesThatEachEndAsATurn() {
+    int[] sinceEnd = new int[1];
+    int[] most = new int[1];
+    a.onEndTurn =
+        () -> {
+          sinceEnd[0] = 0;
+          return Long.MAX_VALUE;
+        };
+    CompletableFuture<Integer> done = new CompletableFuture<>();
+    env.execute(
+        () -> {
+          for (int i = 0; i < 5000; i++) {
+            env.execute(() -> most[0] = Math.max(most[0], ++sinceEnd[0]));
+          }
+          env.execute(() -> done.complete(most[0]));
+        });
+    assertThat(done.join()).isBetween(2, 200);
+  }
+
+  @Test
   void eachThreadsTasksRunOnceInOrderAndAlone() throws Exception {
     int[] last = new int[4];
     int[] all = new int[1];
