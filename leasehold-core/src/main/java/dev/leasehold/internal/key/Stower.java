@@ -10,9 +10,9 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * Decides which idle keys stay awake: the few that were called last, and those that are read often.
- * The rest are stowed soon after their last call, so that their objects die before a young
- * collection would have to copy them.
+ * Decides which idle keys stay awake: the few that were called last, and those that are read often,
+ * or that other members often call for. The rest are stowed soon after their last call, so that
+ * their objects die before a young collection would have to copy them.
  */
 public final class Stower {
   /** Which of the stower's queues an entry is in. */
@@ -53,6 +53,7 @@ public final class Stower {
   private final Buffer scratch = new Buffer(0);
   private volatile Runnable wakeEngine = () -> {};
   private long leewayBytes;
+  private long tidiedNanos;
 
   Stower(Counters counters) {
     this.counters = counters;
@@ -114,6 +115,7 @@ public final class Stower {
    * hold no entry of an idle key.
    */
   public long tidy(long nowNanos, long capBytes) {
+    tidiedNanos = nowNanos;
     boolean more = wakeAsked(nowNanos);
     more |= reviewReadOften(nowNanos);
     more |= stow(capBytes, MOST_MOVED_BYTES);
@@ -134,7 +136,13 @@ public final class Stower {
     while (recent.size() > mostRecent(capBytes)) {
       Listed oldest = recent.remove();
       Entry entry = oldest.entries.awake(oldest.name);
-      if (entry != null && entry.listing == Listing.RECENT) {
+      if (entry == null || entry.listing != Listing.RECENT) {
+        continue;
+      }
+      if (isCalledOften(entry, tidiedNanos)) {
+        entry.listing = Listing.READ_OFTEN;
+        readOften.add(new Listed(oldest.entries, oldest.name, tidiedNanos));
+      } else {
         entry.listing = Listing.NONE;
         oldest.entries.stow(oldest.name, entry, scratch, mostBytes);
       }
@@ -149,6 +157,10 @@ public final class Stower {
       }
     }
     return !untidy.isEmpty();
+  }
+
+  private static boolean isCalledOften(Entry entry, long nowNanos) {
+    return entry.traffic != null && entry.traffic.isFrequent(nowNanos);
   }
 
   private long mostRecent(long capBytes) {
@@ -185,7 +197,7 @@ public final class Stower {
       if (entry == null || entry.listing != Listing.READ_OFTEN) {
         continue;
       }
-      if (entry.takeRecentUses() >= IdleKeys.OFTEN) {
+      if (entry.takeRecentUses() >= IdleKeys.OFTEN || isCalledOften(entry, nowNanos)) {
         readOften.add(new Listed(key.entries, key.name, nowNanos));
       } else {
         entry.listing = Listing.NONE;

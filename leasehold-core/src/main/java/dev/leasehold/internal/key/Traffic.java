@@ -32,6 +32,7 @@ public final class Traffic {
   private static final int MOST_VOTES_TO_STAY = 64;
 
   private static final int BUSY_COMPANY = 1000;
+  private static final int FREQUENT_CALLS = 8;
 
   private long candidate;
   private int lead;
@@ -173,6 +174,12 @@ public final class Traffic {
   /** Whether that key had a transaction for every commit, as of this one's last call. */
   public boolean hasBusyCompany() {
     return company >= BUSY_COMPANY;
+  }
+
+  /** Whether others call for it, or transactions use it, several times a second. */
+  boolean isFrequent(long nowNanos) {
+    fade(nowNanos);
+    return recentCalls + meetings >= FREQUENT_CALLS;
   }
 
   /** Whether it meets other keys here in so many of its calls that it must not leave them. */

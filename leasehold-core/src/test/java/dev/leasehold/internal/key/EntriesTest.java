@@ -229,6 +229,22 @@ class EntriesTest {
   }
 
   @Test
+  void aKeyStaysAwakeWhileOthersCallForItOften() {
+    for (String name : List.of("often", "seldom")) {
+      table.write(name, new byte[1]).traffic =
+          new Traffic(name.equals("often") ? 50 : 2, table.env.nanos());
+    }
+    pushOutRecentKeys();
+    assertThat(table.isStowed("often")).isFalse();
+    assertThat(table.isStowed("seldom")).isTrue();
+
+    table.pass(3 * Tuning.READ_OFTEN_NANOS);
+    table.settle();
+    pushOutRecentKeys();
+    assertThat(table.isStowed("often")).isTrue();
+  }
+
+  @Test
   void readsOfAStowedKeyCountAgainstItsEviction() {
     stow("k");
     IntStream.range(0, 5).forEach(read -> table.read("k"));
