@@ -159,6 +159,39 @@ class MovedFieldTest {
     }
   }
 
+  static class CarrierWithConstructor extends WithWallet {
+    public final Bag bag;
+
+    @JsonCreator
+    CarrierWithConstructor(@JsonProperty("bag") Bag bag) {
+      this.bag = bag;
+      wallet = new Wallet(bag.formerGold);
+    }
+  }
+
+  static class CarrierWithAnySetter extends Carrier {
+    @JsonAnySetter
+    void ignore(String field, long value) {}
+  }
+
+  static class FirstBag {
+    public long gold;
+    public int slots;
+  }
+
+  static class WithBag {
+    public FirstBag bag = new FirstBag();
+  }
+
+  static class WithBagAndWallet extends WithWallet {
+    public FirstBag bag = new FirstBag();
+  }
+
+  private static final List<String> IN_BAG =
+      List.of(
+          "{'bag':{'gold':100,'slots':1},'wallet':{'gold':0}}",
+          "{'wallet':{'gold':0},'bag':{'gold':100,'slots':1}}");
+
   /** A new level heals. */
   @Reinterpreted("level")
   static class Hero {
@@ -257,13 +290,37 @@ class MovedFieldTest {
   }
 
   @Test
-  void knownIssueAMoveOutOfAnInnerObjectLosesTheGold() {
-    String json = "{'bag':{'gold':100,'slots':1},'wallet':{'gold':0}}";
+  void goldThatASetterTakesOutOfAnInnerObjectIsKept() {
+    requireKept(Carrier.class, IN_BAG, 100);
+  }
 
-    Carrier read = Codecs.json(Carrier.class).decode(json.replace('\'', '"').getBytes(UTF_8));
-    assertThat(read.getWallet().gold())
-        .as("This now holds, so take it off the known issues: the gold is kept")
-        .isZero();
+  @Test
+  void alsoIfAnEarlierBuildHasAddedTheWalletAndTheValueLacksIt() {
+    WithBag ada = new WithBag();
+    ada.bag.gold = 100;
+    cluster.member().table("bags", Codecs.json(WithBag.class)).put("ada", ada);
+    cluster.member().table("bags", Codecs.json(WithBagAndWallet.class));
+
+    Table<Carrier> players = cluster.member().table("bags", Codecs.json(Carrier.class));
+
+    assertThat(players.get("ada").getWallet().gold()).isEqualTo(100);
+  }
+
+  @Test
+  void suchAMoveFailsTheReadWhereItCannotBeKept() {
+    String withBothSet = "{'wallet':{'gold':5},'bag':{'gold':100,'slots':1}}";
+    assertThatThrownBy(() -> decode(Carrier.class, withBothSet))
+        .hasMessageContainingAll("wallet", "Codecs.versioned");
+    for (String json : IN_BAG) {
+      for (Class<?> type : List.of(CarrierWithConstructor.class, CarrierWithAnySetter.class)) {
+        assertThatThrownBy(() -> decode(type, json))
+            .hasMessageContainingAll("would be lost", "Codecs.versioned");
+      }
+    }
+  }
+
+  private static <V> V decode(Class<V> type, String json) {
+    return Codecs.json(type).decode(json.replace('\'', '"').getBytes(UTF_8));
   }
 
   private <V extends WithWallet> void requireKept(Class<V> type, List<String> values, long gold) {

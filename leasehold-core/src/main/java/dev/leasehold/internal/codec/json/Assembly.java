@@ -3,7 +3,9 @@ package dev.leasehold.internal.codec.json;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.leasehold.internal.codec.Snapshots;
+import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One object while it is read. Its constructor and its setters run here. */
@@ -23,6 +26,12 @@ final class Assembly {
 
   /** Whether its code has been given something to move into another field. */
   private boolean converts;
+
+  /** Whether it has been given a field that is no longer written. */
+  private boolean hasFormer;
+
+  /** The decoding's count of carriers, when this object's last field had been read. */
+  private int carriers;
 
   /** Null unless some setters must wait for all the others. */
   private @Nullable LastSetters last;
@@ -60,6 +69,7 @@ final class Assembly {
     this.shape = shape;
     this.in = in;
     outer = in.at;
+    carriers = in.carriers;
     given = new Object[shape.properties.length];
     if (Creation.isNeededBy(shape)) {
       settling = new Settling(shape, in);
@@ -158,6 +168,7 @@ final class Assembly {
       if (property.shape instanceof MapShape map) {
         in.at = property;
         extras().further.put(name, map.content.readOrNull(in, in.json.currentToken()));
+        lookForCarrier(property);
         return true;
       }
     }
@@ -187,6 +198,7 @@ final class Assembly {
   /** Gives what is stored under a name that is no longer written. */
   void giveFormer(Property property, @Nullable Object value) throws IOException {
     converts = true;
+    hasFormer = true;
     if (property.parameter >= 0) {
       lastSetters().followCreator(property);
     } else {
@@ -205,6 +217,28 @@ final class Assembly {
       }
     }
     give(property, value);
+  }
+
+  /** Code that is given an inner object may move what that has kept of a former field. */
+  private void lookForCarrier(Property property) throws IOException {
+    if (carriers == in.carriers) {
+      return;
+    }
+    carriers = in.carriers;
+    converts = true;
+    if (property.parameter < 0 && property.setterMethod != null) {
+      lastSetters().addCarrier(property);
+    } else if (property.parameter >= 0
+        && Stream.of(shape.properties).anyMatch(each -> each.parameter < 0)) {
+      throw in.cannotMoveOut();
+    }
+  }
+
+  private boolean holdsUnstored(Object made) {
+    List<Field> stored = List.of(shape.storedFields);
+    return Structure.of(made.getClass()).declared().stream()
+        .anyMatch(
+            field -> !stored.contains(field) && !FieldDefault.isEmpty(Structure.read(field, made)));
   }
 
   private LastSetters lastSetters() {
@@ -228,6 +262,7 @@ final class Assembly {
   }
 
   void give(Property property, @Nullable Object value) throws IOException {
+    lookForCarrier(property);
     Object earlier = given[property.index];
     if (earlier != null
         && !property.aliases.isEmpty()
@@ -280,7 +315,7 @@ final class Assembly {
     in.at = outer;
     for (int i = 0; target == null && i < given.length; i++) {
       Object each = given[i];
-      if (each != null) {
+      if (each != null && (last == null || !last.carries(shape.properties[i]))) {
         remember(shape.properties[i], valueOf(each));
       }
     }
@@ -307,6 +342,7 @@ final class Assembly {
       noteUnknown(made, extras);
       in.at = outer;
     }
+    in.carriers += hasFormer && holdsUnstored(made) ? 1 : 0;
     return creation == null ? made : creation.result(in, made);
   }
 

@@ -97,8 +97,13 @@ final class ConvertedShape extends Shape {
 
   private @Nullable Object convert(Decoding in, JsonParser json) throws IOException {
     Object outer = Callbacks.enter(in);
+    int carriers = in.carriers;
     try {
-      return reader.read(json, in.context());
+      Object value = reader.read(json, in.context());
+      if (in.carriers != carriers) {
+        throw in.cannotMoveOut();
+      }
+      return value;
     } finally {
       Callbacks.enter(outer);
     }

@@ -36,8 +36,8 @@ final class Decoding implements Snapshots.Knowledge {
 
     Changed(String place, String how, String advice) {
       super(
-          "this build would change what is stored in %s: %s. If that is meant, %s"
-              .formatted(place, how, advice));
+          "this build would change what is stored in %s: %s. If that is meant, %s. %s"
+              .formatted(place, how, advice, ListedFields.TO_DECLARE));
     }
   }
 
@@ -58,6 +58,12 @@ final class Decoding implements Snapshots.Knowledge {
   boolean leavesAllToJackson;
 
   @Nullable UnknownFields unknown;
+
+  /**
+   * How many objects have taken a former field, and hold something that is not stored. Their
+   * holders' code may move that on.
+   */
+  int carriers;
 
   private @Nullable DeserializationContext context;
   private @Nullable Snapshots snapshots;
@@ -153,6 +159,14 @@ final class Decoding implements Snapshots.Knowledge {
     }
   }
 
+  /** Returns the failure for a holder whose code cannot be made to run last. */
+  IOException cannotMoveOut() {
+    return new IOException(
+        "an inner object takes a retired field, and has state that is not stored. What its holder"
+            + " moves out of that would be lost. "
+            + ListedFields.TO_DECLARE);
+  }
+
   /** Notes fields that an object's class does not have. */
   void unknown(Collection<?> types, Class<?> holder, List<Node> fields) {
     List<String> names = fields.stream().map(field -> field.name).toList();
@@ -161,7 +175,8 @@ final class Decoding implements Snapshots.Knowledge {
             binding.types().containsAll(types) ? types : binding.types(),
             "a " + holder.getName() + " with the fields " + names,
             "and nothing has been moved into them, you can give them up, and what they hold is lost:"
-                + " run `leasehold schema TABLE --retire`, or list them in the class's @Retired",
+                + " run `leasehold schema TABLE --retire`, or list them in the class's @Retired. "
+                + ListedFields.TO_DECLARE,
             fields.stream()
                 .map(field -> new Guest(field.toJson()).in(holder, field.name))
                 .collect(Collectors.toSet())));

@@ -24,6 +24,9 @@ final class LastSetters {
   private final @Nullable Settling settling;
   private final BitSet waiting = new BitSet();
 
+  /** The fields that hold an inner object which has kept a former field's contents. */
+  private final BitSet carriers = new BitSet();
+
   /** The missing fields that held what the table's entry says before these ran. */
   private final BitSet checked = new BitSet();
 
@@ -48,7 +51,10 @@ final class LastSetters {
 
   /** Leaves a setter that keeps its value in its usual turn, since others may build on it. */
   void sortOut(Property property, @Nullable Object value, Rehearsal rehearsal) {
-    if (has(property) && isShown(property) && rehearsal.keeps(property, value)) {
+    if (has(property)
+        && !carries(property)
+        && isShown(property)
+        && rehearsal.keeps(property, value)) {
       waiting.clear(property.index);
     }
   }
@@ -62,6 +68,16 @@ final class LastSetters {
     add(property);
     hasConverted = true;
     hasMoved = true;
+  }
+
+  /** Takes a field whose setter may move something out of the inner object that it is given. */
+  void addCarrier(Property property) {
+    addFormer(property);
+    carriers.set(property.index);
+  }
+
+  boolean carries(Property property) {
+    return carriers.get(property.index);
   }
 
   /** Hears that the creator is given such a field, so that nothing it has done may be put back. */
@@ -127,6 +143,9 @@ final class LastSetters {
     for (int i = waiting.nextSetBit(0); i >= 0; i = waiting.nextSetBit(i + 1)) {
       Property property = shape.properties[i];
       Object value = given.apply(i);
+      if (settling != null && carries(property)) {
+        settling.remember(property, value);
+      }
       Object before = looking == null || hasMoved ? null : in.snapshots().take(value);
       made = Objects.requireNonNull(property.setter).set(made, value);
       Object held = before == null ? null : property.valueIn(made);

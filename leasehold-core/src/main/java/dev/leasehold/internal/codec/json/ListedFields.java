@@ -12,6 +12,10 @@ public record ListedFields(List<String> retired, List<String> reinterpreted) {
       "list the field in its class's @Reinterpreted: the next write of each value then stores it as"
           + " this build reads it, and what it held before is lost";
 
+  /** The advice for any change to a class, which loses nothing. */
+  public static final String TO_DECLARE =
+      "The safe way to move or convert data is a declared version: see Codecs.versioned";
+
   static ListedFields of(Class<?> type) {
     Retired dropped = type.getAnnotation(Retired.class);
     Reinterpreted changed = type.getAnnotation(Reinterpreted.class);
