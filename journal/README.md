@@ -126,6 +126,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Six stops in a deploy, and the codec's goals checked again](values/values-0.9.1.md)
 - [A table records its kind of codec](values/kinds-of-codec.md)
 - [A setter that moves a field runs last, and `@Retired` has one meaning](values/moved-fields.md)
+- [Declared versions, and a sweep that keeps no progress](values/declared-versions.md)
 - [A call's cost does not follow the number of tables](values/many-tables.md)
 - [A new field stops only its own key](values/added-fields.md)
 - [A check of meaning in each value (not released)](values/check-in-each-value.md)

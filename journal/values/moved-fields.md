@@ -35,4 +35,4 @@ The same trial followed a refusal's advice to run `schema --retire` after gold h
 both annotations, `--retire`, `--accept`, `transient`, reserved numbers, deleting an entry, `trust-disk`, restoring a backup and moving a folder away. Each now says what is lost.
 The messages of PostgreSQL's `after_restore()` said so already, and `rebuild-coordinator` loses no value.
 
-What stays: nothing checks that every value has been rewritten before a build drops the setter, and nothing moves data back. Both need declared versions.
+What stays: nothing checks that every value has been rewritten before a build drops the setter, and nothing moves data back. Both need [declared versions](declared-versions.md).

@@ -31,6 +31,8 @@ module dev.leasehold {
       dev.leasehold.http;
   exports dev.leasehold.internal.index to
       dev.leasehold.postgres;
+  exports dev.leasehold.internal.version to
+      dev.leasehold.http;
   exports dev.leasehold.internal.log to
       dev.leasehold.http,
       dev.leasehold.postgres;

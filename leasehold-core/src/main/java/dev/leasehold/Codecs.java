@@ -4,7 +4,10 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.internal.codec.PlainCodecs;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.version.VersionedCodec;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The codecs that come with the library. Two of the same kind and class are equal. */
 public final class Codecs {
@@ -84,5 +87,26 @@ public final class Codecs {
   /** Like {@link #json(ObjectMapper, Class)}, for a generic type. */
   public static <V> Codec<V> json(ObjectMapper mapper, TypeReference<V> type) {
     return JsonCodec.of(Objects.requireNonNull(mapper, "mapper"), type.getType());
+  }
+
+  /**
+   * A codec whose values record their version. It reads every version that its migrations lead
+   * from. A table, a topic and a command's timers are each stored in one version, which {@code
+   * leasehold migrate} switches. Until then this build stores the earlier version, and refuses a
+   * write that the earlier version cannot hold.
+   *
+   * <p>Builds are not compared by their code, so <b>declare a new version for every change</b> to
+   * the fields, or to what their bytes mean.
+   *
+   * @param newest the codec of the last migration's version
+   * @throws IllegalArgumentException unless each migration leads to the next version
+   */
+  public static <V> Codec<V> versioned(Codec<V> newest, Migration... migrations) {
+    return new VersionedCodec<>(newest, 0, Stream.of(migrations).map(each -> each.step).toList());
+  }
+
+  /** The same once every migration has been dropped. It reads and writes only that version. */
+  public static <V> Codec<V> versioned(Codec<V> codec, int version) {
+    return new VersionedCodec<>(codec, version, List.of());
   }
 }

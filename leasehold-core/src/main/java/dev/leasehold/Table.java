@@ -90,6 +90,16 @@ public interface Table<V> {
    */
   void putAll(Map<String, ? extends V> values);
 
+  /**
+   * Deletes every key, as at the end of a season, and returns how many it has deleted. It works
+   * through the table at a pace that the cluster sustains, and takes as long as it needs. It is no
+   * transaction: a key that is written meanwhile may stay. Timers and history stay too.
+   *
+   * @throws NotAppliedException if a fault has lasted for a minute. Some keys may have been
+   *     deleted, and another call deletes the rest
+   */
+  long clear();
+
   /** Sets the key's value if it has none, and returns whether it did. */
   boolean putIfAbsent(String key, V value, @Nullable RequestId id);
 

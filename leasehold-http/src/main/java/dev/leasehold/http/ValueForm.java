@@ -12,6 +12,7 @@ import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.version.VersionedCodec;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Map;
@@ -45,8 +46,10 @@ final class ValueForm<V> {
   @SuppressWarnings("unchecked") // Each scalar's codec is filed with its own class.
   ValueForm(Codec<V> codec) {
     this.codec = codec;
-    Class<?> scalar = SCALARS.get(codec);
-    shown = scalar == null ? codec : (Codec<V>) Codecs.json(scalar);
+    // Clients see the newest version, with no mark.
+    Codec<?> plain = VersionedCodec.plainOf(codec);
+    Class<?> scalar = SCALARS.get(plain);
+    shown = (Codec<V>) (scalar == null ? plain : Codecs.json(scalar));
     layout = shown instanceof JsonCodec<V> json ? Layout.of(json.outline()) : null;
   }
 

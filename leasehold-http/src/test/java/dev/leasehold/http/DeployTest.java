@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
+import dev.leasehold.Migration;
 import dev.leasehold.Table;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,22 @@ class DeployTest {
 
   private Client serve(Leasehold member, String secret) {
     return new Client(game.serve(member, LeaseholdHttp.Builder::start).port(), secret);
+  }
+
+  @Test
+  void clientsSeeABuildsNewestVersionWhicheverIsStored() {
+    String secret = game.tokens.add("client", "read:hero", "write:hero");
+    Table<Old.Hero> old = game.join().table("hero", Codecs.json(Old.Hero.class));
+    old.put("ada", new Old.Hero(1));
+    Leasehold newBuild = game.join();
+    Migration fame = Migration.json(1, hero -> {}, hero -> hero.remove("fame"));
+    newBuild.table("hero", Codecs.versioned(Codecs.json(New.Hero.class), fame));
+    Client client = serve(newBuild, secret);
+
+    assertThat(client.get("hero/ada").text()).isEqualTo("{'gold':'1','fame':0}");
+    client.put("hero/ada", "{'gold':2,'fame':0}", KEY, newKey()).is(204);
+    client.put("hero/ada", "{'gold':3,'fame':5}", KEY, newKey()).is(503, "incompatible");
+    assertThat(old.get("ada").gold()).isEqualTo(2);
   }
 
   @Test

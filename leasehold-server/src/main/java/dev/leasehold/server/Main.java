@@ -3,6 +3,7 @@ package dev.leasehold.server;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.wire.Release;
 import dev.leasehold.server.inspect.ChangesCommand;
+import dev.leasehold.server.inspect.ClearCommand;
 import dev.leasehold.server.inspect.ConsumersCommand;
 import dev.leasehold.server.inspect.EventsCommand;
 import dev.leasehold.server.inspect.EvictCommand;
@@ -17,6 +18,7 @@ import dev.leasehold.server.inspect.KeepChangesCommand;
 import dev.leasehold.server.inspect.KeepHistoryCommand;
 import dev.leasehold.server.inspect.KeysCommand;
 import dev.leasehold.server.inspect.MembersCommand;
+import dev.leasehold.server.inspect.MigrateCommand;
 import dev.leasehold.server.inspect.QueryCommand;
 import dev.leasehold.server.inspect.RepairCommand;
 import dev.leasehold.server.inspect.RequestCommand;
@@ -57,12 +59,14 @@ import picocli.CommandLine;
       EvictCommand.class,
       TablesCommand.class,
       SchemaCommand.class,
+      MigrateCommand.class,
       KeysCommand.class,
       IndexCommand.class,
       QueryCommand.class,
       RepairCommand.Put.class,
       RepairCommand.Delete.class,
       RepairCommand.Erase.class,
+      ClearCommand.class,
       HistoryCommand.class,
       KeepHistoryCommand.class,
       ChangesCommand.class,

@@ -1,12 +1,18 @@
 package dev.leasehold.testkit;
 
+import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdBuilder;
+import dev.leasehold.NotAppliedException;
 import dev.leasehold.Timers;
+import dev.leasehold.Topic;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.api.ToolAccess;
+import dev.leasehold.internal.migrate.Migrator;
 import dev.leasehold.internal.runtime.Hooks;
 import dev.leasehold.internal.runtime.MemberProcess;
+import dev.leasehold.internal.version.Subject;
 import dev.leasehold.store.Store;
 import java.time.Duration;
 import java.util.Collections;
@@ -33,6 +39,12 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class EmbeddedCluster implements AutoCloseable {
+  /** No commit is long under way here. */
+  private static final Duration SETTLING = Duration.ofMillis(200);
+
+  /** Half of it outlasts a killed member's lease. */
+  private static final Duration TOOL_TIMEOUT = Duration.ofSeconds(10);
+
   private final MovableClock clock = new MovableClock();
   private final Network network = new Network(clock);
   private final AtomicReference<@Nullable Throwable> serverFailure = new AtomicReference<>();
@@ -144,6 +156,41 @@ public final class EmbeddedCluster implements AutoCloseable {
     clock.aheadMillis.addAndGet(Math.max(0, next.nextTry().toEpochMilli() - clock.expiryMillis()));
     awaitTimers();
     return next;
+  }
+
+  /**
+   * Does what {@code leasehold migrate TABLE --to VERSION} does, up or down, also for a migration
+   * with no way back.
+   *
+   * @throws IllegalStateException if a member lacks the version, for which the command would wait,
+   *     or if a value or a timer cannot be converted without a loss
+   */
+  public void migrate(String table, int version) {
+    migrate(Subject.table(table), version);
+  }
+
+  /** The same for the events that are emitted to a topic from now on. */
+  public void migrate(Topic<?> topic, int version) {
+    migrate(Subject.topic(topic.name()), version);
+  }
+
+  /** The same for the arguments of a command's timers. */
+  public void migrate(Command<?, ?, ?> command, int version) {
+    migrate(Subject.timers(command), version);
+  }
+
+  private void migrate(Subject subject, int version) {
+    Migrator.Order order =
+        new Migrator.Order(version, false, true, null, SETTLING, false, text -> {});
+    try (Leasehold tool = builder().timeout(TOOL_TIMEOUT).start()) {
+      for (Migrator.Outcome each : Migrator.run(ToolAccess.of(List.of(tool)), subject, order)) {
+        if (!each.last().problems().isEmpty()) {
+          throw new IllegalStateException(String.join("\n", each.last().problems()));
+        }
+      }
+    } catch (NotAppliedException e) {
+      throw new IllegalStateException(e.getMessage(), e);
+    }
   }
 
   private synchronized TimerWaits timerWaits() {

@@ -17,6 +17,7 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.key.Entries;
 import dev.leasehold.internal.key.Entry;
+import dev.leasehold.internal.migrate.Clearing;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -90,6 +91,11 @@ final class BlockingTable<V> implements Table<V> {
   @Override
   public Map<String, V> getAll(Collection<String> keys) {
     return BulkGet.await(gate, calls, keys, this::local);
+  }
+
+  @Override
+  public long clear() {
+    return Clearing.of(List.of(this), deleted -> {});
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.CallListener;
 import dev.leasehold.Codec;
+import dev.leasehold.Command;
 import dev.leasehold.Feed;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Limits;
@@ -24,6 +25,7 @@ import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Counters.Counter;
 import dev.leasehold.internal.value.TableNames;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.version.Subject;
 import dev.leasehold.store.Key;
 import java.time.Duration;
 import java.time.Instant;
@@ -51,13 +53,14 @@ public final class Client implements Leasehold {
     void close();
   }
 
-  private final Gate gate;
+  final Gate gate;
   private final OpenTables tables;
   private final Counters counters;
   private final Lifecycle lifecycle;
 
   public Client(Gate gate, OwnedKeys owned, Counters counters, Lifecycle lifecycle) {
     this(gate, new OpenTables(owned), counters, lifecycle);
+    owned.schemas.versions.followBy(use -> new VersionWatch(gate, use).start());
   }
 
   private Client(Gate gate, OpenTables tables, Counters counters, Lifecycle lifecycle) {
@@ -73,6 +76,17 @@ public final class Client implements Leasehold {
    */
   public void checkCodecs() {
     tables.checksKinds = true;
+  }
+
+  /**
+   * Throws {@link dev.leasehold.CodecException} if a registered command could not read its timers.
+   */
+  public void checkCommands() {
+    for (Procedure<?, ?> procedure : gate.settings.procedures()) {
+      if (procedure instanceof Command) {
+        tables.use(gate, Subject.timers(procedure), procedure.argument());
+      }
+    }
   }
 
   @Override
@@ -234,6 +248,7 @@ public final class Client implements Leasehold {
 
   @Override
   public <E> Feed<Feed.Event<E>> events(Topic<E> topic) {
+    tables.use(gate, Subject.topic(topic.name()), topic.codec());
     return StoredFeed.eventsOf(gate, tables.schemas(), topic);
   }
 

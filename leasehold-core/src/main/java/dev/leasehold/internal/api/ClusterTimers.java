@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks and makes the calls of {@link Timers}. */
 final class ClusterTimers implements Timers {
   /** What the messages about a listing of all keys name. */
-  private static final Key ALL = new Key("leasehold.timers", "*");
+  static final Key ALL = new Key("leasehold.timers", "*");
 
   private final Gate gate;
   private final OpenSchemas schemas;

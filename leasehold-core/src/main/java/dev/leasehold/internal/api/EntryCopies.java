@@ -79,7 +79,7 @@ public final class EntryCopies {
 
   /**
    * No line or retirement ever leaves an entry. So one with all of another's lines is a later one
-   * if it has more lines, or else more retirements.
+   * if it has more lines, changes of version or retirements.
    */
   private static boolean isLater(byte[] copy, byte[] entry) {
     try {
@@ -87,8 +87,11 @@ public final class EntryCopies {
       SchemaEntry present = SchemaEntry.of(entry);
       Set<List<Object>> lines = linesOf(copied);
       Set<List<Object>> others = linesOf(present);
+      long changes = copied.versions().changes() - present.versions().changes();
       return lines.containsAll(others)
+          && changes >= 0
           && (lines.size() > others.size()
+              || changes > 0
               || copied.rollout().retired().size() > present.rollout().retired().size());
     } catch (CodecException unreadable) {
       return false;

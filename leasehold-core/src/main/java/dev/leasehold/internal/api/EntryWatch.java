@@ -7,8 +7,8 @@ import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.schema.SchemaEntry;
-import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.watch.FoundState;
 import dev.leasehold.internal.watch.Watcher;
 import dev.leasehold.store.Key;
@@ -18,18 +18,21 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
- * Follows one table's entry, on the engine's thread. It first gets this build's fields into it, and
- * from then on learns those of later builds.
+ * Follows one entry, on the engine's thread. It first gets this build into it, and from then on
+ * learns what others change.
  */
-final class EntryWatch implements Watcher {
+abstract class EntryWatch implements Watcher {
   private static final Logger LOG = Logs.of(EntryWatch.class);
 
-  final TableSchema schema;
+  /** Completes once the entry has admitted this build, or with the reason why it does not. */
+  final CompletableFuture<Optional<String>> verdict;
 
   /** Until when opening the table waits for the verdict. */
   final long deadlineNanos;
 
-  private final Gate gate;
+  final Gate gate;
+  private final Subject subject;
+  private final Key key;
   private final TableCalls<byte[]> entries;
   private final EntryCopies copies;
   private volatile boolean writing;
@@ -41,17 +44,44 @@ final class EntryWatch implements Watcher {
   /** Whether the copies have been asked for a later entry, and have not given one. */
   private volatile boolean knowsNoLater;
 
-  EntryWatch(Gate gate, TableCalls<byte[]> entries, TableSchema schema) {
+  EntryWatch(Gate gate, Subject subject, CompletableFuture<Optional<String>> verdict) {
     this.gate = gate;
-    this.entries = entries;
-    this.schema = schema;
-    copies = new EntryCopies(gate, entries, schema.key.name());
+    this.subject = subject;
+    this.verdict = verdict;
+    key = new Key(SchemaEntry.TABLE, subject.entry());
+    entries = OpenTables.entries(gate, gate.entrance.keys());
+    copies = new EntryCopies(gate, entries, key.name());
     deadlineNanos = gate.clock.nanos() + gate.timeoutNanos;
-    schema.freshness.onAsk(this::reread);
-    gate.entrance.keys().table(schema.key.name()).begin(schema);
   }
 
-  void tellEngine() {
+  /** Takes in the entry as it is stored. */
+  abstract void learnt(SchemaEntry entry);
+
+  /**
+   * Returns the entry with what this build must add, or null to be asked again after a {@link
+   * #reread}. Throws {@link CodecException} if the build does not fit.
+   */
+  abstract @Nullable SchemaEntry grown(SchemaEntry entry);
+
+  /** Hears that the entry has been replaced by what {@link #grown} returned. */
+  abstract void hasGrown();
+
+  /** Begins to follow the entry. */
+  final void start() {
+    gate.watches.entries.add(this);
+    tellEngine();
+  }
+
+  final void stop() {
+    gate.watches.entries.remove(this);
+    tellEngine();
+  }
+
+  private boolean isRefused() {
+    return verdict.getNow(Optional.empty()).isPresent();
+  }
+
+  private void tellEngine() {
     gate.env.execute(() -> gate.entrance.watches().changed(this));
   }
 
@@ -83,9 +113,7 @@ final class EntryWatch implements Watcher {
     byte[] entry = copy.bytes();
     return entry == null
         ? CompletableFuture.completedFuture(false)
-        : gate.start(entries.putIfAbsent(schema.key.name(), entry, null))
-            .future
-            .thenApply(unused -> true);
+        : gate.start(entries.putIfAbsent(key.name(), entry, null)).future.thenApply(unused -> true);
   }
 
   private void sought(@Nullable Boolean exists) {
@@ -100,7 +128,7 @@ final class EntryWatch implements Watcher {
     }
   }
 
-  private void afterPause(Runnable task) {
+  final void afterPause(Runnable task) {
     gate.entrance
         .router()
         .context
@@ -112,27 +140,27 @@ final class EntryWatch implements Watcher {
     seeking = false;
     try {
       SchemaEntry entry = SchemaEntry.of(stored);
-      schema.learn(entry);
-      schema.freshness.learnt(gate.clock.nanos());
-      if (schema.refusal() == null && !writing) {
+      learnt(entry);
+      if (!isRefused() && !writing) {
         join(entry, stored);
       }
       if (stored != null) {
         copies.keep(stored);
       }
     } catch (CodecException e) {
-      String table = schema.key.name();
-      if (!schema.verdict.complete(Optional.of(OpenTables.refusal(table, e)))) {
-        LOG.warn("This member cannot learn of new fields in the table '{}'", table, e);
+      if (!verdict.complete(Optional.of(OpenTables.refusal(subject, e)))) {
+        LOG.warn("This member cannot learn what has changed in {}", subject, e);
       }
     }
   }
 
   /** Of many members that start at once, one writes, and the others then find nothing to add. */
   private void join(SchemaEntry entry, byte @Nullable [] stored) {
-    SchemaEntry grown = schema.withArrival(schema.verdict.isDone() ? entry : schema.addedTo(entry));
-    if (grown.equals(entry)) {
-      schema.verdict.complete(Optional.empty());
+    SchemaEntry grown = grown(entry);
+    if (grown == null) {
+      return;
+    } else if (grown.equals(entry)) {
+      verdict.complete(Optional.empty());
       return;
     }
     writing = true;
@@ -141,7 +169,7 @@ final class EntryWatch implements Watcher {
       return;
     }
     var unused =
-        gate.start(entries.compareAndSet(schema.key.name(), stored, grown.toBytes(), null))
+        gate.start(entries.compareAndSet(key.name(), stored, grown.toBytes(), null))
             .future
             .whenComplete((result, failure) -> written(failure == null && Puts.wasSet(result)));
   }
@@ -161,7 +189,7 @@ final class EntryWatch implements Watcher {
   private void soughtLater(@Nullable Boolean wasLater) {
     Context context = gate.entrance.router().context;
     if (wasLater == null
-        && !schema.verdict.isDone()
+        && !verdict.isDone()
         && (!context.joined() || context.incarnation().lease().mayFollowRepair())) {
       writing = false;
       afterPause(this::reread);
@@ -173,25 +201,25 @@ final class EntryWatch implements Watcher {
 
   private void written(boolean applied) {
     if (applied) {
-      schema.verdict.complete(Optional.empty());
+      hasGrown();
     }
     writing = false;
     reread();
   }
 
-  private void reread() {
+  final void reread() {
     outdated = true;
     tellEngine();
   }
 
   @Override
   public Key key() {
-    return schema.key;
+    return key;
   }
 
   @Override
   public boolean isClosed() {
-    return schema.refusal() != null || !gate.isOpen();
+    return isRefused() || !gate.isOpen();
   }
 
   @Override

@@ -60,7 +60,7 @@ final class KindCheck {
     }
     try {
       SchemaEntry entry = SchemaEntry.of(stored.bytes());
-      CodecKinds.require(entry, key.name(), kind);
+      CodecKinds.requireUndeclared(entry, key.name(), kind);
       if (CodecKinds.of(entry).isEmpty()) {
         record(stored.bytes(), CodecKinds.admitting(entry, List.of(kind)));
       } else {

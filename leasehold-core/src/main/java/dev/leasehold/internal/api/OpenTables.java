@@ -18,6 +18,9 @@ import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.TableNames;
 import dev.leasehold.internal.value.UserCode;
+import dev.leasehold.internal.version.Subject;
+import dev.leasehold.internal.version.VersionUse;
+import dev.leasehold.internal.version.VersionedCodec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +41,7 @@ final class OpenTables {
   private record Opening(String table, Codec<?> codec) {}
 
   private final OwnedKeys owned;
-  private final Map<Opening, EntryWatch> checks = new HashMap<>();
+  private final Map<Opening, FieldsWatch> checks = new HashMap<>();
   private final Map<List<String>, KindCheck> kinds = new ConcurrentHashMap<>();
 
   volatile boolean checksKinds;
@@ -62,9 +65,9 @@ final class OpenTables {
     }
     requireRoom(name);
     OwnedTable table =
-        codec instanceof JsonCodec<?> json
-            ? openJson(gate, name, json)
-            : openOther(gate, name, codec);
+        codec instanceof VersionedCodec<?> versioned
+            ? openVersioned(gate, name, versioned)
+            : openUndeclared(gate, name, codec);
     count(name);
     return table;
   }
@@ -74,6 +77,52 @@ final class OpenTables {
     Map<String, Codec<?>> all = new TreeMap<>();
     names.forEach(name -> all.put(name, Objects.requireNonNull(owned.table(name).codec())));
     return all;
+  }
+
+  private OwnedTable openUndeclared(Gate gate, String name, Codec<?> codec) {
+    owned.schemas.versions.note(Subject.table(name), codec);
+    try {
+      return codec instanceof JsonCodec<?> json
+          ? openJson(gate, name, json)
+          : openOther(gate, name, codec);
+    } catch (RuntimeException refused) {
+      owned.schemas.versions.forget(Subject.table(name), codec);
+      throw refused;
+    }
+  }
+
+  /** Each value says how to read it, so only writes wait for an entry that is away. */
+  private OwnedTable openVersioned(Gate gate, String name, VersionedCodec<?> codec) {
+    OwnedTable table = owned.table(name);
+    if (table.codec() != null) {
+      return owned.open(name, codec);
+    }
+    CodecKinds.check(codec.kind());
+    table.open(admitted(gate, Subject.table(name), codec));
+    return table;
+  }
+
+  /**
+   * Notes that this member reads a topic's events, or runs a command's timers.
+   *
+   * @throws CodecException if it lacks a version that they may have
+   */
+  void use(Gate gate, Subject subject, Codec<?> codec) {
+    if (codec instanceof VersionedCodec<?> versioned) {
+      var unused = admitted(gate, subject, versioned);
+    } else {
+      owned.schemas.versions.note(subject, codec);
+    }
+  }
+
+  private VersionUse admitted(Gate gate, Subject subject, VersionedCodec<?> codec) {
+    VersionUse use = owned.schemas.versions.open(subject, codec);
+    String refusal = refusalBy(gate, use.verdict, gate.clock.nanos() + gate.timeoutNanos);
+    if (refusal != null) {
+      owned.schemas.versions.forget(subject, codec);
+      throw new CodecException(refusal, null);
+    }
+    return use;
   }
 
   private synchronized void count(String name) {
@@ -100,10 +149,10 @@ final class OpenTables {
       return owned.open(name, codec);
     }
     Opening opening = new Opening(name, codec);
-    EntryWatch check = check(gate, opening, new TableSchema(name, codec));
-    String refusal = refusalBy(gate, check.schema.verdict, check.deadlineNanos);
+    FieldsWatch check = check(gate, opening, new TableSchema(name, codec));
+    String refusal = refusalBy(gate, check.verdict, check.deadlineNanos);
     if (refusal != null) {
-      forget(gate, opening, check);
+      forget(opening, check);
       throw new CodecException(refusal, null);
     }
     table.open(check.schema);
@@ -149,7 +198,11 @@ final class OpenTables {
   }
 
   static String refusal(String table, CodecException reason) {
-    return "This build cannot use the table '" + table + "'. " + reason.getMessage();
+    return refusal(Subject.table(table), reason);
+  }
+
+  static String refusal(Subject subject, CodecException reason) {
+    return "This build cannot use " + subject + ". " + reason.getMessage();
   }
 
   private KindCheck checkKind(Gate gate, List<String> opening) {
@@ -201,20 +254,18 @@ final class OpenTables {
     return new TableCalls<>(gate, owned.open(SchemaEntry.TABLE, Codecs.bytes()), Codecs.bytes(), 0);
   }
 
-  private synchronized EntryWatch check(Gate gate, Opening opening, TableSchema schema) {
-    EntryWatch check = checks.get(opening);
+  private synchronized FieldsWatch check(Gate gate, Opening opening, TableSchema schema) {
+    FieldsWatch check = checks.get(opening);
     if (check == null) {
-      check = new EntryWatch(gate, entries(gate, owned), schema);
+      check = new FieldsWatch(gate, schema);
       checks.put(opening, check);
-      gate.watches.entries.add(check);
-      check.tellEngine();
+      check.start();
     }
     return check;
   }
 
-  private synchronized void forget(Gate gate, Opening opening, EntryWatch check) {
+  private synchronized void forget(Opening opening, FieldsWatch check) {
     checks.remove(opening, check);
-    gate.watches.entries.remove(check);
-    check.tellEngine();
+    check.stop();
   }
 }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /** A member's watches. They outlive an engine that fails, and end with the member. */
 public final class OpenWatches {
-  /** The library's own, one for each JSON table. */
+  /** The library's own, one for each JSON table and each use of declared versions. */
   final List<EntryWatch> entries = new CopyOnWriteArrayList<>();
 
   private final Set<KeyWatch<?>> open = new LinkedHashSet<>();

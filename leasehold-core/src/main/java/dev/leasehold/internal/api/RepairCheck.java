@@ -12,11 +12,13 @@ import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.schema.ValueCheck;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.version.Conversion;
+import dev.leasehold.internal.version.VersionUse;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -50,6 +52,8 @@ public final class RepairCheck {
   /** Null for a service, whose bytes are its own. */
   private @Nullable RunningBuilds builds;
 
+  final VersionRepair versions;
+
   private @Nullable Known known;
 
   RepairCheck(Supplier<Gate> gates, TableCalls<?> calls) {
@@ -59,6 +63,7 @@ public final class RepairCheck {
     this.calls = calls;
     entries = OpenTables.entries(gate, gate.entrance.keys());
     table = calls.table.name;
+    versions = new VersionRepair(gate, table, () -> known().entry.versions().written());
   }
 
   /** Takes a tool's view of a table. */
@@ -85,6 +90,33 @@ public final class RepairCheck {
         throw new CodecException(problem, null);
       }
     }
+  }
+
+  /**
+   * Returns a value in the version that its table stores. A tool must ask this before anything
+   * else, and from then on holds up the end of any migration.
+   *
+   * @throws CodecException if nothing can convert it without a loss
+   */
+  public Value inStoredVersion(Value value) {
+    byte[] bytes = value.bare().bytes();
+    VersionUse own = calls.table.versions;
+    if (bytes == null) {
+      return value;
+    } else if (own != null) {
+      var unused = own.codec.decode(bytes);
+      return value.restated(own.stored(bytes, null));
+    }
+    Conversion conversion = inStoredVersion(List.of(bytes)).get(0);
+    if (!conversion.problem().isEmpty()) {
+      throw new CodecException(conversion.problem(), null);
+    }
+    return value.restated(Objects.requireNonNull(conversion.bytes()));
+  }
+
+  /** The same for a tool's many values, without times to live. One with a problem is no good. */
+  public List<Conversion> inStoredVersion(List<byte[]> values) {
+    return versions.convert(values);
   }
 
   /** Says for each value why no member that runs can decode it, or "". */
@@ -179,18 +211,7 @@ public final class RepairCheck {
     }
     return (own == null && !calls.codec.equals(entries.codec))
         ? SchemaEntry.NONE
-        : SchemaEntry.of(storedEntry());
-  }
-
-  /** A lost entry is put back only when a member opens its table. */
-  private byte @Nullable [] storedEntry() {
-    byte[] entry = gates.get().await(entries.get(table));
-    return entry != null
-        ? entry
-        : EntryCopies.namesOf(table).stream()
-            .flatMap(copy -> Stream.ofNullable(gates.get().await(entries.get(copy))))
-            .max(Comparator.comparingInt(copy -> copy.length))
-            .orElse(null);
+        : SchemaEntry.of(new ToolAccess(List.of(gates.get())).storedEntry(table));
   }
 
   /** A tool has no build, so its write does not show that a retired field is wanted again. */

@@ -2,11 +2,16 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.call.TrialCall;
+import dev.leasehold.internal.peer.TrialMessage;
+import dev.leasehold.internal.peer.TrialMessage.Tried;
+import dev.leasehold.internal.peer.TrialMessage.TryToRead;
 import dev.leasehold.internal.schema.SchemaEntry;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,11 +59,28 @@ final class RunningBuilds {
   }
 
   private Map<Address, List<String>> ask(@Nullable Address member, List<byte[]> values) {
+    Map<Address, List<String>> problems = new LinkedHashMap<>();
+    ask(gate, member, table, number -> new TryToRead(number, table, values))
+        .given()
+        .forEach(
+            (from, answer) -> {
+              if (answer instanceof Tried tried
+                  && tried.hasClasses()
+                  && tried.problems().size() == values.size()) {
+                problems.put(from, tried.problems());
+              }
+            });
+    return problems;
+  }
+
+  /** Asks one member, or all others if that is null, about what has some entry. */
+  static TrialCall.Answers ask(
+      Gate gate, @Nullable Address member, String entry, LongFunction<TrialMessage> question) {
     return gate.await(
-        new PreparedCall<Map<Address, List<String>>, Map<Address, List<String>>>(
+        new PreparedCall<TrialCall.Answers, TrialCall.Answers>(
             SchemaEntry.TABLE,
             "trial",
-            (router, done) -> new TrialCall(router, member, table, values, done),
+            (router, done) -> new TrialCall(router, member, entry, question, done),
             answers -> answers));
   }
 }

@@ -38,7 +38,7 @@ public final class StoredFeed<T> implements Feed<T> {
         gate, Feeds.changesOf(table), "the changes of '" + table + "'", FeedItems.changes(calls));
   }
 
-  static <E> Feed<Event<E>> eventsOf(Gate gate, OpenSchemas schemas, Topic<E> topic) {
+  static <E> StoredFeed<Event<E>> eventsOf(Gate gate, OpenSchemas schemas, Topic<E> topic) {
     return new StoredFeed<>(
         gate,
         Feeds.eventsOf(topic.name()),

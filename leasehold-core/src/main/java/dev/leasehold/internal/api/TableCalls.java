@@ -312,8 +312,7 @@ final class TableCalls<V> {
     Arguments arguments =
         new Arguments(procedure.name(), keys, procedure.argument(), List.of(encoded), lives);
     Stamp stamp = gate.stamp(id, arguments);
-    Terms terms =
-        gate.hasNamesakeOf(procedure) ? null : Terms.of(procedure.argument(), tables.codecs());
+    Terms terms = gate.hasNamesakeOf(procedure) ? null : Terms.of(procedure, tables.codecs());
     Signature signature = terms == null ? null : Signature.of(procedure, terms);
     Value sent = Arguments.asPayload(procedure.argument(), () -> argument, encoded);
     Logic logic =

@@ -134,23 +134,23 @@ public final class TableHistory<V> implements History<V> {
                     staying.size() > MOST_LISTED ? "; and more" : ""));
       }
     }
-    if (mayRun) {
-      try {
-        new RepairCheck(time::gate, calls)
-            .require(state.stored(), Value.of(row(newest).value()), false);
-      } catch (OutcomeUnknownException ofTheEntry) {
-        // Its retry would end a field's hold, and restore nothing.
-        throw new NotAppliedException("The table's entry could not be changed in time");
-      }
+    RepairCheck check = new RepairCheck(time::gate, calls);
+    try (check.versions) {
+      Value value = mayRun ? fitted(check, state.stored(), row(newest)) : state.stored();
+      long expected = mayRun ? row(newest).version() : NO_VERSION;
+      return time.gate().await(calls.restore(state.key(), value, state.name(), expected, id));
     }
-    return time.gate()
-        .await(
-            calls.restore(
-                state.key(),
-                state.stored(),
-                state.name(),
-                mayRun ? row(newest).version() : NO_VERSION,
-                id));
+  }
+
+  private static Value fitted(RepairCheck check, Value past, Row present) {
+    try {
+      Value value = check.inStoredVersion(past);
+      check.require(value, Value.of(present.value()), false);
+      return value;
+    } catch (OutcomeUnknownException ofTheEntry) {
+      // Its retry would end a field's hold, and restore nothing.
+      throw new NotAppliedException("The table's entry could not be changed in time");
+    }
   }
 
   /** Whether a key is known not to have been written since it was at this version. */

@@ -2,6 +2,8 @@ package dev.leasehold.internal.call;
 
 import dev.leasehold.internal.codec.FieldRefusal;
 import dev.leasehold.internal.codec.FieldRefusal.Remedy;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.protocol.Member;
@@ -46,7 +48,11 @@ final class SecondChance {
     Key key = write.keys.get(refusal.cell);
     String table = Objects.requireNonNullElse(refusal.heldBy, key.table());
     TableSchema schema = write.router.host.keys.table(table).schema;
-    if (schema != null && refusal.remedy == Remedy.CENSUS) {
+    if (refusal.remedy == Remedy.PATIENCE) {
+      Context context = write.router.context;
+      context.timers.set(
+          Timer.of(unused -> then.accept(true)), context.now() + Tuning.LONGEST_PAUSE_NANOS);
+    } else if (schema != null && refusal.remedy == Remedy.CENSUS) {
       awaitCensus(schema, refusal.fields(), then);
     } else if (schema != null
         && !schema.wasReadFor(refusal.fields(), write.startNanos)

@@ -2,8 +2,7 @@ package dev.leasehold.internal.call;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.member.Tuning;
-import dev.leasehold.internal.peer.TrialMessage.Tried;
-import dev.leasehold.internal.peer.TrialMessage.TryToRead;
+import dev.leasehold.internal.peer.TrialMessage;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.store.Key;
@@ -12,17 +11,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Has members decode some values, and gives the problems of each one that has the table's classes.
- * It passes over those that are silent for half of its time.
- */
-public final class TrialCall extends Inquiry<Map<Address, List<String>>>
-    implements FleetList.Asker {
-  private final TryToRead question;
+/** Asks other members a {@link TrialMessage}, and waits for half of its time for their answers. */
+public final class TrialCall extends Inquiry<TrialCall.Answers> implements FleetList.Asker {
+  /** What members have said, and which have said nothing. */
+  public record Answers(Map<Address, TrialMessage> given, Set<Address> silent) {}
+
+  private final TrialMessage question;
   private final long lastNanos;
-  private final Map<Address, List<String>> answers = new LinkedHashMap<>();
+  private final Map<Address, TrialMessage> answers = new LinkedHashMap<>();
 
   /** Null until the members have been listed. */
   private @Nullable Set<Address> unanswered;
@@ -31,11 +30,11 @@ public final class TrialCall extends Inquiry<Map<Address, List<String>>>
   public TrialCall(
       Router router,
       @Nullable Address member,
-      String table,
-      List<byte[]> values,
-      Completion<Map<Address, List<String>>> completion) {
-    super(router, new Key(SchemaEntry.TABLE, table), "the list of members", completion);
-    question = new TryToRead(router.context.nextNumber(), table, values);
+      String entry,
+      LongFunction<TrialMessage> numbered,
+      Completion<Answers> completion) {
+    super(router, new Key(SchemaEntry.TABLE, entry), "the list of members", completion);
+    question = numbered.apply(router.context.nextNumber());
     lastNanos = router.context.now() + router.context.settings.timeoutNanos() / 2;
     unanswered = member == null ? null : new HashSet<>(Set.of(member));
   }
@@ -49,7 +48,7 @@ public final class TrialCall extends Inquiry<Map<Address, List<String>>>
     } else if (router.context.now() < lastNanos) {
       askAll(unanswered);
     } else {
-      succeed(answers);
+      succeed(new Answers(answers, unanswered));
     }
   }
 
@@ -66,19 +65,17 @@ public final class TrialCall extends Inquiry<Map<Address, List<String>>>
 
     members.forEach(each -> router.context.env.send(each, question));
     if (members.isEmpty()) {
-      succeed(answers);
+      succeed(new Answers(answers, members));
     }
   }
 
-  void heard(Address from, Tried answer) {
+  void heard(Address from, TrialMessage answer) {
     if (unanswered == null || !unanswered.remove(from)) {
       return;
     }
-    if (answer.hasClasses() && answer.problems().size() == question.values().size()) {
-      answers.put(from, answer.problems());
-    }
+    answers.put(from, answer);
     if (unanswered.isEmpty()) {
-      succeed(answers);
+      succeed(new Answers(answers, unanswered));
     }
   }
 

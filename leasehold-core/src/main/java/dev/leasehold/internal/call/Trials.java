@@ -1,19 +1,28 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.Codec;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.peer.TrialMessage;
+import dev.leasehold.internal.peer.TrialMessage.AskUsage;
+import dev.leasehold.internal.peer.TrialMessage.Convert;
+import dev.leasehold.internal.peer.TrialMessage.Converted;
 import dev.leasehold.internal.peer.TrialMessage.Tried;
 import dev.leasehold.internal.peer.TrialMessage.TryToRead;
+import dev.leasehold.internal.peer.TrialMessage.UsageIs;
+import dev.leasehold.internal.version.Conversion;
+import dev.leasehold.internal.version.Usage;
+import dev.leasehold.internal.version.VersionedCodec;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
-/** Passes answers to this member's {@link TrialCall}s, and decodes values for those of others. */
+/** Passes answers to this member's {@link TrialCall}s, and answers those of others. */
 public final class Trials {
   private static final int MOST_CHARACTERS = 300;
 
@@ -30,35 +39,63 @@ public final class Trials {
   public void receive(Address from, TrialMessage message) {
     if (message instanceof TryToRead question) {
       answer(from, question);
-    } else if (message instanceof Tried answer && open.containsKey(answer.number())) {
-      open.get(answer.number()).heard(from, answer);
+    } else if (message instanceof AskUsage question) {
+      List<Usage> usages = router.host.keys.schemas.versions.describe(question.subject());
+      router.context.env.send(from, new UsageIs(question.number(), usages));
+    } else if (message instanceof Convert question) {
+      answerAside(from, () -> new Converted(question.number(), conversionsFor(question)));
+    } else if (open.containsKey(message.number())) {
+      open.get(message.number()).heard(from, message);
     }
   }
 
   /** An application's own codec is not tried, since its decoding can count as a read in part. */
   private void answer(Address asker, TryToRead question) {
-    Context context = router.context;
     OwnedTable table = router.host.keys.table(question.table());
-    if (!(table.isUsable() && table.codec() instanceof Schema<?> codec)) {
-      context.env.send(asker, new Tried(question.number(), false, List.of()));
-    } else if (served.add(asker)) {
-      Runnable decoding =
-          () -> {
-            List<String> problems =
-                question.values().stream().map(value -> problemOf(codec, value)).toList();
-            context.env.execute(
-                () -> {
-                  served.remove(asker);
-                  context.env.send(asker, new Tried(question.number(), true, problems));
-                });
-          };
-      context.settings.sideThreads().execute(decoding);
+    Codec<?> codec = table.isUsable() ? table.codec() : null;
+    if (codec instanceof Schema || codec instanceof VersionedCodec) {
+      answerAside(
+          asker,
+          () ->
+              new Tried(
+                  question.number(),
+                  true,
+                  question.values().stream().map(value -> problemOf(codec, value)).toList()));
+    } else {
+      router.context.env.send(asker, new Tried(question.number(), false, List.of()));
     }
   }
 
-  private static String problemOf(Schema<?> codec, byte[] value) {
+  private List<Conversion> conversionsFor(Convert question) {
+    int version = question.version();
+    return router.host.keys.schemas.versions.usesOf(question.subject()).stream()
+        .filter(use -> use.written() != null && use.codec.range.reads(version))
+        .limit(1)
+        .flatMap(use -> question.values().stream().map(each -> use.convert(each, null, version)))
+        .toList();
+  }
+
+  /** The application's code must not hold up the engine. */
+  private void answerAside(Address asker, Supplier<TrialMessage> work) {
+    Context context = router.context;
+    if (served.add(asker)) {
+      Runnable answering =
+          () -> {
+            TrialMessage answer = work.get();
+            context.env.execute(
+                () -> {
+                  served.remove(asker);
+                  context.env.send(asker, answer);
+                });
+          };
+      context.settings.sideThreads().execute(answering);
+    }
+  }
+
+  private static String problemOf(Codec<?> codec, byte[] value) {
     try {
-      var unused = codec.read(value, false);
+      var unused =
+          codec instanceof Schema<?> schema ? schema.read(value, false) : codec.decode(value);
       return "";
     } catch (Throwable thrown) {
       String text = thrown.getMessage() == null ? thrown.toString() : thrown.getMessage();

@@ -59,8 +59,7 @@ final class Volunteer {
     } else if (!question
         .procedure()
         .terms()
-        .admit(
-            procedure.argument(), new WrittenTables(router.host.keys, question.keys()).codecs())) {
+        .admit(procedure, new WrittenTables(router.host.keys, question.keys()).codecs())) {
       answer(Ability.NEVER);
     } else {
       for (Key key : question.keys()) {

@@ -4,6 +4,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.internal.codec.code.ReachedClasses;
 import dev.leasehold.internal.codec.json.JsonArgumentForms;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.version.VersionedCodec;
 import java.lang.reflect.Field;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.Method;
@@ -32,6 +33,10 @@ public record ArgumentForm(long digest, boolean runsCode) {
   private static final WeakIdentityMap<ArgumentForm> BY_CODEC = new WeakIdentityMap<>();
 
   public static ArgumentForm of(Codec<?> codec) {
+    if (codec instanceof VersionedCodec<?> versioned) {
+      ArgumentForm plain = of(versioned.plain);
+      return new ArgumentForm(Digest.mix(plain.digest, versioned.model), true);
+    }
     if (codec.getClass() == PlainCodecs.NONE.getClass()
         || (codec instanceof Schema && !(codec instanceof JsonCodec))) {
       return FIXED;

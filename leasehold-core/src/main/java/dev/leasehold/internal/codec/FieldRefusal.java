@@ -16,7 +16,9 @@ public final class FieldRefusal extends Exception {
     /** A build that knows the field would do right by it, if it ran the same procedure. */
     NEWER_BUILD,
     /** The field is held, and all members may have it by now. */
-    CENSUS
+    CENSUS,
+    /** The entry that says which version is stored has been asked for. */
+    PATIENCE
   }
 
   /** Which of the write's keys has the field. */

@@ -38,6 +38,11 @@ public final class PlainCodecs {
         .findAny();
   }
 
+  /** Whether a codec shows stored bytes as they are. */
+  public static boolean takesAnyBytes(Codec<?> codec) {
+    return codec.equals(BYTES) || codec.equals(RAW);
+  }
+
   private static byte[] encodeText(String text) {
     try {
       return Text.checkWellFormed("the text", text).getBytes(StandardCharsets.UTF_8);

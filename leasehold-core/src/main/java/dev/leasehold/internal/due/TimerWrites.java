@@ -89,7 +89,7 @@ final class TimerWrites {
     OpenSchemas schemas = tableOf(timer).schemas;
     WrittenTables table = new WrittenTables(List.of(tableOf(timer)));
     List<Codec<?>> codecs = table.codecs();
-    Terms own = dropping == null ? Terms.of(command.argument(), codecs) : null;
+    Terms own = dropping == null ? Terms.of(command, codecs) : null;
     // Nothing that this process has read in part has gone into the timer.
     Signature signature =
         own == null ? null : Signature.of(command, new Terms(own.argument(), List.of()));

@@ -4,6 +4,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
+import dev.leasehold.internal.version.VersionedCodec;
 import java.util.List;
 import java.util.Set;
 
@@ -24,7 +25,7 @@ public final class FieldCheck {
           "Only JSON can be indexed, and the table %s is opened with a codec of the kind '%s'"
               .formatted(index.table(), codec.kind()));
     }
-    if (codec instanceof JsonCodec<?> json) {
+    if (VersionedCodec.plainOf(codec) instanceof JsonCodec<?> json) {
       for (Definition.Field field : index.fields()) {
         if (field.paths().stream().noneMatch(path -> maySort(json.outline(), path))) {
           throw new IllegalArgumentException(

@@ -10,6 +10,7 @@ import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.HeapGauge;
 import dev.leasehold.internal.value.LikelySize;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.version.VersionUse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,9 @@ public final class OwnedTable {
 
   /** Null unless this process has opened the table with a JSON codec. */
   public volatile @Nullable TableSchema schema;
+
+  /** Null unless this process has opened the table with a versioned codec. */
+  public volatile @Nullable VersionUse versions;
 
   /** Those of all the member's tables. */
   public final OpenSchemas schemas;
@@ -100,6 +104,15 @@ public final class OwnedTable {
     if (codec == null) {
       schema = opened;
       schemas.add(opened);
+    }
+    open(opened.codec);
+  }
+
+  /** Opens a table with declared versions, whose entry may not have admitted this build yet. */
+  public synchronized void open(VersionUse opened) {
+    if (codec == null) {
+      versions = opened;
+      verdict = opened.verdict;
     }
     open(opened.codec);
   }

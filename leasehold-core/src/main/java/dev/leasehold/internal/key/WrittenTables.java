@@ -4,6 +4,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.version.VersionUse;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,8 @@ public record WrittenTables(List<OwnedTable> tables) {
 
   /**
    * Returns the write's logic, as one that fails if it sets a field which an entry holds, in a key
-   * or in anything that it sends out.
+   * or in anything that it sends out, and that leaves each value in the version that its table
+   * stores.
    */
   public Logic settingNoHeldField(Logic logic) {
     return new Logic.Named(
@@ -38,8 +40,11 @@ public record WrittenTables(List<OwnedTable> tables) {
           Value result = logic.run(cells);
           for (int i = 0; i < tables.size(); i++) {
             TableSchema schema = tables.get(i).schema;
+            VersionUse versions = tables.get(i).versions;
             if (schema != null) {
               schema.held.requireUnset(cells, i);
+            } else if (versions != null) {
+              cells.storeAs(versions, i);
             }
           }
           return result;

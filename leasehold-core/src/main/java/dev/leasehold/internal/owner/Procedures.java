@@ -56,7 +56,7 @@ final class Procedures {
       return puts(run).has(run.procedure());
     }
     List<Codec<?>> codecs = new WrittenTables(owned, run.keys()).codecs();
-    return run.procedure().terms().admit(registered.procedure.argument(), codecs);
+    return run.procedure().terms().admit(registered.procedure, codecs);
   }
 
   /** Returns the code for a call that this process {@linkplain #canRun can run}. */

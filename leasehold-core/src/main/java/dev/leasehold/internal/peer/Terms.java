@@ -2,7 +2,9 @@ package dev.leasehold.internal.peer;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
+import dev.leasehold.Procedure;
 import dev.leasehold.internal.codec.DeclaredTypes;
+import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.Setting;
@@ -10,6 +12,7 @@ import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.schema.JsonSettings;
 import dev.leasehold.internal.value.ScratchCells;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.version.VersionedCodec;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import java.util.ArrayList;
@@ -62,8 +65,8 @@ public record Terms(long argument, List<String> unseen, List<String> namesakes) 
   }
 
   /** Returns this process's terms for a call, or null if no other member could check them. */
-  public static @Nullable Terms of(Codec<?> argument, List<Codec<?>> tables) {
-    OptionalLong digest = digest(argument, tables);
+  public static @Nullable Terms of(Procedure<?, ?> procedure, List<Codec<?>> tables) {
+    OptionalLong digest = digest(procedure, tables);
     List<String> unseen =
         OutdatedTypes.mayBeAny()
             ? tables.stream()
@@ -87,17 +90,31 @@ public record Terms(long argument, List<String> unseen, List<String> namesakes) 
             .toList();
   }
 
+  /** An argument and a result are sent in their newest versions, which both ends must share. */
+  private static OptionalLong digest(Procedure<?, ?> procedure, List<Codec<?>> tables) {
+    OptionalLong fields = digest(VersionedCodec.plainOf(procedure.argument()), tables);
+    long versions = 31 * modelOf(procedure.argument()) + modelOf(procedure.result());
+    return versions == 0 || fields.isEmpty()
+        ? fields
+        : OptionalLong.of(Digest.mix(fields.getAsLong(), versions));
+  }
+
+  private static long modelOf(Codec<?> codec) {
+    return codec instanceof VersionedCodec<?> versioned ? versioned.model : 0;
+  }
+
   /** An application's codec does not say what it holds, so it may hold anything. */
   private static OptionalLong digest(Codec<?> argument, List<Codec<?>> tables) {
     for (int i = 0; i < tables.size() && argument.keepsUnknownFields(); i++) {
-      if (!tables.get(i).keepsUnknownFields()) {
+      Codec<?> stored = VersionedCodec.plainOf(tables.get(i));
+      if (!stored.keepsUnknownFields()) {
         continue;
       }
       if (!(argument instanceof Schema<?> schema)) {
         return OptionalLong.empty();
       }
       DeclaredTypes given = DeclaredTypes.of(schema);
-      if (!(tables.get(i) instanceof Schema<?> table) || given.overlaps(DeclaredTypes.of(table))) {
+      if (!(stored instanceof Schema<?> table) || given.overlaps(DeclaredTypes.of(table))) {
         return OptionalLong.of(given.digest());
       }
     }
@@ -109,8 +126,8 @@ public record Terms(long argument, List<String> unseen, List<String> namesakes) 
   }
 
   /** Whether a member with these codecs may try the call. */
-  public boolean admit(Codec<?> ownArgument, List<Codec<?>> tables) {
-    OptionalLong own = digest(ownArgument, tables);
+  public boolean admit(Procedure<?, ?> procedure, List<Codec<?>> tables) {
+    OptionalLong own = digest(procedure, tables);
     return own.isPresent()
         && own.getAsLong() == argument
         && (unseen.isEmpty()

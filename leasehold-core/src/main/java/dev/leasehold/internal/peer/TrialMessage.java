@@ -1,13 +1,19 @@
 package dev.leasehold.internal.peer;
 
+import dev.leasehold.internal.version.Conversion;
+import dev.leasehold.internal.version.Subject;
+import dev.leasehold.internal.version.Usage;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import java.util.List;
 
-/** How a tool, which has no classes, has a member decode values before it writes them. */
+/** What a tool, which has no classes, asks of the members that have them. */
 public sealed interface TrialMessage extends Message {
   Message.Reader READER = Messages.declaredIn(TrialMessage.class);
+
+  /** Returns what a question and its answer have in common. */
+  long number();
 
   /** With no values, it only asks whether the receiver has the table's classes. */
   @Tag(122)
@@ -20,4 +26,21 @@ public sealed interface TrialMessage extends Message {
    */
   @Tag(123)
   record Tried(long number, boolean hasClasses, List<String> problems) implements TrialMessage {}
+
+  /** Asks with which versions the receiver uses a subject. */
+  @Tag(460)
+  record AskUsage(long number, Subject subject) implements TrialMessage {}
+
+  /** Answers {@link AskUsage}. The list is empty if the member does not use the subject. */
+  @Tag(461)
+  record UsageIs(long number, List<Usage> usages) implements TrialMessage {}
+
+  /** Asks for stored bytes in another version. */
+  @Tag(462)
+  record Convert(long number, Subject subject, int version, List<byte[]> values)
+      implements TrialMessage {}
+
+  /** Answers {@link Convert}. The list is empty if the member lacks that version. */
+  @Tag(463)
+  record Converted(long number, List<Conversion> conversions) implements TrialMessage {}
 }

@@ -82,6 +82,7 @@ public final class MemberProcess {
     try {
       WarmUp.once(launch.security());
       process.join();
+      process.assembly.leasehold().checkCommands();
     } catch (RuntimeException e) {
       process.abort();
       Logs.flush();

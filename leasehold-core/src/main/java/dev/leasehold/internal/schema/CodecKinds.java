@@ -3,6 +3,7 @@ package dev.leasehold.internal.schema;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.version.Subject;
 import java.util.Collection;
 import java.util.Set;
 import java.util.TreeSet;
@@ -39,7 +40,13 @@ public final class CodecKinds {
 
   /** Returns the entry with these kinds and no others. */
   public static SchemaEntry admitting(SchemaEntry entry, Collection<String> kinds) {
-    return new SchemaEntry(entry.places(), entry.rollout(), Set.copyOf(kinds));
+    return new SchemaEntry(entry.places(), entry.rollout(), Set.copyOf(kinds), entry.versions());
+  }
+
+  /** The same as {@link #require}, for a codec that declares no version. */
+  public static void requireUndeclared(SchemaEntry entry, String table, String kind) {
+    require(entry, table, kind);
+    entry.versions().requireUndeclared(Subject.table(table));
   }
 
   /** Throws {@link CodecException} if the entry has kinds, and this is not one of them. */

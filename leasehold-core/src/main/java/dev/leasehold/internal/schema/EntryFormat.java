@@ -5,13 +5,19 @@ import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
+import dev.leasehold.internal.version.Layout;
+import dev.leasehold.internal.version.Versions;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of a {@link SchemaEntry}. It is JSON, so that every tool can show it.
@@ -32,6 +38,9 @@ final class EntryFormat {
       out.writeNumberField("format", VERSION);
       write(out, "codecs", entry.codecs());
       entry.rollout().write(out);
+      if (!entry.versions().equals(Versions.NONE)) {
+        write(out, entry.versions());
+      }
       out.writeArrayFieldStart("places");
       for (List<Line> place : entry.places()) {
         out.writeStartArray();
@@ -46,6 +55,44 @@ final class EntryFormat {
       throw new UncheckedIOException(e);
     }
     return bytes.toByteArray();
+  }
+
+  private static void write(JsonGenerator out, Versions versions) throws IOException {
+    out.writeObjectFieldStart("versions");
+    out.writeNumberField("written", versions.written());
+    out.writeNumberField("target", versions.target());
+    out.writeNumberField("oldest", versions.oldest());
+    out.writeNumberField("newest", versions.newest());
+    out.writeNumberField("changes", versions.changes());
+    out.writeObjectFieldStart("layouts");
+    for (Map.Entry<Integer, Layout> each : new TreeMap<>(versions.layouts()).entrySet()) {
+      out.writeObjectFieldStart(each.getKey().toString());
+      for (Map.Entry<String, String> path : each.getValue().kinds().entrySet()) {
+        out.writeStringField(path.getKey(), path.getValue());
+      }
+      out.writeEndObject();
+    }
+    out.writeEndObject();
+    out.writeEndObject();
+  }
+
+  private static Versions versions(@Nullable Span stored) {
+    if (stored == null) {
+      return Versions.NONE;
+    }
+    Map<Integer, Layout> layouts = new TreeMap<>();
+    for (Span layout : required(stored, "layouts").parts()) {
+      SortedMap<String, String> kinds = new TreeMap<>();
+      layout.parts().forEach(path -> kinds.put(path.name(), path.text()));
+      layouts.put(Integer.valueOf(layout.name()), new Layout(kinds));
+    }
+    return new Versions(
+        Integer.parseInt(required(stored, "written").text()),
+        Integer.parseInt(required(stored, "target").text()),
+        Integer.parseInt(required(stored, "oldest").text()),
+        Integer.parseInt(required(stored, "newest").text()),
+        Long.parseLong(required(stored, "changes").text()),
+        layouts);
   }
 
   private static void write(JsonGenerator out, Line line) throws IOException {
@@ -85,7 +132,8 @@ final class EntryFormat {
               .map(place -> place.parts().stream().map(line -> line(line, places.size())).toList())
               .toList(),
           Rollout.read(entry),
-          words(entry, "codecs", Function.identity()));
+          words(entry, "codecs", Function.identity()),
+          versions(entry.get("versions")));
     } catch (IOException | IllegalArgumentException e) {
       throw new CodecException(
           "The table's entry in " + SchemaEntry.TABLE + " cannot be read: " + e.getMessage(), e);

@@ -3,6 +3,7 @@ package dev.leasehold.internal.schema;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.json.Form;
+import dev.leasehold.internal.codec.json.ListedFields;
 import dev.leasehold.internal.schema.Line.Step;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -179,7 +180,9 @@ public final class Forms {
     if (!changes.isEmpty() && entry.find(SchemaEntry.TOP, Step.ACCEPTED, code) == null) {
       throw EntryMerge.refusal(
           "%s%s. So stored values may read in another sense. Undo that, or give the field a new"
-              + " %s. Only if every stored value keeps its meaning, since any other is misread and then lost, run: leasehold schema %s --accept %s",
+              + " %s. "
+              + ListedFields.TO_DECLARE
+              + ". Only if every stored value keeps its meaning, since any other is misread and then lost, run: leasehold schema %s --accept %s",
           changes.stream().limit(CHANGES_NAMED).collect(Collectors.joining(". ")),
           changes.size() > CHANGES_NAMED
               ? ". There are " + (changes.size() - CHANGES_NAMED) + " more changes"

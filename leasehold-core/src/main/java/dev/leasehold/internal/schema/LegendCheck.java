@@ -152,7 +152,9 @@ final class LegendCheck {
         "This build would read %s in another sense than the one that wrote it. Its %s is %s here."
             + " Undo that change, or give the field a new name. If what is stored may be read so,"
             + " "
-            + ListedFields.TO_REINTERPRET,
+            + ListedFields.TO_REINTERPRET
+            + ". "
+            + ListedFields.TO_DECLARE,
         meaning.path(),
         meaning.isForm() ? "form" : meaning.subject(),
         meaning.isForm() ? "another" : meaning.text());

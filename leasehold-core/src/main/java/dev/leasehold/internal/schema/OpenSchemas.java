@@ -12,6 +12,10 @@ import dev.leasehold.internal.schema.TableSchema.ClassGuests;
 import dev.leasehold.internal.value.Payloads;
 import dev.leasehold.internal.value.ScratchCells;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.version.OpenVersions;
+import dev.leasehold.internal.version.Subject;
+import dev.leasehold.internal.version.VersionUse;
+import dev.leasehold.internal.version.VersionedCodec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * answers come from indexes, whose size follows the build's classes and not its tables.
  */
 public final class OpenSchemas implements Payloads {
+  /** What the member uses, for the switches of declared versions. */
+  public final OpenVersions versions = new OpenVersions();
+
   private final Map<String, TableSchema> byName = new ConcurrentHashMap<>();
   private final TableIndex<Setting> held = new TableIndex<>();
   private final TableIndex<Setting> givenUp = new TableIndex<>();
@@ -113,6 +120,11 @@ public final class OpenSchemas implements Payloads {
   public Value seal(Codec<?> codec, Value encoded, ScratchCells cells) {
     requireNoHeldField(codec, encoded, cells);
     return PayloadType.withLegend(codec, encoded);
+  }
+
+  @Override
+  public VersionUse use(Subject subject, VersionedCodec<?> codec) {
+    return versions.open(subject, codec);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.leasehold.internal.schema;
 
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
+import dev.leasehold.internal.version.Versions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * the whole value.
  *
  * @param codecs the {@link CodecKinds} that may open the table. It is empty if only JSON ever has
+ * @param versions the declared ones. The places are those of version 0
  */
-public record SchemaEntry(List<List<Line>> places, Rollout rollout, Set<String> codecs) {
+public record SchemaEntry(
+    List<List<Line>> places, Rollout rollout, Set<String> codecs, Versions versions) {
   /** The reserved table that holds each entry under its table's name. */
   public static final String TABLE = "leasehold.schemas";
 
@@ -31,7 +34,7 @@ public record SchemaEntry(List<List<Line>> places, Rollout rollout, Set<String> 
 
   /** One that names no kinds of codec. */
   public SchemaEntry(List<List<Line>> places, Rollout rollout) {
-    this(places, rollout, Set.of());
+    this(places, rollout, Set.of(), Versions.NONE);
   }
 
   /**
@@ -129,7 +132,8 @@ public record SchemaEntry(List<List<Line>> places, Rollout rollout, Set<String> 
                         .toList())
             .toList(),
         rollout.retiring(path).holding(ended == null ? List.of() : List.of(path)),
-        codecs);
+        codecs,
+        versions);
   }
 
   /** Returns it with a field held, if any build has that. */
@@ -160,11 +164,15 @@ public record SchemaEntry(List<List<Line>> places, Rollout rollout, Set<String> 
   }
 
   public SchemaEntry with(Rollout changed) {
-    return new SchemaEntry(places, changed, codecs);
+    return new SchemaEntry(places, changed, codecs, versions);
+  }
+
+  public SchemaEntry with(Versions changed) {
+    return new SchemaEntry(places, rollout, codecs, changed);
   }
 
   SchemaEntry with(List<List<Line>> changed) {
-    return new SchemaEntry(changed, rollout, codecs);
+    return new SchemaEntry(changed, rollout, codecs, versions);
   }
 
   /** Whether a build has opened the table with {@code Codecs.json}. */

@@ -6,6 +6,7 @@ import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.codec.json.ListedFields;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.store.Key;
 import java.util.Collections;
@@ -142,8 +143,15 @@ public final class TableSchema {
    * @throws CodecException if this build does not fit it
    */
   public SchemaEntry addedTo(SchemaEntry entry) {
-    CodecKinds.require(entry, key.name(), JsonCodec.KIND);
-    return ReturnedFields.marked(entry, mergedInto(entry));
+    CodecKinds.requireUndeclared(entry, key.name(), JsonCodec.KIND);
+    try {
+      return ReturnedFields.marked(entry, mergedInto(entry));
+    } catch (CodecException misfit) {
+      String reason = String.valueOf(misfit.getMessage());
+      throw reason.contains(ListedFields.TO_DECLARE)
+          ? misfit
+          : new CodecException(reason + ". " + ListedFields.TO_DECLARE, misfit);
+    }
   }
 
   /** Returns what this member must make of the entry before it drops a field that has returned. */

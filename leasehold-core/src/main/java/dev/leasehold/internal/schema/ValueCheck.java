@@ -7,6 +7,8 @@ import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.PlainCodecs;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.schema.Line.Step;
+import dev.leasehold.internal.version.Layout;
+import dev.leasehold.internal.version.VersionMark;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -57,10 +59,21 @@ public final class ValueCheck {
   }
 
   /** Only its own codec could judge a value of any other kind. */
-  private void requireOfKind(String table, String kind, byte[] value) {
+  private void requireOfKind(String table, String kind, byte[] stored) {
     if (kind.equals(JsonCodec.KIND)) {
-      requireJson(table, value);
-      if (entry.hasFields()) {
+      requireJson(table, stored);
+    }
+    VersionMark.Split split = VersionMark.ofKind(kind).split(stored);
+    byte[] value = split.body();
+    if (kind.equals(JsonCodec.KIND)) {
+      Layout layout = entry.versions().layouts().get(split.version());
+      String stranger = layout == null ? null : layout.strangerIn(value);
+      if (stranger != null) {
+        throw new CodecException(
+            "the value has the field %s, which version %d lacks"
+                .formatted(stranger, split.version()),
+            null);
+      } else if (split.version() == 0 && entry.hasFields()) {
         requireReadable(table, value);
       }
       return;

@@ -2,6 +2,9 @@ package dev.leasehold.internal.value;
 
 import dev.leasehold.Codec;
 import dev.leasehold.internal.codec.Source;
+import dev.leasehold.internal.version.Subject;
+import dev.leasehold.internal.version.VersionUse;
+import dev.leasehold.internal.version.VersionedCodec;
 import org.jspecify.annotations.Nullable;
 
 /** How a member writes and reads what a procedure is given and sends out. */
@@ -27,6 +30,11 @@ public interface Payloads {
    * @throws dev.leasehold.CodecException if it sets a held field
    */
   Value seal(Codec<?> codec, Value encoded, ScratchCells cells);
+
+  /** Returns this member's use of a topic or of a command's timers, or null if it stores none. */
+  default @Nullable VersionUse use(Subject subject, VersionedCodec<?> codec) {
+    return null;
+  }
 
   /** Returns an event that has no legend as it is stored, so that no consumer cuts one off it. */
   default Value shield(Value event) {

@@ -6,6 +6,8 @@ import dev.leasehold.Limits;
 import dev.leasehold.Topic;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.version.Subject;
+import dev.leasehold.internal.version.VersionedCodec;
 import dev.leasehold.internal.wire.Text;
 import dev.leasehold.store.Key;
 import java.time.Instant;
@@ -78,6 +80,9 @@ final class RunContext {
 
   <E> void emit(int cell, Topic<E> topic, E event) {
     Value encoded = ScratchCells.encodePayload(topic.codec(), event);
+    if (topic.codec() instanceof VersionedCodec<E> versioned) {
+      encoded = cells.asStored(Subject.topic(topic.name()), versioned, encoded);
+    }
     Value sealed = seal(topic.codec(), event, encoded);
     byte[] bytes = (topic.codec() instanceof JsonCodec ? sealed : cells.shield(sealed)).bytes();
     Objects.requireNonNull(bytes, "An event must not be null");
@@ -90,6 +95,9 @@ final class RunContext {
     Value encoded = ScratchCells.encodePayload(command.argument(), argument);
     if (encoded.size() > Limits.MAX_TIMER_ARGUMENT_BYTES) {
       encoded = Value.encode(command.argument(), argument); // It may fit without its defaults.
+    }
+    if (command.argument() instanceof VersionedCodec<A> versioned) {
+      encoded = cells.asStored(Subject.timers(command), versioned, encoded);
     }
     if (encoded.size() > Limits.MAX_TIMER_ARGUMENT_BYTES) {
       throw new IllegalArgumentException(

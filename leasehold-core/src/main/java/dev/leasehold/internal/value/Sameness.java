@@ -5,6 +5,7 @@ import dev.leasehold.internal.codec.Comparison;
 import dev.leasehold.internal.codec.Contents;
 import dev.leasehold.internal.codec.MissingFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.version.VersionedCodec;
 import java.lang.reflect.Field;
 import java.lang.reflect.Type;
 import java.util.Arrays;
@@ -98,12 +99,15 @@ public final class Sameness {
   }
 
   /** Returns how what was read back differs from what was written, or null if it does not. */
-  static @Nullable String difference(Codec<?> codec, Object written, @Nullable Object read) {
-    Type declared = codec instanceof JsonCodec<?> json ? json.type() : Object.class;
+  public static @Nullable String difference(Codec<?> codec, Object written, @Nullable Object read) {
+    Type declared =
+        VersionedCodec.plainOf(codec) instanceof JsonCodec<?> json ? json.type() : Object.class;
     return Comparison.difference(written, read, keptBy(codec), declared);
   }
 
   static Function<Class<?>, Field[]> keptBy(Codec<?> codec) {
-    return codec instanceof JsonCodec<?> json ? json.keptFields : Comparison.ALL_FIELDS;
+    return VersionedCodec.plainOf(codec) instanceof JsonCodec<?> json
+        ? json.keptFields
+        : Comparison.ALL_FIELDS;
   }
 }

@@ -15,6 +15,9 @@ import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.version.Subject;
+import dev.leasehold.internal.version.VersionUse;
+import dev.leasehold.internal.version.VersionedCodec;
 import dev.leasehold.store.Key;
 import java.time.Duration;
 import java.time.Instant;
@@ -116,6 +119,33 @@ public final class ScratchCells implements Cells {
       unsealed = e;
       throw e;
     }
+  }
+
+  /** Returns an event or a timer's argument in the version in which its subject is stored. */
+  Value asStored(Subject subject, VersionedCodec<?> codec, Value encoded) {
+    VersionUse use = payloads.use(subject, codec);
+    try {
+      return use == null ? encoded : asStored(use, encoded, 0);
+    } catch (CodecException e) {
+      unsealed = e;
+      throw e;
+    }
+  }
+
+  /** Puts a key's value, if this write has set one, into the version that its table stores. */
+  public void storeAs(VersionUse use, int index) {
+    var unused = value(index);
+    cells[index].storeAs(use);
+  }
+
+  private Value asStored(VersionUse use, Value encoded, int index) {
+    byte[] bytes = encoded.bytes();
+    if (bytes == null) {
+      return encoded;
+    } else if (!use.verdict.isDone()) {
+      throw refusal(use.unknown(), "", index, Remedy.PATIENCE);
+    }
+    return encoded.restated(use.stored(bytes, encoded.shared()));
   }
 
   Value shield(Value event) {
@@ -460,6 +490,13 @@ public final class ScratchCells implements Cells {
         if (refusal != null) {
           throw e;
         }
+      }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A write that sets an equal value converts it too.
+    void storeAs(VersionUse use) {
+      if (stored != original) {
+        become(asStored(use, stored, index));
       }
     }
 

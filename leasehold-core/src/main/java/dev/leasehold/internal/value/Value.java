@@ -7,11 +7,14 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.OwnCodecs;
+import dev.leasehold.internal.codec.PlainCodecs;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.JsonForms;
+import dev.leasehold.internal.version.VersionMark;
+import dev.leasehold.internal.version.VersionedCodec;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import java.nio.ByteBuffer;
@@ -71,6 +74,9 @@ public final class Value {
   public static <V> Value encode(Codec<V> codec, @Nullable V value) {
     if (value == null) {
       return ABSENT;
+    } else if (codec instanceof VersionedCodec<V> versioned) {
+      Value plain = encode(versioned.plain, value);
+      return plain.restated(versioned.marked(Objects.requireNonNull(plain.bytes)));
     }
     OutdatedTypes.requireNoneIn(codec, value, Sameness.keptBy(codec));
     // Readers share the copy, so the bytes are made from it: another thread may be changing the
@@ -148,6 +154,9 @@ public final class Value {
    * the other keeps, or 0 if that cannot be told. One can then run the other's puts.
    */
   public static long model(Codec<?> codec) {
+    if (codec instanceof VersionedCodec<?> versioned) {
+      return versioned.model;
+    }
     return codec instanceof JsonCodec<?> json ? json.model() : 0;
   }
 
@@ -189,6 +198,11 @@ public final class Value {
         millis == ExpiryHeader.NEVER ? encoded : withinLimit(ExpiryHeader.add(encoded, millis)),
         decoded,
         traits());
+  }
+
+  /** Returns the same contents and expiry time, as the bytes of another version. */
+  public Value restated(byte[] encoded) {
+    return restore(withinLimit(encoded), decoded, traits()).expiringAt(expiresMillis());
   }
 
   /** Returns the same JSON with white space after it, which does not count against its limit. */
@@ -287,6 +301,12 @@ public final class Value {
         value = reading.value();
         unknown = reading.unknown();
         checked = unknown == null;
+      } else if (codec instanceof VersionedCodec<V> versioned) {
+        value = versioned.read(encoded, checked);
+        unknown = null;
+        checked = true;
+      } else if (VersionMark.hasHeader(encoded) && !PlainCodecs.takesAnyBytes(codec)) {
+        throw JsonCodec.ofLaterVersion("a declared version", 0);
       } else {
         Schema.Reading<V> reading = OwnCodecs.read(codec, encoded);
         value = reading.value();

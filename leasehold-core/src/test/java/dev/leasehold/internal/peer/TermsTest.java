@@ -8,6 +8,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
+import dev.leasehold.Command;
+import dev.leasehold.Procedure;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import java.util.HexFormat;
@@ -36,17 +38,21 @@ class TermsTest {
 
   record Order(int count) {}
 
+  private static <A> Procedure<A, Void> taking(Class<A> argument) {
+    return new Command<>("buy", 1, Codecs.json(argument), Codecs.none(), (cell, given) -> null);
+  }
+
   @Test
   void anArgumentOfAStoredClassGoesOnlyToABuildWithTheSameFields() {
     List<Codec<?>> players = List.of(Codecs.json(Player.class));
-    Terms terms = Terms.of(Codecs.json(Item.class), players);
-    assertThat(terms.admit(Codecs.json(Twin.class), players)).isTrue();
-    assertThat(terms.admit(Codecs.json(Runed.class), players)).isFalse();
-    assertThat(Terms.NONE.admit(Codecs.json(Item.class), players))
+    Terms terms = Terms.of(taking(Item.class), players);
+    assertThat(terms.admit(taking(Twin.class), players)).isTrue();
+    assertThat(terms.admit(taking(Runed.class), players)).isFalse();
+    assertThat(Terms.NONE.admit(taking(Item.class), players))
         .as("a caller of an earlier release")
         .isFalse();
-    assertThat(Terms.of(Codecs.json(Mail.class), players).argument()).isNotZero();
-    assertThat(Terms.of(Codecs.json(Order.class), players)).isEqualTo(Terms.NONE);
+    assertThat(Terms.of(taking(Mail.class), players).argument()).isNotZero();
+    assertThat(Terms.of(taking(Order.class), players)).isEqualTo(Terms.NONE);
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.leasehold.server.inspect;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
-import dev.leasehold.LeaseholdException;
 import dev.leasehold.Limits;
 import dev.leasehold.Table;
 import dev.leasehold.internal.api.EntryCopies;
@@ -37,8 +36,6 @@ import picocli.CommandLine.Parameters;
             + " a line was bad.")
 @SuppressWarnings("NullAway.Init") // picocli sets the options
 public final class ImportCommand extends MemberCommand {
-  private static final int MOST_MEMBERS = 3;
-
   /** So many bad lines at the start mean a file of another kind. */
   private static final int MOST_BAD_BEFORE_A_GOOD_ONE = 1000;
 
@@ -161,22 +158,13 @@ public final class ImportCommand extends MemberCommand {
       Names.text("--name", name, Limits.MAX_NAME_BYTES);
     }
     requireNoOldProgress();
-    // One member's engine is one thread, which would set the pace. A given port has room for one.
-    int count =
-        listen != null && !listen.strip().endsWith(":0")
-            ? 1
-            : Math.max(1, Math.min(MOST_MEMBERS, Runtime.getRuntime().availableProcessors() / 3));
-    List<Leasehold> members = new ArrayList<>();
     try (ImportFile source = new ImportFile(file)) {
-      while (members.size() < count) {
-        members.add(join(inquiry.cluster, count));
-      }
-      fields = RepairCheck.of(members.get(0).table(table, Codecs.raw()));
-      return run(source, table, members);
-    } catch (LeaseholdException e) {
-      throw new IOException(e.getMessage(), e);
-    } finally {
-      members.parallelStream().forEach(Leasehold::close);
+      return withMembers(
+          inquiry,
+          members -> {
+            fields = RepairCheck.of(members.get(0).table(table, Codecs.raw()));
+            return run(source, table, members);
+          });
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.leasehold.server.inspect;
 
 import dev.leasehold.internal.api.RepairCheck;
+import dev.leasehold.internal.version.Conversion;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ final class ImportLines {
   /**
    * A line that is not blank.
    *
-   * @param read null if it is no line of an export
+   * @param read null if it is no line of an export, or cannot be had in its table's version
    * @param problem why that is so, or why no running build can read its value, or ""
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
@@ -36,12 +37,8 @@ final class ImportLines {
   /** Returns null at the end. */
   @Nullable Item next() throws IOException {
     if (ahead.isEmpty()) {
-      List<Item> batch = readBatch();
-      List<byte[]> values =
-          batch.stream()
-              .flatMap(item -> Stream.ofNullable(item.read))
-              .map(JsonLines.Line::value)
-              .toList();
+      List<Item> batch = inStoredVersion(readBatch());
+      List<byte[]> values = valuesIn(batch);
       Iterator<String> problems =
           MemberCommand.patiently(() -> check.problemsInMembers(values)).iterator();
       for (Item item : batch) {
@@ -52,6 +49,33 @@ final class ImportLines {
       }
     }
     return ahead.poll();
+  }
+
+  private static List<byte[]> valuesIn(List<Item> batch) {
+    return batch.stream()
+        .flatMap(item -> Stream.ofNullable(item.read))
+        .map(JsonLines.Line::value)
+        .toList();
+  }
+
+  private List<Item> inStoredVersion(List<Item> batch) {
+    Iterator<Conversion> conversions =
+        MemberCommand.patiently(() -> check.inStoredVersion(valuesIn(batch))).iterator();
+    List<Item> converted = new ArrayList<>();
+    for (Item item : batch) {
+      JsonLines.Line read = item.read;
+      Conversion to = read == null ? new Conversion(null, item.problem) : conversions.next();
+      byte[] value = to.problem().isEmpty() ? to.bytes() : null;
+      converted.add(
+          new Item(
+              item.number,
+              item.text,
+              read == null || value == null
+                  ? null
+                  : new JsonLines.Line(read.key(), value, read.expires()),
+              to.problem()));
+    }
+    return converted;
   }
 
   private List<Item> readBatch() throws IOException {

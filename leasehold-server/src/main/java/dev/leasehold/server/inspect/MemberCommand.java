@@ -16,6 +16,8 @@ import dev.leasehold.server.config.Protection;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,8 @@ abstract class MemberCommand extends InspectCommand {
    * The keys that a command takes are of no use to it afterwards, and are better given up early.
    */
   private static final long MOST_MEMORY_BYTES = 64 << 20;
+
+  private static final int MOST_MEMBERS = 3;
 
   private static final int PAGE_TRIES = 3;
 
@@ -70,6 +74,27 @@ abstract class MemberCommand extends InspectCommand {
       return work.run(member);
     } catch (LeaseholdException | UnsupportedOperationException e) {
       throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** One member's engine is one thread, which would set the pace of bulk work. */
+  final Report withMembers(Inquiry inquiry, Work<List<Leasehold>> work)
+      throws IOException, InterruptedException {
+    // A given port has room for one.
+    int count =
+        listen != null && !listen.strip().endsWith(":0")
+            ? 1
+            : Math.max(1, Math.min(MOST_MEMBERS, Runtime.getRuntime().availableProcessors() / 3));
+    List<Leasehold> members = new ArrayList<>();
+    try {
+      while (members.size() < count) {
+        members.add(join(inquiry.cluster, count));
+      }
+      return work.run(members);
+    } catch (LeaseholdException | UnsupportedOperationException e) {
+      throw new IOException(e.getMessage(), e);
+    } finally {
+      members.parallelStream().forEach(Leasehold::close);
     }
   }
 

@@ -96,11 +96,13 @@ public abstract class RepairCommand extends MemberCommand {
     }
   }
 
-  /** See {@link RepairCheck#require}. */
-  static void requireFit(
+  /** Returns a value as it is to be stored. See {@link RepairCheck#require}. */
+  static byte @Nullable [] fitted(
       RepairCheck check, byte @Nullable [] value, byte @Nullable [] present, boolean isTrial) {
     try {
-      check.require(Value.of(value), Value.of(present), isTrial);
+      Value stored = check.inStoredVersion(Value.of(value));
+      check.require(stored, Value.of(present), isTrial);
+      return stored.bytes();
     } catch (CodecException e) {
       throw new IllegalArgumentException("Nothing was changed: " + e.getMessage(), e);
     }
@@ -190,7 +192,9 @@ public abstract class RepairCommand extends MemberCommand {
       if (version != null) {
         requireVersion(row, version);
       }
-      requireFit(RepairCheck.of(table), value, present, ifAbsent && present != null);
+      value =
+          Objects.requireNonNull(
+              fitted(RepairCheck.of(table), value, present, ifAbsent && present != null));
       if (version != null) {
         replace(table, key, present, value);
       } else if (ifAbsent) {

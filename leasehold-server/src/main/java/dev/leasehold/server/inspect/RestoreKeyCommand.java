@@ -118,7 +118,7 @@ public final class RestoreKeyCommand extends PastCommand {
       return new Restored(
           key, Terminal.word(Outcome.UNCHANGED), seen, changes, List.of(), List.of());
     }
-    RepairCommand.requireFit(fields, target.bytes(), newest.get(0).after().bytes(), true);
+    var unused = RepairCommand.fitted(fields, target.bytes(), newest.get(0).after().bytes(), true);
     OtherSides sides = patiently(() -> history.otherSides(past.key().name(), target));
     List<String> notUndone = sides.describe(Names::of);
     show(key, changes, notUndone);

@@ -121,7 +121,8 @@ final class Retirement {
             table.name(), now -> now == null ? null : change.apply(SchemaEntry.of(now)).toBytes());
   }
 
-  private static FileChannel create(Path file) throws IOException {
+  /** Makes a file that only its owner can read, and whose name is durable. */
+  static FileChannel create(Path file) throws IOException {
     Files.createFile(
         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     Folders.sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));

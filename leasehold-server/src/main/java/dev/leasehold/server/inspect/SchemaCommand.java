@@ -12,6 +12,8 @@ import dev.leasehold.internal.schema.Forms;
 import dev.leasehold.internal.schema.Line;
 import dev.leasehold.internal.schema.Rollout;
 import dev.leasehold.internal.schema.SchemaEntry;
+import dev.leasehold.internal.version.Layout;
+import dev.leasehold.internal.version.Versions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -89,9 +91,21 @@ public final class SchemaCommand extends MemberCommand {
 
   record Field(String path, List<String> kinds, @Nullable String unset, List<String> notes) {}
 
-  record Fields(String table, List<Field> fields, List<String> codecs) implements Report {
+  /** The version that members write, and the range of those that may be stored. */
+  record Declared(int written, int oldest, int newest) {}
+
+  record Fields(String table, List<Field> fields, List<String> codecs, Declared versions)
+      implements Report {
     @Override
     public void print(Terminal terminal) {
+      if (versions.oldest != versions.newest) {
+        terminal.line(
+            "Members write version %d. Versions %d to %d may be stored, until `leasehold migrate` has finished."
+                .formatted(versions.written, versions.oldest, versions.newest));
+      } else if (versions.written > 0) {
+        terminal.line(
+            "Members write version %d, and no other is stored.".formatted(versions.written));
+      }
       if (!codecs.equals(List.of(JsonCodec.KIND)) || fields.isEmpty()) {
         terminal.line("The table admits codecs of the kind " + String.join(" or ", codecs) + ".");
       }
@@ -179,7 +193,11 @@ public final class SchemaCommand extends MemberCommand {
       throw new IOException(
           "The table '%s' has no entry. It gets one when a member opens it".formatted(table));
     }
-    if ((retired != null || allowed != null) && !entry.hasFields()) {
+    if (retired != null && entry.versions().newest() > 0) {
+      throw new IOException(
+          "The table '%s' has declared versions. Roll it back with `leasehold migrate`, which puts moved data back"
+              .formatted(table));
+    } else if ((retired != null || allowed != null) && !entry.hasFields()) {
       throw new IOException(
           "The table '%s' has no fields, since no member has opened it with Codecs.json"
               .formatted(table));
@@ -207,13 +225,24 @@ public final class SchemaCommand extends MemberCommand {
   }
 
   private static Fields fields(String table, SchemaEntry entry) {
+    Versions versions = entry.versions();
     return new Fields(
         table,
-        entry.list().stream()
-            .filter(listed -> listed.line().isStored())
-            .map(listed -> describe(listed, entry.rollout()))
-            .toList(),
-        List.copyOf(CodecKinds.of(entry)));
+        versions.written() > 0
+            ? fieldsOf(versions.layouts().get(versions.written()))
+            : entry.list().stream()
+                .filter(listed -> listed.line().isStored())
+                .map(listed -> describe(listed, entry.rollout()))
+                .toList(),
+        List.copyOf(CodecKinds.of(entry)),
+        new Declared(versions.written(), versions.oldest(), versions.newest()));
+  }
+
+  private static List<Field> fieldsOf(@Nullable Layout layout) {
+    return Stream.ofNullable(layout)
+        .flatMap(known -> known.kinds().entrySet().stream())
+        .map(path -> new Field(path.getKey(), List.of(path.getValue()), null, List.of()))
+        .toList();
   }
 
   private static Field describe(SchemaEntry.Listed listed, Rollout rollout) {

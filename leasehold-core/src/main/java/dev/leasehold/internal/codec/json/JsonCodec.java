@@ -15,6 +15,7 @@ import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Type;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -32,6 +33,12 @@ public final class JsonCodec<V> implements Schema<V> {
 
   /** Parses and writes JSON within the limits of a value. */
   public static final JsonFactory FACTORY = Node.FACTORY;
+
+  /** The first member of a value that has a declared version. */
+  public static final String VERSION_MEMBER = "@leasehold.v";
+
+  private static final byte[] VERSIONED =
+      ("{\"" + VERSION_MEMBER + "\":").getBytes(StandardCharsets.US_ASCII);
 
   private static final PerClass<JsonCodec<?>> BY_CLASS =
       new PerClass<>(type -> new JsonCodec<>(null, type, bind(null, type), null));
@@ -212,6 +219,11 @@ public final class JsonCodec<V> implements Schema<V> {
   /** Throws {@link CodecException} if it would not give back a stored field that it knows. */
   @Override
   public Reading<V> read(byte[] bytes, boolean checked) {
+    if (bytes.length > VERSIONED.length
+        && bytes[2] == VERSIONED[2]
+        && Arrays.equals(bytes, 0, VERSIONED.length, VERSIONED, 0, VERSIONED.length)) {
+      throw ofLaterVersion("a declared version", 0);
+    }
     Reading<V> exact =
         checked || !binding.hasLeaves || binding.hasObjectIds ? null : readIfExact(bytes);
     try {
@@ -228,6 +240,15 @@ public final class JsonCodec<V> implements Schema<V> {
       }
       throw failure("cannot be read from these bytes", first);
     }
+  }
+
+  /** Returns the failure of a build that meets bytes of a version which it does not have yet. */
+  public static CodecException ofLaterVersion(String version, int newest) {
+    return new CodecException(
+        ("The value is of %s, and this build has none after version %d. Use a newer build, or roll"
+                + " the data back with `leasehold migrate`")
+            .formatted(version, newest),
+        null);
   }
 
   /**

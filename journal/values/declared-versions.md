@@ -1,0 +1,104 @@
+# Declared versions, and a sweep that keeps no progress
+
+## The problem
+
+A trial as a new user moved a million players' gold into wallets. The safe way took a build that handled both forms, two commands and a sweeper of the user's own, and each sweep took 73 s. Each shorter way failed: a converting constructor could not read old players, a converting setter had its writes refused or [lost the gold](moved-fields.md),
+and a last build with `@Retired` dropped the gold of a player whom the sweep had not reached. Nothing knew whether a sweep had finished.
+
+A review found that the codec and the entries had 27,389 lines, of which 4,547 read bytecode, and caused 42 of 122 known issues. They try to decide whether two programs give the same bytes the same meaning, which cannot be decided. A declared version asks the programmer instead.
+
+## Where a value records its version
+
+| Option | Verdict |
+|---|---|
+| A binary header on every kind, as for a time to live | JSON would stop being JSON for exports, the SQL views, indexes and the commands |
+| White space after the JSON, as a legend is | An export, an editor or `jq` drops it, and the value is then converted twice |
+| In the row, beside the value | Both stores, loans, copies, history, feeds, timers and backups would each need it |
+| **A first member for JSON, and a header for other kinds** | Chosen. It goes wherever the bytes go. Version 0 has no mark, so all earlier data is version 0, and an old build reads what a new one writes during the deploy |
+
+The name is `@leasehold.v`, since `@version` is in use elsewhere and no stored value may pass for marked. It costs 17 bytes. A mark that an editor has moved is found by a parse, which runs only if the bytes hold the name.
+A codec without versions refuses marked bytes outright. Reading them in part would show a player with no gold.
+
+## Who converts, and when
+
+The codec always encodes its newest version. One place, the end of a write's code, converts what was set into the version that the table writes. Encoding straight into that version was rejected: a put is encoded long before it runs, and its request's digest would change at the switch.
+
+The function down is also the check of the function up. Each first reading of an old value goes up and down again, and fails unless all that it held has come back. It makes the likeliest mistake, a forgotten field, loud on the canary's first read. What goes down is checked by reading it again, and against the earlier version's fields,
+since two functions can agree with each other and still leave something that the old build cannot read.
+
+The functions take JSON trees, because a real player has fifty fields and the old class should not have to be kept. Other formats take two classes. Both become one step from bytes to bytes. Jackson's tree reader either rounds long decimals or loses -0.0, so there is a small one here.
+
+A version's *layout*, its paths and kinds, is recorded at the switch, and a build with the same number and other fields is refused. It comes from the shapes that the codec reads and writes by, and from no class file. An entry for each version, with holds and guests, was rejected, since it would have kept the old mechanism alive inside the new.
+
+## The switch
+
+The table's entry has the written version, a target, and the range that may be stored. It is in the entry because every build reads that at its start already, and because it has copies on other shards.
+
+A member notes its use of a table before it reads the entry. The command asks every member, names its target in the entry, and asks again. So a starting old build is either seen or refused. The first round of questions is there only so that old builds can restart for as long as the command waits.
+After the switch it asks until every member says that it writes the new version. Members learn it by their watch on the entry, and need not learn it at one moment: all of them read both versions by then.
+
+## Why a late write is harmless
+
+A conversion replaces a value only if its bytes are still those that were read, through the key's owner. So the game's writes always win, and a pass can be repeated at will.
+
+An old-form write that was under way at the switch can land behind the sweep, on a new key or on one that is converted already. The last pass therefore begins at least 5 s after every member has confirmed, by when a commit has landed or its owner has lost the key. That leaves a process which is paused or cut off for the whole migration.
+
+| Option for that | Verdict |
+|---|---|
+| The store rejects a commit of another version, as it does one without history records | It would close the gap. It needs a setting on every shard and in PostgreSQL's procedures, and a look at every value. Left for later |
+| Writes wait while a member has no lease | Writes must go on while the coordinator is down, and a commit that is already on the wire would still land |
+| **Accept it** | Chosen. The value has its mark, so it is never misread or replaced unread. A build without the function fails on that one key and says what to do, and `migrate` always reads the whole table |
+
+An old JSON build that comes back stops using the table when it next reads the entry. One with another kind of codec reads its entry only once, and goes on.
+
+## Old data that comes back
+
+`import`, `put` and the restores convert to the written version before they write, or refuse. Widening the entry's range instead would have admitted data that no running build could read. A tool counts as a member that still writes the version which it first saw, so a migration cannot finish under a long import.
+A backup holds the entry along with the values. After `trust-disk` the copies bring back the later entry, and old values that return are late writes as above.
+
+## Events, timers, arguments and results
+
+| Option | Verdict |
+|---|---|
+| Write the oldest version that loses nothing, with no switch | Rollback is free, but old forms are written for as long as the function down exists. Dropping a version takes two deploys, and a result in the old form fails at a caller that has dropped it |
+| Follow the table that has the same codec | Most events' classes are in no table |
+| **Each topic, and each command's timers, is a subject like a table** | Chosen. One entry format, one watch and one command. `migrate TABLE` takes along those with the table's codec |
+
+A topic is first seen inside a procedure, which must not wait. That run is refused without a receipt, and repeated once the entry has come. A timer is converted by a write that names its token, as a run does, so only one of the two takes effect. Events cannot be rewritten, so they keep the migration needed until they leave.
+A call's argument and result need no switch: an owner runs a procedure only for a caller with the same newest versions, and otherwise the caller runs it.
+
+History and changes hold nobody back. They can be kept for years, and a build that lacks their version fails clearly on those states alone. A consumer of changes that is far behind when a migration is dropped or rolled back waits until a build with both versions runs.
+
+## The sweep
+
+The command has none of the user's classes. It scans, sends batches to running members, which convert them on a side thread, and writes the results itself.
+
+| Option | Verdict |
+|---|---|
+| Members sweep ranges in the background | It needs an election and stored cursors. Its writes would fill the game's own queues and heaps |
+| A stored cursor, as `import` has | Not needed. A value says whether it is done, and a scan is far cheaper than the writes |
+| Transactions of 64 keys, as `import` uses | They would lock the game's keys in groups, for no atomicity that anyone needs |
+
+So a killed command stops the sweep until someone runs it again. `clear` shares the pacing, and makes one pass.
+
+## What it ends, and what could go
+
+For a class that declares a version with each change, these known issues end:
+
+- Every change of meaning that goes unnoticed: fetched settings, switched lambdas, reordered lists, settings passed to helpers, `toString`, plain numbers, wrapped JSON, Protocol Buffers' types and defaults, merged constants in payloads, and renamed event classes. They become one duty, to raise the version, which samples can test. Nothing enforces it.
+- All that follow from reading in part, since a versioned value is read whole or not at all: fields lost through another class, a process that stops writing, timers that `--retire` misses, holds that a table's first build lacks, and holds that return after `trust-disk`.
+- Those of `--accept`, and sound builds that the comparison refuses.
+
+These stay, since they are about one build: pooled objects, overlapping views, Kotlin's value classes, and the comparison of retries.
+
+If every class with conversion code of its own had to declare a version, the comparison of code between builds could go. By their names and callers, not by trying it, that is `ConversionCode`, `HeldSettings`, `HeldDetails`, `SettingGraph`, `SettingTexts`, `WorkingFields`, `Lambdas`, `Initialisers` and `EnumKeys` in `codec/code`, about 1,600 lines,
+`FormSurvey`, `TypeSurvey`, `EnumFacts`, `WritingCode` and `DecodedState` in `codec/json`, about 1,200, and `Forms` with `--accept` and the legends' facts about forms, about 500.
+The flow analysis would stay, since it answers a question about one build: whether state comes from a clock. `Codecs.json` still asks that of a versioned class.
+If every change had to be declared, `Guests`, `HeldFields`, `ReturnedFields`, the legends, the census, `OutdatedTypes`, `LastSetters` and `--retire` could go too, which is most of `schema`.
+
+## What still stands in the way
+
+- A retry through a build with another version of the argument is not compared, and is answered as unverified.
+- A build with no version at all is not refused for a topic or for timers, since it reads no entry for them.
+- A table cannot change its kind of codec by a migration.
+- The simulation has no versioned codec. The switch is tested with real members, and the faults in `GoldMovesIntoWallets`.

@@ -1,0 +1,72 @@
+package dev.leasehold;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.leasehold.internal.version.JsonStep;
+import dev.leasehold.internal.version.Step;
+import dev.leasehold.internal.version.TypedStep;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * How a value gets to one version from the version before it, and back. Give it to {@link
+ * Codecs#versioned(Codec, Migration...)}.
+ *
+ * <p>The functions run on any thread, and many times for one value, so they must depend on nothing
+ * but that value. If one throws, the call fails and the stored value stays as it is.
+ *
+ * <p>The function down also checks the function up: a value is not read unless going up and down
+ * again gives back all that it held. Without one, nothing checks that, a build cannot write until
+ * {@code leasehold migrate} has switched to its version, and there is no rollback.
+ */
+public final class Migration {
+  final Step step;
+
+  private Migration(Step step) {
+    this.step = step;
+  }
+
+  /**
+   * Converts a JSON object by changing it in place. What the functions leave alone is kept.
+   *
+   * @param version the one that {@code up} leads to, from 1. Data without a version is version 0
+   */
+  public static Migration json(int version, Consumer<ObjectNode> up, Consumer<ObjectNode> down) {
+    return new Migration(new JsonStep(version, up, Objects.requireNonNull(down), List.of()));
+  }
+
+  /** The same with no way back. */
+  public static Migration json(int version, Consumer<ObjectNode> up) {
+    return new Migration(new JsonStep(version, up, null, List.of()));
+  }
+
+  /**
+   * Converts between two classes of any format, such as a codec of your own or Protocol Buffers.
+   *
+   * @param before reads and writes the version before, as the builds of that version did
+   * @param after reads and writes {@code version}
+   */
+  public static <A, B> Migration of(
+      int version, Codec<A> before, Codec<B> after, Function<A, B> up, Function<B, A> down) {
+    return new Migration(
+        new TypedStep<>(version, before, after, up, Objects.requireNonNull(down), true));
+  }
+
+  /** The same with no way back. */
+  public static <A, B> Migration of(
+      int version, Codec<A> before, Codec<B> after, Function<A, B> up) {
+    return new Migration(new TypedStep<>(version, before, after, up, null, false));
+  }
+
+  /**
+   * Returns this migration as one that is meant to give up some fields of the version before.
+   * <b>What they hold is lost</b> at each value's next write.
+   *
+   * @param paths such as {@code $.fame} or {@code $.items[].rune}, with {@code *} for any name. A
+   *     migration between classes takes only {@code $}, which ends all checks of its function up
+   */
+  public Migration discarding(String... paths) {
+    return new Migration(step.discarding(List.of(paths)));
+  }
+}

@@ -1,0 +1,117 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.internal.actor.Daemons;
+import dev.leasehold.internal.log.Logs;
+import dev.leasehold.internal.migrate.Users;
+import dev.leasehold.internal.schema.CodecKinds;
+import dev.leasehold.internal.schema.SchemaEntry;
+import dev.leasehold.internal.schema.ValueCheck;
+import dev.leasehold.internal.version.Subject;
+import dev.leasehold.internal.version.VersionUse;
+import dev.leasehold.internal.version.Versions;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/**
+ * Holds a versioned codec to its subject's entry, and follows the switches. A subject of which
+ * nothing is stored begins at the build's newest version, as in a new cluster.
+ */
+final class VersionWatch extends EntryWatch {
+  private static final Logger LOG = Logs.of(VersionWatch.class);
+
+  /** What is known of whether the subject can begin anew. */
+  private enum Survey {
+    DUE,
+    UNDER_WAY,
+    UNUSED,
+    IN_USE
+  }
+
+  private final VersionUse use;
+  private final boolean isTable;
+  private volatile Survey survey = Survey.DUE;
+
+  VersionWatch(Gate gate, VersionUse use) {
+    super(gate, use.subject, use.verdict);
+    this.use = use;
+    isTable = use.subject.kind() == Subject.Kind.TABLE;
+    var unused = verdict.thenAccept(refusal -> refusal.ifPresent(reason -> stop()));
+  }
+
+  @Override
+  void learnt(SchemaEntry entry) {
+    ValueCheck check = new ValueCheck(CodecKinds.admitting(entry, List.of(use.codec.kind())));
+    use.learn(entry.versions(), bytes -> check.require(use.subject.name(), bytes));
+  }
+
+  @Override
+  @Nullable SchemaEntry grown(SchemaEntry entry) {
+    if (verdict.isDone()) {
+      return entry;
+    }
+    String kind = use.codec.kind();
+    boolean hasKind = !CodecKinds.of(entry).isEmpty();
+    if (isTable) {
+      CodecKinds.require(entry, use.subject.name(), kind);
+    }
+    SchemaEntry known = hasKind ? entry : CodecKinds.admitting(entry, List.of(kind));
+    Versions versions = entry.versions();
+    // Most commands never have a timer, and nobody should have to migrate what is empty.
+    boolean mayBegin =
+        (!hasKind && versions.equals(Versions.NONE))
+            || (versions.oldest() < use.codec.range.oldest()
+                && versions.newest() <= use.codec.range.newest());
+    if (mayBegin && survey != Survey.IN_USE) {
+      return begun(known);
+    }
+    versions.require(use.subject, use.codec);
+    return known;
+  }
+
+  private @Nullable SchemaEntry begun(SchemaEntry entry) {
+    if (survey == Survey.UNUSED) {
+      survey = Survey.DUE;
+      return entry.with(entry.versions().begunBy(use.codec));
+    } else if (survey == Survey.DUE) {
+      survey = Survey.UNDER_WAY;
+      Daemons.of("leasehold-versions", this::survey).start();
+    }
+    return null;
+  }
+
+  private void survey() {
+    Survey found = Survey.DUE;
+    try {
+      ToolAccess cluster = new ToolAccess(List.of(gate));
+      Users users = new Users(cluster, use.subject);
+      if (!users.haveSilent()) {
+        boolean isLacked = users.obstacleTo(use.codec.range.newest(), use.codec.kind()).isPresent();
+        found = isLacked || isStored(cluster) ? Survey.IN_USE : Survey.UNUSED;
+      }
+    } catch (RuntimeException e) {
+      if (gate.isOpen()) {
+        LOG.warn("This member cannot tell yet whether {} is in use", use.subject, e);
+      }
+    } finally {
+      survey = found;
+      boolean isKnown = found != Survey.DUE;
+      gate.env.execute(isKnown ? this::reread : () -> afterPause(this::reread));
+    }
+  }
+
+  private boolean isStored(ToolAccess cluster) {
+    AtomicBoolean found = new AtomicBoolean();
+    try {
+      cluster.read(use.subject, page -> page.isEmpty() || found.getAndSet(true));
+    } catch (UnsupportedOperationException keepsNoTimersOrFeeds) {
+      return false;
+    }
+    return found.get();
+  }
+
+  /** The next read shows it. Until then this member would not know which version to write. */
+  @Override
+  void hasGrown() {}
+}

@@ -1,0 +1,47 @@
+package dev.leasehold.internal.migrate;
+
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.Page;
+import dev.leasehold.Table;
+import dev.leasehold.store.Scan;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Deletes a table's keys, in one pass. A scan does not step over those that are gone. */
+public final class Clearing {
+  private Clearing() {}
+
+  /**
+   * Returns how many keys it has deleted.
+   *
+   * @param views of one table, in the members that share the work
+   * @param progress hears the count after each page
+   */
+  public static long of(List<? extends Table<?>> views, LongConsumer progress) {
+    PacedWrites writes = new PacedWrites();
+    AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    String after = null;
+    do {
+      String at = after;
+      Page<String> page = Patience.with(() -> views.get(0).keys("", at, Scan.MOST_KEYS));
+      for (String key : page.items()) {
+        Table<?> view = views.get(Math.floorMod(key.hashCode(), views.size()));
+        writes.add(
+            new PacedWrites.Write(
+                0, () -> view.async().delete(key).thenApply(unused -> true), failure::set));
+      }
+      progress.accept(writes.changed());
+      after = page.next();
+    } while (after != null && failure.get() == null);
+    writes.finish();
+    Throwable last = failure.get();
+    if (last != null) {
+      throw last instanceof RuntimeException unchecked
+          ? unchecked
+          : new NotAppliedException(last.toString());
+    }
+    return writes.changed();
+  }
+}

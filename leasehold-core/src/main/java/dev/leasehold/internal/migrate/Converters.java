@@ -1,0 +1,103 @@
+package dev.leasehold.internal.migrate;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.peer.TrialMessage;
+import dev.leasehold.internal.peer.TrialMessage.Convert;
+import dev.leasehold.internal.peer.TrialMessage.Converted;
+import dev.leasehold.internal.version.Conversion;
+import dev.leasehold.internal.version.Subject;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The running members that have a subject's migrations, which no tool has. They take turns, and
+ * each converts one batch at a time. Several threads may ask.
+ */
+public final class Converters {
+  /** So many members in a row may fail to answer one batch. */
+  private static final int TRIES = 6;
+
+  private final ClusterAccess cluster;
+  private final Subject subject;
+  private final int version;
+  private final Queue<Address> idle = new ArrayDeque<>();
+  private final Set<Address> busy = new HashSet<>();
+
+  public Converters(ClusterAccess cluster, Subject subject, int version) {
+    this.cluster = cluster;
+    this.subject = subject;
+    this.version = version;
+  }
+
+  /** Returns each value in this one's version, or says in each that no member can tell. */
+  public List<Conversion> convertOrExplain(List<byte[]> values) {
+    String problem =
+        "no running member has a migration to version %d, in which %s is stored"
+            .formatted(version, subject);
+    return convert(values)
+        .orElseGet(() -> Collections.nCopies(values.size(), new Conversion(null, problem)));
+  }
+
+  /** Returns nothing if no member that has the version answers. */
+  Optional<List<Conversion>> convert(List<byte[]> values) {
+    for (int tries = 0; tries < TRIES; tries++) {
+      Address member = take();
+      if (member == null) {
+        break;
+      }
+      List<Conversion> conversions = null;
+      try {
+        conversions = ask(member, values);
+      } finally {
+        giveBack(member, conversions != null);
+      }
+      if (conversions != null) {
+        return Optional.of(conversions);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private @Nullable List<Conversion> ask(Address member, List<byte[]> values) {
+    TrialMessage answer =
+        Patience.with(
+                () -> cluster.ask(member, subject, n -> new Convert(n, subject, version, values)))
+            .given()
+            .get(member);
+    return answer instanceof Converted converted && converted.conversions().size() == values.size()
+        ? converted.conversions()
+        : null;
+  }
+
+  private synchronized @Nullable Address take() {
+    while (idle.isEmpty() && !busy.isEmpty()) {
+      try {
+        wait();
+      } catch (InterruptedException e) {
+        throw Patience.interrupted();
+      }
+    }
+    if (idle.isEmpty()) {
+      idle.addAll(new Users(cluster, subject).converters(version));
+    }
+    Address member = idle.poll();
+    if (member != null) {
+      busy.add(member);
+    }
+    return member;
+  }
+
+  private synchronized void giveBack(Address member, boolean hasAnswered) {
+    busy.remove(member);
+    if (hasAnswered) {
+      idle.add(member);
+    }
+    notifyAll();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.leasehold.internal.version;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.Codec;
+import dev.leasehold.internal.codec.Digest;
+import dev.leasehold.internal.codec.Schema;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.codec.json.Outline;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields, constants and subtypes of one version: a word for each path. All builds of a version
+ * must have the same. It is empty for an application's own codec. The words are stored.
+ */
+public record Layout(SortedMap<String, String> kinds) {
+  private static final String OBJECT = "object";
+
+  /** Starts the word of a path whose class is listed under another. */
+  private static final String LIKE = "like ";
+
+  private static final int MOST_NAMED = 10;
+
+  static Layout of(Codec<?> codec) {
+    SortedMap<String, String> kinds = new TreeMap<>();
+    if (codec instanceof JsonCodec<?> json) {
+      Outline top = json.outline();
+      list("$", top.kind(), top, kinds, new IdentityHashMap<>());
+    } else if (codec instanceof Schema<?> messages) {
+      kinds.putAll(messages.encodings());
+    }
+    return new Layout(kinds);
+  }
+
+  /** Reads what {@link #lines} has returned. */
+  public static Layout ofLines(List<String> lines) {
+    SortedMap<String, String> kinds = new TreeMap<>();
+    for (int i = 0; i + 1 < lines.size(); i += 2) {
+      kinds.put(lines.get(i), lines.get(i + 1));
+    }
+    return new Layout(kinds);
+  }
+
+  /** Returns each path, followed by its word. */
+  public List<String> lines() {
+    return kinds.entrySet().stream()
+        .flatMap(each -> Stream.of(each.getKey(), each.getValue()))
+        .toList();
+  }
+
+  private static void list(
+      String path,
+      String kind,
+      Outline outline,
+      Map<String, String> kinds,
+      Map<Object, String> met) {
+    Class<?> type = outline.type();
+    boolean isChoice = outline.kind().equals("one-of");
+    boolean byClass = type != null && type.getTypeParameters().length == 0;
+    String first = met.putIfAbsent(byClass ? type : outline, path);
+    if (first != null) {
+      kinds.put(path, LIKE + first);
+      return;
+    }
+    boolean takesOthers =
+        outline.isPartial() || outline.further() != null || !outline.tolerated().isEmpty();
+    kinds.put(path, kind.equals(OBJECT) && takesOthers ? "open object" : kind);
+    outline.constants().forEach(each -> kinds.put(path + "=" + each.text(), each.name()));
+    for (Outline.Member member :
+        outline.members().stream().sorted(Comparator.comparing(Outline.Member::name)).toList()) {
+      String name = member.name();
+      String step = name.isEmpty() ? "[]" : isChoice ? "<" + name + ">" : "." + name;
+      list(path + step, member.kind(), member.value(), kinds, met);
+    }
+    if (type == null && !isChoice) {
+      // Whether two lists or numbers share an outline is the codec's affair, and may change.
+      met.remove(outline);
+    }
+  }
+
+  long digest() {
+    return Digest.ofText(kinds.toString());
+  }
+
+  /** Names the paths in which another differs, or returns null. */
+  public @Nullable String differenceFrom(Layout other) {
+    String paths =
+        Stream.concat(kinds.keySet().stream(), other.kinds.keySet().stream())
+            .distinct()
+            .filter(path -> !Objects.equals(kinds.get(path), other.kinds.get(path)))
+            .limit(MOST_NAMED)
+            .collect(Collectors.joining(", "));
+    return paths.isEmpty() ? null : paths;
+  }
+
+  /** Returns the path of a field in some JSON that this version lacks, or null. */
+  public @Nullable String strangerIn(byte[] json) {
+    return strangerIn("$", JsonTrees.read(json));
+  }
+
+  /** It does not look into a subtype, whose id can be stored in many ways. */
+  private @Nullable String strangerIn(String asked, JsonNode json) {
+    String word = kinds.getOrDefault(asked, "");
+    String path = word.startsWith(LIKE) ? word.substring(LIKE.length()) : asked;
+    String stranger = null;
+    if (OBJECT.equals(kinds.get(path))) {
+      for (Iterator<String> names = json.fieldNames(); stranger == null && names.hasNext(); ) {
+        String name = names.next();
+        String field = path + "." + name;
+        stranger = kinds.containsKey(field) ? strangerIn(field, json.path(name)) : field;
+      }
+    } else if (kinds.containsKey(path + "[]")) {
+      for (Iterator<JsonNode> parts = json.elements(); stranger == null && parts.hasNext(); ) {
+        stranger = strangerIn(path + "[]", parts.next());
+      }
+    }
+    return stranger;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.leasehold.internal.version;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a member tells others of one codec with which it uses a subject.
+ *
+ * @param kind the codec's
+ * @param range null for a tool, which stores bytes that others have made
+ * @param written the version in which it stores, or null if it has yet to find out
+ * @param layout the {@linkplain Layout#lines lines} of its newest version
+ * @param companions the member's topics and timers that have the same codec
+ */
+public record Usage(
+    String kind,
+    @Nullable Range range,
+    @Nullable Integer written,
+    List<String> layout,
+    List<Subject> companions) {
+  /** Returns that of a codec without declared versions. */
+  static Usage undeclared(String kind) {
+    return new Usage(kind, Range.NONE, 0, List.of(), List.of());
+  }
+
+  /** Returns that of a tool. */
+  public static Usage ofTool(@Nullable Integer written) {
+    return new Usage("", null, written, List.of(), List.of());
+  }
+}

@@ -1,0 +1,156 @@
+package dev.leasehold.internal.version;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How bytes say which version they are in. Version 0 has no mark. JSON stays JSON, with a further
+ * member, so that the mark survives an export and an editor. Any other format gets a header.
+ */
+public enum VersionMark {
+  /** {@code {"@leasehold.v":2,"gold":5}}, or {@code {"@leasehold.v":2,"@leasehold.value":[5]}}. */
+  MEMBER {
+    @Override
+    public Split split(byte[] stored) {
+      int at = OPENING.length;
+      int version = 0;
+      boolean isMarked = startsWith(stored, 0, OPENING);
+      for (; isMarked && at < stored.length && isDigit(stored[at]) && version <= MOST; at++) {
+        version = version * 10 + stored[at] - '0';
+      }
+      if (version == 0
+          || version > MOST
+          || !startsWith(stored, at, COMMA)
+          || startsWith(stored, at, WRAPPING)) {
+        return isMarked || holdsName(stored) ? parsed(stored) : new Split(0, stored);
+      }
+      byte[] body = Arrays.copyOfRange(stored, at, stored.length);
+      body[0] = '{';
+      return new Split(version, body);
+    }
+
+    @Override
+    byte[] marked(int version, byte[] body) {
+      byte[] number = Integer.toString(version).getBytes(US_ASCII);
+      boolean wraps = body.length < 2 || body[0] != '{' || body[1] != '"';
+      int more = wraps ? WRAPPING.length + 1 : 0;
+      ByteBuffer out = ByteBuffer.allocate(OPENING.length + number.length + body.length + more);
+      out.put(OPENING).put(number);
+      return wraps
+          ? out.put(WRAPPING).put(body).put((byte) '}').array()
+          : out.put((byte) ',').put(body, 1, body.length - 1).array();
+    }
+  },
+
+  /** Twelve fixed bytes, and the version in four. */
+  HEADER {
+    @Override
+    public Split split(byte[] stored) {
+      return hasHeader(stored)
+          ? new Split(
+              checked(ByteBuffer.wrap(stored).getInt(MAGIC.length)),
+              Arrays.copyOfRange(stored, HEADER_BYTES, stored.length))
+          : new Split(0, stored);
+    }
+
+    @Override
+    byte[] marked(int version, byte[] body) {
+      ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + body.length);
+      return out.put(MAGIC).putInt(version).put(body).array();
+    }
+  };
+
+  /** The highest version. */
+  public static final int MOST = 1_000_000;
+
+  private static final String NAME = JsonCodec.VERSION_MEMBER;
+  private static final String WRAPPED = "@leasehold.value";
+  private static final byte[] QUOTED = ('"' + NAME + '"').getBytes(US_ASCII);
+  private static final byte[] OPENING = ("{\"" + NAME + "\":").getBytes(US_ASCII);
+  private static final byte[] COMMA = ",\"".getBytes(US_ASCII);
+  private static final byte[] WRAPPING = (",\"" + WRAPPED + "\":").getBytes(US_ASCII);
+
+  /** It differs from the header of a time to live in its last byte. */
+  private static final byte[] MAGIC = HexFormat.of().parseHex("ffc0a7e25d19b4f6c38e0002");
+
+  private static final int HEADER_BYTES = MAGIC.length + Integer.BYTES;
+
+  /** A version, and the bytes that its codec has made. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  public record Split(int version, byte[] body) {}
+
+  /** Returns the one for a kind of codec. */
+  public static VersionMark ofKind(String kind) {
+    return kind.equals(JsonCodec.KIND) ? MEMBER : HEADER;
+  }
+
+  /** Takes bytes without a time to live apart. Throws {@link CodecException} for a broken mark. */
+  public abstract Split split(byte[] stored);
+
+  public int versionOf(byte[] stored) {
+    return split(stored).version;
+  }
+
+  /** The same for a tool, which does not know the kind of codec. */
+  public static int versionOfAny(byte[] stored) {
+    int first = 0;
+    while (first < stored.length && Character.isWhitespace(stored[first])) {
+      first++;
+    }
+    return (first < stored.length && stored[first] == '{' ? MEMBER : HEADER).versionOf(stored);
+  }
+
+  abstract byte[] marked(int version, byte[] body);
+
+  byte[] add(int version, byte[] body) {
+    return version == 0 ? body : marked(version, body);
+  }
+
+  public static boolean hasHeader(byte[] stored) {
+    return stored.length >= HEADER_BYTES && stored[0] == MAGIC[0] && startsWith(stored, 0, MAGIC);
+  }
+
+  /** Reads a mark that an editor may have moved or spaced out. */
+  private static Split parsed(byte[] stored) {
+    JsonNode tree = JsonTrees.read(stored);
+    JsonNode number = tree instanceof ObjectNode object ? object.remove(NAME) : null;
+    if (number == null) {
+      return new Split(0, stored);
+    }
+    JsonNode body = tree.size() == 1 && tree.has(WRAPPED) ? tree.get(WRAPPED) : tree;
+    return new Split(checked(number.isInt() ? number.intValue() : null), JsonTrees.write(body));
+  }
+
+  private static int checked(@Nullable Integer version) {
+    if (version == null || version < 1 || version > MOST) {
+      throw new CodecException("Its version, as in " + NAME + ", must be from 1 to " + MOST, null);
+    }
+    return version;
+  }
+
+  private static boolean holdsName(byte[] json) {
+    for (int i = 1; i < json.length; i++) {
+      if (json[i] == '@' && startsWith(json, i - 1, QUOTED)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isDigit(byte next) {
+    return next >= '0' && next <= '9';
+  }
+
+  private static boolean startsWith(byte[] bytes, int at, byte[] start) {
+    return bytes.length - at >= start.length
+        && Arrays.equals(bytes, at, at + start.length, start, 0, start.length);
+  }
+}

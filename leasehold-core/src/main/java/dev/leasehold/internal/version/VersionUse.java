@@ -1,0 +1,122 @@
+package dev.leasehold.internal.version;
+
+import dev.leasehold.CodecException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One member's use of a subject through a versioned codec. Any thread may call it. */
+public final class VersionUse {
+  public final Subject subject;
+  public final VersionedCodec<?> codec;
+
+  /** Completes once the entry has admitted this build, or with the reason why it does not. */
+  public final CompletableFuture<Optional<String>> verdict = new CompletableFuture<>();
+
+  private volatile @Nullable Known known;
+
+  private record Known(Versions versions, Consumer<byte[]> check) {}
+
+  VersionUse(Subject subject, VersionedCodec<?> codec) {
+    this.subject = subject;
+    this.codec = codec;
+  }
+
+  /**
+   * Takes in the subject's entry.
+   *
+   * @param check throws {@link CodecException} for bytes that no build of their version can read
+   */
+  public void learn(Versions versions, Consumer<byte[]> check) {
+    known = new Known(versions, check);
+  }
+
+  /** Returns why this build must not use the subject, or null if nothing says so yet. */
+  public @Nullable String refusal() {
+    return verdict.getNow(Optional.empty()).orElse(null);
+  }
+
+  /** Returns the version in which this member stores, or null until it has been admitted. */
+  public @Nullable Integer written() {
+    Known now = known;
+    return now != null && verdict.isDone() && refusal() == null ? now.versions.written() : null;
+  }
+
+  /**
+   * Returns encoded bytes as they are stored now. That may be the same array.
+   *
+   * @param decoded what they decode to, if the caller knows
+   * @throws CodecException if the version that is written cannot hold all of them
+   */
+  public byte[] stored(byte[] bytes, @Nullable Object decoded) {
+    Integer written = written();
+    if (written == null) {
+      String refusal = refusal();
+      throw refusal == null ? unknown() : new CodecException(refusal, null);
+    } else if (codec.mark.versionOf(bytes) == written) {
+      return bytes;
+    }
+    String remedy =
+        "Repeat the call once %s has run".formatted(subject.command(codec.range.newest()));
+    if (!codec.range.writes(written)) {
+      throw new CodecException(
+          "This build has no function down to version %d, which is still written for %s. %s"
+              .formatted(written, subject, remedy),
+          null);
+    }
+    Conversion conversion = convert(bytes, decoded, written);
+    byte[] converted = conversion.bytes();
+    if (converted == null) {
+      throw new CodecException(conversion.problem(), null);
+    } else if (!conversion.problem().isEmpty()) {
+      throw new CodecException(
+          "Version %d is still written for %s. %s. %s"
+              .formatted(written, subject, conversion.problem(), remedy),
+          null);
+    }
+    return converted;
+  }
+
+  /** Returns the failure of a write that has come before the entry. */
+  public CodecException unknown() {
+    return new CodecException("The version of " + subject + " is not known yet", null);
+  }
+
+  /** Converts stored bytes to any version, whichever is written now. */
+  public Conversion convert(byte[] bytes, @Nullable Object decoded, int to) {
+    try {
+      if (!codec.range.reads(to)) {
+        return new Conversion(null, "This build has " + codec.range);
+      }
+      VersionedCodec.Converted converted = codec.convert(bytes, decoded, to);
+      if (to < codec.range.newest()) {
+        requireFit(converted.bytes(), to);
+      }
+      return new Conversion(
+          converted.bytes(),
+          converted.loss() == null
+              ? ""
+              : "Going down to version " + to + " would lose a part: " + converted.loss());
+    } catch (CodecException e) {
+      return new Conversion(null, String.valueOf(e.getMessage()));
+    } catch (RuntimeException | LinkageError e) {
+      return new Conversion(null, "Its codec has failed: " + e);
+    }
+  }
+
+  /** The functions may agree with each other, and yet make what an earlier build cannot read. */
+  private void requireFit(byte[] bytes, int version) {
+    Known now = known;
+    try {
+      if (now != null) {
+        now.check.accept(bytes);
+      }
+    } catch (CodecException e) {
+      throw new CodecException(
+          "Mend the migrations, which have made something other than version %d: %s"
+              .formatted(version, e.getMessage()),
+          e);
+    }
+  }
+}

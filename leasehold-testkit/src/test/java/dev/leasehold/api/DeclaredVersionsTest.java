@@ -1,0 +1,491 @@
+package dev.leasehold.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
+import dev.leasehold.Command;
+import dev.leasehold.History;
+import dev.leasehold.Index;
+import dev.leasehold.Leasehold;
+import dev.leasehold.Migration;
+import dev.leasehold.RequestId;
+import dev.leasehold.RequestIdReusedException;
+import dev.leasehold.Table;
+import dev.leasehold.Topic;
+import dev.leasehold.UnverifiedRetryException;
+import dev.leasehold.testkit.EmbeddedCluster;
+import dev.leasehold.testkit.Fault;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Builds with declared versions, beside each other and through migrations. */
+@Timeout(180)
+class DeclaredVersionsTest {
+  record Old(String name, long gold) {}
+
+  record Wallet(long gold, long gems) {}
+
+  record Player(String name, Wallet wallet) {
+    Player plus(long gold, long gems) {
+      return new Player(name, new Wallet(wallet.gold + gold, wallet.gems + gems));
+    }
+  }
+
+  record Famous(String name, Wallet wallet, long fame) {}
+
+  private static final Migration TO_WALLET =
+      Migration.json(1, DeclaredVersionsTest::up, DeclaredVersionsTest::down);
+  private static final Codec<Old> OLD = Codecs.json(Old.class);
+  private static final Codec<Player> NEW = Codecs.versioned(Codecs.json(Player.class), TO_WALLET);
+  private static final Codec<Player> DROPPED = Codecs.versioned(Codecs.json(Player.class), 1);
+  private static final Player ADA = new Player("Ada", new Wallet(100, 0));
+
+  private final EmbeddedCluster cluster = EmbeddedCluster.start();
+  private final Table<byte[]> raw = member().table("player", Codecs.raw());
+
+  private static void up(ObjectNode player) {
+    player.putObject("wallet").put("gems", 0).set("gold", player.remove("gold"));
+  }
+
+  private static void down(ObjectNode player) {
+    player.set("gold", player.remove("wallet").get("gold"));
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  private Leasehold member(Command<?, ?, ?>... commands) {
+    return cluster.member(builder -> builder.register(commands).timeout(Duration.ofSeconds(20)));
+  }
+
+  private void storeWithOldBuild() {
+    try (Leasehold old = member()) {
+      old.table("player", OLD).put("ada", new Old("Ada", 100));
+    }
+  }
+
+  private String stored() {
+    return new String(raw.get("ada"), UTF_8);
+  }
+
+  private static Codec<Player> with(Consumer<ObjectNode> up, Consumer<ObjectNode> down) {
+    return Codecs.versioned(Codecs.json(Player.class), Migration.json(1, up, down));
+  }
+
+  private static <V> Command<V, V, V> swap(Codec<V> codec) {
+    return new Command<>(
+        "swap",
+        1,
+        codec,
+        codec,
+        (cell, next) -> {
+          V before = cell.get();
+          cell.set(next);
+          return before;
+        });
+  }
+
+  @Test
+  void duringADeployNoCallOfEitherBuildFailsWhoeverOwnsTheKey() {
+    Command<Old, Old, Old> oldSwap = swap(OLD);
+    Command<Player, Player, Player> newSwap = swap(NEW);
+    Table<Old> old = member(oldSwap).table("player", OLD);
+    Table<Player> fresh = member(newSwap).table("player", NEW);
+    for (Table<?> owner : List.of(old, fresh, raw)) {
+      old.put("ada", new Old("Ada", 100));
+      owner.prefer("ada");
+
+      assertThat(fresh.apply("ada", newSwap, ADA.plus(1, 0))).isEqualTo(ADA);
+      assertThat(old.apply("ada", oldSwap, new Old("Ada", 102)).gold).isEqualTo(101);
+      assertThat(fresh.compareAndSet("ada", ADA.plus(2, 0), ADA.plus(3, 0))).isTrue();
+      assertThat(old.get("ada").gold).isEqualTo(103);
+      fresh.put("ada", ADA);
+      assertThatThrownBy(() -> fresh.put("ada", ADA.plus(0, 1))).hasMessageContaining("gems");
+      assertThat(stored()).isEqualTo("{\"name\":\"Ada\",\"gold\":100}");
+    }
+    assertThatThrownBy(() -> cluster.migrate("player", 1)).hasMessageContaining("only version 0");
+  }
+
+  @Test
+  void aNewTableBeginsAtTheNewestVersionAndOneWithValuesDoesNot() {
+    member().table("fresh", DROPPED).put("ada", ADA.plus(0, 1));
+    assertThatThrownBy(() -> member().table("fresh", OLD)).isInstanceOf(CodecException.class);
+
+    try (Leasehold old = member()) {
+      old.table("empty", OLD);
+      assertThatThrownBy(() -> member().table("empty", DROPPED)).isInstanceOf(CodecException.class);
+    }
+    member().table("empty", DROPPED).put("ada", ADA.plus(0, 1));
+
+    raw.put("ada", OLD.encode(new Old("Ada", 100)));
+    assertThatThrownBy(() -> member().table("player", DROPPED))
+        .hasMessageContainingAll("dropped the migration", "leasehold migrate player --to 1");
+    assertThat(member().table("player", NEW).get("ada")).isEqualTo(ADA);
+  }
+
+  @Test
+  void aMigrationKeepsTimesToLiveAndThenAdmitsABuildThatHasDroppedIt() {
+    storeWithOldBuild();
+    Table<Player> players = member().table("player", NEW);
+    Map<String, Player> many = new HashMap<>();
+    for (int i = 0; i < 3000; i++) {
+      many.put("p" + i, ADA.plus(i, 0));
+    }
+    players.putAll(many);
+    players.expiringAfter(Duration.ofDays(1)).put("ada", ADA);
+
+    cluster.migrate("player", 1);
+
+    Table<Player> later = member().table("player", DROPPED);
+    assertThat(later.getAll(many.keySet())).isEqualTo(many);
+    assertThat(later.scan("ada", null, 10).items().get(0).expiresAt()).isPresent();
+    assertThatThrownBy(() -> cluster.migrate("player", 0)).hasMessageContaining("only version 1");
+  }
+
+  @Test
+  void anIndexOfAMovedFieldHoldsEveryKeyInEitherVersion() {
+    storeWithOldBuild();
+    Table<Player> players = member().table("player", NEW);
+    players.put("bo", ADA.plus(-1, 0));
+    Index<Player> byGold = players.index("wallet.gold|gold").create();
+    Index<Player> byWallet = players.index("wallet.gold").create();
+    assertThatThrownBy(() -> players.index("wallet.glod").create()).hasMessageContaining("glod");
+
+    for (int version : new int[] {1, 0}) {
+      cluster.migrate("player", version);
+
+      assertThat(byGold.atLeast(0).keys(null, 10).items()).containsExactly("bo", "ada");
+      assertThat(byWallet.atLeast(0).keys(null, 10).items()).hasSize(2 * version);
+    }
+  }
+
+  @Test
+  void aFunctionThatThrowsLeavesItsValueAndNamesTheKey() {
+    storeWithOldBuild();
+    raw.put("bo", "{\"name\":\"Bo\",\"gold\":5}".getBytes(UTF_8));
+    Consumer<ObjectNode> picky =
+        player -> {
+          if (player.path("name").asText().equals("Ada")) {
+            throw new IllegalStateException("no Ada");
+          }
+          up(player);
+        };
+    Table<Player> players = member().table("player", with(picky, DeclaredVersionsTest::down));
+
+    assertThatThrownBy(() -> players.get("ada")).hasMessageContainingAll("player/ada", "no Ada");
+    assertThatThrownBy(() -> players.put("ada", ADA)).hasMessageContaining("player/ada");
+    assertThatThrownBy(() -> cluster.migrate("player", 1)).hasMessageContainingAll("ada", "no Ada");
+
+    assertThat(stored()).isEqualTo("{\"name\":\"Ada\",\"gold\":100}");
+    assertThat(raw.get("bo")).asString().contains("wallet");
+    assertThatThrownBy(() -> member().table("player", DROPPED)).isInstanceOf(CodecException.class);
+  }
+
+  @Test
+  void aFunctionDownThatLeavesANewFieldStoresNothingThatTheEarlierBuildCouldNotRead() {
+    storeWithOldBuild();
+    Consumer<ObjectNode> lazy = player -> player.set("gold", player.get("wallet").get("gold"));
+    try (Leasehold member = member()) {
+      Table<Player> players = member.table("player", with(DeclaredVersionsTest::up, lazy));
+      assertThatThrownBy(() -> players.put("ada", ADA)).hasMessageContainingAll("Mend", "wallet");
+    }
+
+    member().table("player", NEW);
+    cluster.migrate("player", 1);
+    Migration idle = Migration.json(2, player -> {}, player -> {});
+    Table<Famous> famous =
+        member().table("player", Codecs.versioned(Codecs.json(Famous.class), idle));
+    assertThatThrownBy(() -> famous.put("ada", new Famous("Ada", ADA.wallet, 0)))
+        .hasMessageContainingAll("Mend", "$.fame");
+  }
+
+  @Test
+  void aChangeWithoutANewVersionIsRefused() {
+    member().table("player", NEW);
+
+    assertThatThrownBy(
+            () -> member().table("player", Codecs.versioned(Codecs.json(Famous.class), TO_WALLET)))
+        .hasMessageContainingAll("$.fame", "migration to version 2");
+  }
+
+  @Test
+  void twoBuildsThatDisagreeOnAVersionStopItsSwitch() {
+    storeWithOldBuild();
+    member().table("player", NEW);
+    member().table("player", Codecs.versioned(Codecs.json(Famous.class), TO_WALLET));
+
+    assertThatThrownBy(() -> cluster.migrate("player", 1)).hasMessageContaining("$.fame");
+  }
+
+  @Test
+  void aChangeThatTheEntryRefusesPointsToVersionsAndPassesWithOne() {
+    record Textual(String name, String gold) {}
+    storeWithOldBuild();
+    assertThatThrownBy(() -> member().table("player", Codecs.json(Textual.class)))
+        .hasMessageContaining("Codecs.versioned");
+
+    Migration toText =
+        Migration.json(
+            1,
+            player -> player.put("gold", player.get("gold").asText()),
+            player -> player.put("gold", Long.parseLong(player.get("gold").asText())));
+    assertThat(
+            member()
+                .table("player", Codecs.versioned(Codecs.json(Textual.class), toText))
+                .get("ada")
+                .gold)
+        .isEqualTo("100");
+  }
+
+  @Test
+  void aBuildWithNoWayBackWritesNothingBeforeTheSwitch() {
+    storeWithOldBuild();
+    Migration oneWay = Migration.json(1, DeclaredVersionsTest::up);
+    Table<Player> players =
+        member().table("player", Codecs.versioned(Codecs.json(Player.class), oneWay));
+
+    assertThat(players.get("ada")).isEqualTo(ADA);
+    assertThatThrownBy(() -> players.put("ada", ADA)).hasMessageContaining("no function down");
+    cluster.migrate("player", 1);
+    players.put("ada", ADA);
+    assertThatThrownBy(() -> cluster.migrate("player", 0)).hasMessageContaining("no function down");
+  }
+
+  @Test
+  void aCodecOfOnesOwnMigratesBothWaysAndAnOldBuildNeverMisreadsIt() {
+    Codec<String> text = Codecs.string();
+    Codec<Old> first =
+        new Csv<>(old -> old.name + "," + old.gold, p -> new Old(p[0], Long.parseLong(p[1])));
+    Codec<Player> second =
+        new Csv<>(
+            p -> p.wallet.gems + "," + p.wallet.gold + "," + p.name,
+            p -> new Player(p[2], new Wallet(Long.parseLong(p[1]), Long.parseLong(p[0]))));
+    Migration step =
+        Migration.of(
+            1,
+            first,
+            second,
+            old -> new Player(old.name, new Wallet(old.gold, 0)),
+            player -> new Old(player.name, player.wallet.gold));
+    Leasehold old = member();
+    old.table("player", first).put("ada", new Old("Ada", 100));
+    Table<Player> players = member().table("player", Codecs.versioned(second, step));
+    players.update("ada", ada -> ada.plus(1, 0));
+    assertThat(text.decode(raw.get("ada"))).isEqualTo("Ada,101");
+    assertThatThrownBy(() -> cluster.migrate("player", 1)).hasMessageContaining("only version 0");
+
+    old.close();
+    cluster.migrate("player", 1);
+    byte[] newer = raw.get("ada");
+    assertThat(newer).asString().endsWith("0,101,Ada");
+    assertThatThrownBy(() -> member().table("player", first)).isInstanceOf(CodecException.class);
+
+    cluster.migrate("player", 0);
+    Table<Old> back = member().table("player", first);
+    assertThat(back.get("ada").gold).isEqualTo(101);
+    raw.put("late", newer);
+    assertThatThrownBy(() -> back.get("late")).hasMessageContaining("leasehold migrate");
+  }
+
+  private record Csv<V>(Function<V, String> writer, Function<String[], V> reader)
+      implements Codec<V> {
+    @Override
+    public byte[] encode(V value) {
+      return writer.apply(value).getBytes(UTF_8);
+    }
+
+    @Override
+    public V decode(byte[] bytes) {
+      return reader.apply(new String(bytes, UTF_8).split(",", -1));
+    }
+  }
+
+  @Test
+  void historyIsReadThroughTheMigrationsAndARestoreBringsNoOldVersionBack() {
+    raw.history().keepFor(Duration.ofDays(1));
+    storeWithOldBuild();
+    Table<Player> players = member().table("player", NEW);
+    cluster.migrate("player", 1);
+    players.put("ada", ADA.plus(0, 7));
+    Table<Player> later = member().table("player", DROPPED);
+
+    History.Listing<Player> shown = players.history().list("ada", null, 10);
+    assertThat(shown.entries().get(1).procedure()).isEqualTo("leasehold.migrate");
+    History.State<Player> unread = later.history().list("ada", null, 10).entries().get(2).after();
+    assertThatThrownBy(() -> later.history().restore("ada", unread, shown.version(), null))
+        .hasMessageContaining("dropped the migration");
+
+    assertThat(
+            players.history().restore("ada", shown.entries().get(2).after(), shown.version(), null))
+        .isTrue();
+    assertThat(later.get("ada")).isEqualTo(ADA);
+  }
+
+  private static <V> Command<V, V, Void> deliver(Codec<V> codec) {
+    return new Command<>(
+        "deliver",
+        1,
+        codec,
+        Codecs.none(),
+        (cell, player) -> {
+          cell.set(player);
+          return null;
+        });
+  }
+
+  private static <V> void announce(Table<V> table, Codec<V> codec, String key, V value) {
+    Command<V, Void, Void> announce =
+        new Command<>(
+            "announce",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (cell, none) -> {
+              cell.schedule("later", cell.now().plus(Duration.ofDays(1)), deliver(codec), value);
+              cell.emit(new Topic<>("news", codec), value);
+              return null;
+            });
+    table.apply(key, announce, null);
+  }
+
+  @Test
+  void timersAndEventsFollowTheirTableAndKeepABuildFromDroppingTheMigration() {
+    Leasehold old = member(deliver(OLD));
+    announce(old.table("player", OLD), OLD, "ada", new Old("Ada", 100));
+    Leasehold fresh = member(deliver(NEW));
+    Table<Player> players = fresh.table("player", NEW);
+    announce(players, NEW, "bo", ADA.plus(1, 0));
+    assertThatThrownBy(() -> announce(players, NEW, "cy", ADA.plus(0, 1)))
+        .hasMessageContaining("leasehold migrate --timers deliver/1 --to 1");
+    List<Long> gold = new ArrayList<>();
+    old.events(new Topic<>("news", OLD)).forEach(event -> gold.add(event.value().gold));
+    assertThat(gold).containsExactlyInAnyOrder(100L, 101L);
+    old.close();
+    assertThatThrownBy(() -> member(deliver(DROPPED)))
+        .hasMessageContaining("timers of 'deliver/1'");
+
+    cluster.migrate("player", 1);
+
+    announce(players, NEW, "cy", ADA.plus(0, 1));
+    List<Player> news = new ArrayList<>();
+    fresh.events(new Topic<>("news", NEW)).forEach(event -> news.add(event.value()));
+    assertThat(news).containsExactlyInAnyOrder(ADA, ADA.plus(1, 0), ADA.plus(0, 1));
+    Leasehold later = member(deliver(DROPPED));
+    assertThatThrownBy(() -> later.events(new Topic<>("news", DROPPED)))
+        .hasMessageContaining("leasehold migrate --topic news --to 1");
+    Table<Player> laterPlayers = later.table("player", DROPPED);
+    fresh.close();
+    cluster.advanceTime(Duration.ofDays(2));
+    cluster.awaitTimers();
+    assertThat(laterPlayers.getAll(List.of("ada", "bo", "cy")).values())
+        .containsExactlyInAnyOrderElementsOf(news);
+  }
+
+  @Test
+  void aRollbackConvertsTheWaitingTimers() {
+    Leasehold fresh = member(deliver(NEW));
+    announce(fresh.table("player", NEW), NEW, "ada", ADA);
+
+    cluster.migrate("player", 0);
+
+    fresh.close();
+    Table<Old> old = member(deliver(OLD)).table("player", OLD);
+    cluster.advanceToNextTimer();
+    assertThat(old.get("ada")).isEqualTo(new Old("Ada", 100));
+  }
+
+  @Test
+  void aCommandWithoutTimersNeedsNoMigration() {
+    Leasehold old = member(deliver(OLD));
+    member(deliver(NEW));
+    old.close();
+
+    member(deliver(DROPPED)).table("player", DROPPED).apply("ada", deliver(DROPPED), ADA);
+
+    assertThat(stored()).contains("wallet");
+  }
+
+  @Test
+  void aRetryAcrossTheSwitchIsARetryAndOneAcrossBuildsNeverRunsAgain() {
+    RequestId byOld = RequestId.of("old", Instant.now());
+    RequestId byNew = RequestId.of("new", Instant.now());
+    Leasehold member = member();
+    Table<Old> old = member.table("player", OLD);
+    Table<Player> players = member().table("player", NEW);
+    old.put("ada", new Old("Ada", 100), byOld);
+    players.put("ada", ADA.plus(1, 0), byNew);
+    assertThatThrownBy(() -> old.put("ada", new Old("Ada", 101), byNew))
+        .isInstanceOf(UnverifiedRetryException.class);
+    assertThatThrownBy(() -> players.put("ada", ADA, byOld))
+        .isInstanceOf(UnverifiedRetryException.class);
+    member.close();
+    cluster.migrate("player", 1);
+    players.put("ada", ADA.plus(2, 0));
+
+    member().table("player", DROPPED).put("ada", ADA.plus(1, 0), byNew);
+
+    assertThatThrownBy(() -> players.put("ada", ADA.plus(5, 0), byNew))
+        .isInstanceOf(RequestIdReusedException.class);
+    assertThat(players.get("ada")).isEqualTo(ADA.plus(2, 0));
+  }
+
+  @Test
+  void anOldMemberThatWasCutOffForTheWholeMigrationStopsUsingTheTable() throws Exception {
+    Leasehold member = member();
+    Table<Old> old = member.table("player", OLD);
+    old.put("ada", new Old("Ada", 100));
+    Table<Player> players = member().table("player", NEW);
+    try (Fault unused = cluster.cutOff(member)) {
+      cluster.migrate("player", 1);
+    }
+
+    while (!isRefused(old)) {
+      Thread.sleep(20);
+    }
+    assertThatThrownBy(() -> old.put("bo", new Old("Bo", 1))).hasMessageContaining("--to 0");
+    assertThat(players.get("ada")).isEqualTo(ADA);
+  }
+
+  private static boolean isRefused(Table<Old> table) {
+    try {
+      table.get("nobody");
+      return false;
+    } catch (CodecException refused) {
+      return true;
+    }
+  }
+
+  @Test
+  void clearDeletesEveryKeyOfItsTableAlone() {
+    Table<Long> scores = member().table("scores", Codecs.int64());
+    Map<String, Long> many = new HashMap<>();
+    for (long i = 0; i < 3000; i++) {
+      many.put("p" + i, i);
+    }
+    scores.putAll(many);
+    member().table("scores", Codecs.int64()).prefer("p1");
+    storeWithOldBuild();
+
+    assertThat(scores.clear()).isEqualTo(3000);
+
+    assertThat(scores.getAll(many.keySet())).isEmpty();
+    assertThat(scores.clear()).isZero();
+    assertThat(stored()).contains("Ada");
+  }
+}
