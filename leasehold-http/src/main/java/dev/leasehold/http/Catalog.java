@@ -15,30 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Catalog {
   /** A table, and the form of its values. */
-  static final class Served<V> {
-    final Table<V> table;
-    final ValueForm<V> form;
-
-    /** The size of the largest value that a client has been shown, or 0. Races only lower it. */
-    private volatile int largestBytes;
-
-    private Served(Table<V> table, Codec<V> codec) {
-      this.table = table;
-      form = new ValueForm<>(codec);
-    }
-
-    byte[] json(V value) {
-      byte[] json = Json.write(form.show(value));
-      if (json.length > largestBytes) {
-        largestBytes = json.length;
-      }
-      return json;
-    }
-
-    int largestBytes() {
-      return largestBytes;
-    }
-  }
+  record Served<V>(Table<V> table, ValueForm<V> form) {}
 
   /** A procedure, and the forms of its argument and its result. */
   record Offered<A, R>(Procedure<A, R> procedure, ValueForm<A> argument, ValueForm<R> result) {
@@ -80,7 +57,7 @@ final class Catalog {
   @SuppressWarnings("unchecked") // A process has one codec for each table.
   private <V> Served<V> open(String name, Codec<V> codec) {
     Table<V> view = (Table<V>) views.get(name);
-    return new Served<>(view != null ? view : member.table(name, codec), codec);
+    return new Served<>(view != null ? view : member.table(name, codec), new ValueForm<>(codec));
   }
 
   Offered<?, ?> procedure(String name, String version) {

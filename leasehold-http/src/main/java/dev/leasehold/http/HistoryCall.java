@@ -49,7 +49,7 @@ final class HistoryCall<V> implements Call {
   private Answer page() {
     History.Listing<V> listing;
     try {
-      listing = served.table.history().list(key, before, limit);
+      listing = served.table().history().list(key, before, limit);
     } catch (IllegalStateException | UnsupportedOperationException e) {
       throw Fault.NO_HISTORY.because(String.valueOf(e.getMessage()));
     }
@@ -127,7 +127,7 @@ final class HistoryCall<V> implements Call {
   private Map<String, @Nullable Object> show(History.State<V> state) {
     try {
       return Json.object(
-          "value", served.form.show(state.value()),
+          "value", served.form().show(state.value()),
           "expiresAt", state.expiresAt().map(Instant::toString).orElse(null));
     } catch (CodecException e) {
       return Json.object("undecodable", true);

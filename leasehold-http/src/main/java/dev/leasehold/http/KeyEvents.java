@@ -41,7 +41,7 @@ final class KeyEvents<V> {
     this.served = served;
     this.token = token;
     this.workers = workers;
-    watch = served.table.watch(key);
+    watch = served.table().watch(key);
   }
 
   /** Gives the next event. Call it once the last has been sent. */
@@ -49,7 +49,7 @@ final class KeyEvents<V> {
     return watch
         .nextAsync()
         .orTimeout(QUIET_SECONDS, TimeUnit.SECONDS)
-        .handleAsync(this::describe, workers.forValuesOf(served, loop))
+        .handleAsync(this::describe, workers.forValuesOf(served.form(), loop))
         .thenComposeAsync(text -> token.get().thenApply(found -> allowed(found, text)), loop)
         .exceptionally(failure -> new Event(problem(failure), true));
   }
@@ -64,12 +64,12 @@ final class KeyEvents<V> {
       throw Fault.UNAVAILABLE.because("The watch has ended");
     }
     return "data: "
-        + (value == null ? "null" : new String(served.json(value), StandardCharsets.UTF_8))
+        + (value == null ? "null" : new String(served.form().json(value), StandardCharsets.UTF_8))
         + "\n\n";
   }
 
   private Event allowed(Token now, String text) {
-    if (!now.mayRead(served.table.name())) {
+    if (!now.mayRead(served.table().name())) {
       throw Fault.FORBIDDEN.because("The token has lost its right to read the table");
     }
     return new Event(text, false);

@@ -16,23 +16,24 @@ record KeyReads<V>(Catalog.Served<V> served, Workers workers) {
     Condition condition = Condition.of(request);
     return (body, loop) ->
         served
-            .table
+            .table()
             .async()
             .get(key)
-            .thenApplyAsync(value -> answer(value, condition), workers.forValuesOf(served, loop));
+            .thenApplyAsync(
+                value -> answer(value, condition), workers.forValuesOf(served.form(), loop));
   }
 
   private Answer answer(@Nullable V value, Condition condition) {
     if (value == null) {
       return Fault.ABSENT.because("It was never written, or is deleted or expired").answer();
     }
-    String tag = served.form.tagOf(value);
+    String tag = served.form().tagOf(value);
     if (!condition.meetsMatch(tag)) {
       return Fault.PRECONDITION_FAILED.because("The key has another value").answer();
     }
     Answer answer =
         condition.meetsNoneMatch(tag)
-            ? new Answer(200, Answer.JSON, served.json(value))
+            ? new Answer(200, Answer.JSON, served.form().json(value))
             : Answer.empty(304);
     return answer.with("etag", tag);
   }
@@ -63,17 +64,17 @@ record KeyReads<V>(Catalog.Served<V> served, Workers workers) {
     if (keys.isEmpty()) {
       return CompletableFuture.completedFuture(values);
     }
-    int largest = served.largestBytes();
+    int largest = served.form().largestBytes();
     int round = Math.min(keys.size(), largest == 0 ? FIRST_ROUND : 1 + Answer.MOST_BYTES / largest);
     return served
-        .table
+        .table()
         .async()
         .getAll(keys.subList(0, round))
         .thenComposeAsync(
             found -> {
               long bytes = bytesSoFar;
               for (Map.Entry<String, V> each : found.entrySet()) {
-                byte[] json = served.json(each.getValue());
+                byte[] json = served.form().json(each.getValue());
                 bytes += json.length;
                 if (bytes > Answer.MOST_BYTES) {
                   throw Fault.TOO_LARGE.because("The values pass 16 MiB. Ask for fewer keys");

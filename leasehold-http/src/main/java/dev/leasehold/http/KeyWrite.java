@@ -31,10 +31,10 @@ final class KeyWrite<V> implements Call {
     this.served = served;
     this.key = key;
     this.workers = workers;
-    mayRead = request.token.mayRead(served.table.name());
+    mayRead = request.token.mayRead(served.table().name());
     condition = Condition.of(request);
     // A condition would let a client guess at the value.
-    request.require(mayRead || condition.isEmpty(), "read", served.table.name());
+    request.require(mayRead || condition.isEmpty(), "read", served.table().name());
     id = IdempotencyKeys.idOf(request);
     deletes = request.method.equals("DELETE");
     String drop = deletes ? null : request.take(DROP);
@@ -60,15 +60,15 @@ final class KeyWrite<V> implements Call {
       throw Fault.BAD_REQUEST.because("DELETE takes no body. For a condition, send If-Match");
     }
     return ending(
-        condition.isEmpty() ? served.table.async().delete(key, id) : update(changeTo(null), null),
+        condition.isEmpty() ? served.table().async().delete(key, id) : update(changeTo(null), null),
         Answer.empty(204));
   }
 
   private CompletableFuture<Answer> put(byte[] body) {
     Object tree = Json.parseBody(body);
     String change = changeTo(tree);
-    ValueForm.Received<V> received = served.form.receive(tree);
-    Answer done = Answer.empty(204).with("etag", served.form.tagOf(received.value()));
+    ValueForm.Received<V> received = served.form().receive(tree);
+    Answer done = Answer.empty(204).with("etag", served.form().tagOf(received.value()));
     return ending(update(change, received), done);
   }
 
@@ -79,7 +79,7 @@ final class KeyWrite<V> implements Call {
 
   private CompletableFuture<?> update(String change, ValueForm.@Nullable Received<V> received) {
     return served
-        .table
+        .table()
         .async()
         .update(
             key,
@@ -99,7 +99,7 @@ final class KeyWrite<V> implements Call {
     if (condition.isEmpty()) {
       return;
     }
-    String tag = present == null ? null : served.form.tagOf(present);
+    String tag = present == null ? null : served.form().tagOf(present);
     if (!condition.meetsMatch(tag) || !condition.meetsNoneMatch(tag)) {
       throw new RefusedException(
           Fault.PRECONDITION_FAILED.name(), "Read the key again, and use a new Idempotency-Key");
@@ -107,7 +107,7 @@ final class KeyWrite<V> implements Call {
   }
 
   private void requireNoneDropped(ValueForm.Received<V> received, @Nullable V present) {
-    Set<String> dropped = mayDrop ? Set.of() : served.form.droppedBy(received, present);
+    Set<String> dropped = mayDrop ? Set.of() : served.form().droppedBy(received, present);
     if (!dropped.isEmpty()) {
       throw new RefusedException(
           Fault.WOULD_DROP_FIELDS.name(),

@@ -86,7 +86,7 @@ final class OpenApi {
   Map<String, @Nullable Object> document() {
     for (String name : catalog.tableNames()) {
       if (token.mayRead(name) || token.mayWrite(name) || token.mayReadHistory(name)) {
-        describe(name, schemas.of(catalog.table(name).form));
+        describe(name, schemas.of(catalog.table(name).form()));
       }
     }
     catalog.procedures.forEach(this::describe);

@@ -49,10 +49,11 @@ record ProcedureCall<A, R>(
 
   @Override
   public CompletableFuture<Answer> start(byte[] body, Executor loop) {
-    return CompletableFuture.completedFuture(body).thenComposeAsync(this::run, workers.callers);
+    return CompletableFuture.completedFuture(body)
+        .thenComposeAsync(bytes -> run(bytes, loop), workers.callers);
   }
 
-  private CompletableFuture<Answer> run(byte[] body) {
+  private CompletableFuture<Answer> run(byte[] body, Executor loop) {
     Map<?, ?> fields = Json.objectWith("The body", Json.parseBody(body), "keys", "argument");
     List<Named> named = keysIn(fields.get("keys"));
     List<String> tables = named.stream().map(Named::table).toList();
@@ -63,7 +64,7 @@ record ProcedureCall<A, R>(
         name + ":" + String.join(",", tables));
     List<TableKey<?>> keys =
         named.stream()
-            .<TableKey<?>>map(each -> catalog.table(each.table).table.key(each.key))
+            .<TableKey<?>>map(each -> catalog.table(each.table).table().key(each.key))
             .toList();
     boolean mayRead = tables.stream().allMatch(request.token::mayRead);
     return call(keys, argumentIn(fields))
@@ -76,20 +77,13 @@ record ProcedureCall<A, R>(
                   ? Answer.of(Json.object("resultLost", true))
                   : Problem.of(failure, mayRead).answer();
             },
-            this::finish);
-  }
-
-  /** The write has ended, so a full queue must not turn its answer into a refusal. */
-  private void finish(Runnable answering) {
-    try {
-      workers.callers.execute(answering);
-    } catch (Problem busy) {
-      answering.run();
-    }
+            workers.forValuesOf(offered.result(), loop));
   }
 
   private Answer applied(@Nullable R result) {
-    return Answer.of(Json.object("result", offered.result().show(result)));
+    return Answer.of(
+        Json.object(
+            "result", result == null ? null : new Json.Written(offered.result().json(result))));
   }
 
   private List<Named> keysIn(@Nullable Object tree) {

@@ -43,6 +43,9 @@ final class ValueForm<V> {
   /** The codec of what clients see. */
   private final Codec<V> shown;
 
+  /** The size of the largest value that a client has been shown, or 0. Races only lower it. */
+  private volatile int largestBytes;
+
   @SuppressWarnings("unchecked") // Each scalar's codec is filed with its own class.
   ValueForm(Codec<V> codec) {
     this.codec = codec;
@@ -68,7 +71,20 @@ final class ValueForm<V> {
         : WideNumbers.outward(Json.parse(encode(value)), layout);
   }
 
-  /** Returns the same for stored bytes, or null unless this build can read all of them. */
+  /** Returns the same, written out. */
+  byte[] json(@Nullable V value) {
+    byte[] json = Json.write(show(value));
+    if (json.length > largestBytes) {
+      largestBytes = json.length;
+    }
+    return json;
+  }
+
+  int largestBytes() {
+    return largestBytes;
+  }
+
+  /** Returns a tree for stored bytes, or null unless this build can read all of them. */
   @Nullable Object showStored(byte[] bytes) {
     try {
       Schema.Reading<V> reading = OwnCodecs.read(codec, bytes);

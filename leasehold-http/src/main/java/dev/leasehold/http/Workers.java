@@ -43,9 +43,18 @@ final class Workers implements AutoCloseable {
     return pool;
   }
 
-  /** Returns where to write a table's values as JSON, given the connection's own thread. */
-  Executor forValuesOf(Catalog.Served<?> table, Executor loop) {
-    return table.largestBytes() > LARGE_BYTES ? callers : loop;
+  /** Returns where to write such values as JSON, given the connection's own thread. */
+  Executor forValuesOf(ValueForm<?> form, Executor loop) {
+    return form.largestBytes() > LARGE_BYTES ? task -> callerOrLoop(task, loop) : loop;
+  }
+
+  /** A write may have ended by now, so a full queue must not turn its answer into a refusal. */
+  private void callerOrLoop(Runnable task, Executor loop) {
+    try {
+      callers.execute(task);
+    } catch (Problem busy) {
+      loop.execute(task);
+    }
   }
 
   @Override
