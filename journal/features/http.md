@@ -81,11 +81,13 @@ More threads raise the ceiling and slow a light load, since each then sleeps bet
 
 - **The rate is met** in the two quiet runs, also for other members' keys. An empty Netty handler takes about 14 µs of a core, and a read about 50 to 60. By the profile, half of the Java time is encoding the value, parsing it, quoting its longs and writing it again, and a sixth is the tag. One streaming pass, or keeping the bytes of a shared value, would save most of that.
 - **The latency is at the edge for reads,** with 0.24 and 0.31 ms added. It was measured in a closed loop, and not at a fixed 50,000 a second.
-- **It is missed for commands,** with 0.7 and 1.1 ms added, and 0.5 and 0.9 ms at the median. A command wakes a worker to start it, a worker to write its result, and the connection's thread twice. The first hop stays because a thread that starts a write may run the procedure, and one that hung would take its connections with it.
+- **It is missed for commands,** with 0.7 and 1.1 ms added, and 0.5 and 0.9 ms at the median. A command then woke a worker to start it, a worker to write its result, and the connection's thread twice.
+  The second worker is now used only for large results. On a busy machine the gain was lost in the disk's noise (two pairs of runs, with 0.15 to 0.49 ms added at the median before and 0.33 to 0.48 ms after), and it has not been timed on a quiet one. The first hop stays because a thread that starts a write may run the procedure, and one that hung would take its connections with it.
   A way to start a call that never runs user code on the caller's thread would remove it.
 
 ## What is left
 
-- Rank, and scans. HTTP/2, and CORS for browsers. Rights by a key's prefix.
+- Rank, and scans. Index queries are served, but the OpenAPI document does not list a table's indexes, and their speed over HTTP is not measured. HTTP/2, and CORS for browsers. Rights by a key's prefix.
 - The module has no metrics of its own. Its calls count among the member's, and so does each request's read of the tokens.
+- A read that misses the heap may take a turn of the engine on the connection's thread. I did not check whether such a turn can run another call's procedure.
 - The server's code is not warmed up at the start. A stranger who can reach the port can hold all its connections, for 10 s each.

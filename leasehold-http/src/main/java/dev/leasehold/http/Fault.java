@@ -19,6 +19,7 @@ enum Fault {
   REFUSED(409, Outcome.REFUSED, "The procedure refused"),
   WOULD_DROP_FIELDS(409, Outcome.REFUSED, "The body leaves out fields that the key has set"),
   NO_HISTORY(409, Outcome.NOT_RUN, "The table keeps no history"),
+  NO_INDEX(409, Outcome.NOT_RUN, "The table has no such index"),
   TOO_OLD(410, Outcome.UNKNOWN, "The Idempotency-Key is older than the cluster remembers"),
   PRECONDITION_FAILED(412, Outcome.REFUSED, "The key does not meet the condition"),
   TOO_LARGE(413, Outcome.NOT_RUN, "The request or its answer is too large"),

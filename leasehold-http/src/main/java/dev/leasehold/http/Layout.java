@@ -153,6 +153,18 @@ final class Layout {
     return field == null ? element() : field.layout;
   }
 
+  /** As {@link #at} for a field, but a one-of gives that of the first subtype that has it. */
+  Layout inAnySubtype(String name) {
+    if (typeProperty == null) {
+      return at(name);
+    }
+    return fields.values().stream()
+        .map(subtype -> subtype.layout.at(name))
+        .filter(layout -> layout.sort != Sort.OPAQUE)
+        .findFirst()
+        .orElse(OPAQUE);
+  }
+
   /** Returns the texts of an enum's constants. */
   List<String> constants() {
     return outline.constants().stream().map(EnumConstant::text).toList();

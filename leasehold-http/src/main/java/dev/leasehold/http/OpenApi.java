@@ -48,6 +48,7 @@ final class OpenApi {
   private final Map<String, Map<String, @Nullable Object>> paths = new LinkedHashMap<>();
   private final Object problem;
   private @Nullable Object partner;
+  private @Nullable Object query;
 
   OpenApi(Catalog catalog, Token token) {
     this.catalog = catalog;
@@ -107,6 +108,9 @@ final class OpenApi {
     String at = "/v1/tables/" + escaped(table);
     if (token.mayRead(table)) {
       describeReads(table, at, value);
+      if (catalog.table(table).form().isJson()) {
+        describeQuery(table, at, value);
+      }
     }
     if (token.mayWrite(table)) {
       Object drop =
@@ -143,6 +147,30 @@ final class OpenApi {
             "content",
             object(Answer.EVENTS, object("schema", type("string"))));
     add("get", at + "/watch/{key}", "watch " + table, List.of(KEY), null, "200", found);
+  }
+
+  private void describeQuery(String table, String at, Object value) {
+    if (query == null) {
+      Map<String, @Nullable Object> properties =
+          object(
+              "index", listOf(type("string")),
+              "where", listOf(object()),
+              "startingWith", type("string"),
+              "descending", type("boolean"),
+              "after", type("string"),
+              "limit", type("integer"));
+      QueryCall.BOUNDS.forEach(bound -> properties.put(bound, object()));
+      Map<String, @Nullable Object> schema = fields(List.of("index"));
+      schema.put("properties", properties);
+      query = schemas.named("Index query", schema);
+    }
+    Object item =
+        fields(
+            List.of("key"), "key", type("string"), "value", value, "undecodable", type("boolean"));
+    Object items = listOf(schemas.named(table + " page item", item));
+    Object page = fields(List.of("items"), "items", items, "next", type("string"));
+    Object found = answer("Keys in the index's order", schemas.named(table + " page", page));
+    add("post", at + "/query", "query " + table, List.of(), query, "200", found);
   }
 
   private void describeHistory(String table, String at, Object value) {

@@ -76,10 +76,14 @@ final class Request {
   /** The same for a count from 1 up. */
   int takeNumber(String parameter, int usual, int most) {
     String text = take(parameter);
-    if (text != null && !(text.matches("[1-9][0-9]{0,8}") && Integer.parseInt(text) <= most)) {
-      throw Fault.BAD_REQUEST.because(parameter + " is a number from 1 to " + most);
+    return text == null ? usual : count(parameter, text, most);
+  }
+
+  static int count(String name, String text, int most) {
+    if (!text.matches("[1-9][0-9]{0,8}") || Integer.parseInt(text) > most) {
+      throw Fault.BAD_REQUEST.because(name + " is a number from 1 to " + most);
     }
-    return text == null ? usual : Integer.parseInt(text);
+    return Integer.parseInt(text);
   }
 
   void requireNoOtherParameter() {

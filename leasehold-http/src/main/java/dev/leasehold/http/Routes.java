@@ -92,12 +92,15 @@ final class Routes {
         request.require(request.token.mayWrite(table), "write", table);
         return new KeyWrite<>(request, catalog.table(table), key(request), workers);
       }
-      case "get" -> {
+      case "get", "query" -> {
         if (request.path.size() > 4) {
           throw noRoute();
         }
         request.requireMethod("POST");
-        return new KeyReads<>(readable(request, table), workers).several();
+        Catalog.Served<?> served = readable(request, table);
+        return request.path.get(3).equals("get")
+            ? new KeyReads<>(served, workers).several()
+            : new QueryCall<>(served, workers);
       }
       case "history" -> {
         request.requireMethod("GET");

@@ -61,6 +61,10 @@ final class ValueForm<V> {
     return codec.equals(Codecs.none());
   }
 
+  boolean isJson() {
+    return codec.kind().equals(JsonCodec.KIND);
+  }
+
   /** Returns a value as a tree for a client. */
   @Nullable Object show(@Nullable V value) {
     if (value == null) {

@@ -113,6 +113,7 @@ class RightsTest {
   void noAnswerTellsWhatExistsBeyondTheRights() {
     Client reader = game.client("reader", "read:gold", "read:later");
     reader.get("gems/a").is(403);
+    reader.send("POST", "tables/player/query", "{'index':['gold']}").is(403);
     reader.get("nothing/a").is(403);
     reader.run(newKey(), "nothing", "1", "gold/a").is(403);
     assertThat(reader.send("GET", "openapi.json", "").text())
