@@ -48,7 +48,8 @@ public final class UnownedWrites {
   private final Ownership ownership;
   private final SilentOwners silentOwners;
   private final Hints hints;
-  private long lostOwnerNanos = Long.MIN_VALUE;
+  private long silenceNanos = Long.MIN_VALUE;
+  private long deathNanos = Long.MIN_VALUE;
   private long recoveringNanos = Long.MIN_VALUE;
   private long lateRowNanos = Long.MIN_VALUE;
 
@@ -94,12 +95,17 @@ public final class UnownedWrites {
 
   /** Whether another member has lately ended or fallen silent. */
   private boolean expectsOrphans(long nowNanos) {
-    return lostOwnerNanos > nowNanos - Tuning.ORPHANS_NANOS;
+    return silenceNanos > nowNanos - Tuning.ORPHANS_NANOS / 2 || hasLatelyDied(nowNanos);
+  }
+
+  /** Whether one has ended or hung up. In a fleet that is short of CPU, some are always silent. */
+  private boolean hasLatelyDied(long nowNanos) {
+    return deathNanos > nowNanos - Tuning.ORPHANS_NANOS;
   }
 
   /** Whether so many cold keys, which all wait at once, are probably a dead owner's. */
   public boolean areOrphans(int keys, long nowNanos) {
-    return keys > FEW_KEYS && expectsOrphans(nowNanos);
+    return keys > FEW_KEYS && hasLatelyDied(nowNanos);
   }
 
   /** Hears of a row that was read for a caller, and for no write. An orphan's is kept for one. */
@@ -124,7 +130,8 @@ public final class UnownedWrites {
 
   /** Makes a key that is only written wait for a silent owner, here or at the directory. */
   void await(KeyState state, Member owner, int calls) {
-    lostOwnerNanos = context.now();
+    silenceNanos = context.now();
+    deathNanos = silentOwners.hasHungUp(owner) ? silenceNanos : deathNanos;
     Ownership.taking(state).calls = calls;
     silentOwners.add(owner, state);
     if (silentOwners.belongsAtDirectory(owner, calls)
@@ -159,7 +166,7 @@ public final class UnownedWrites {
 
   /** Hears that leases have ended, or that silent owners still renew theirs. */
   void rosterChanged(boolean someEnded) {
-    lostOwnerNanos = someEnded ? context.now() : lostOwnerNanos;
+    deathNanos = someEnded ? context.now() : deathNanos;
     for (KeyState state : silentOwners.doneWaitingHere()) {
       Taking taking = Ownership.taking(state);
       if (!context.roster().hasEnded(Objects.requireNonNull(taking.silentOwner).id())) {
@@ -264,7 +271,7 @@ public final class UnownedWrites {
     } else if (context.roster().isOver(reading)) {
       taking.formerEpoch = reading.epoch();
       if (reading.owner() != Store.Reading.NOBODY
-          && expectsOrphans(context.now())
+          && hasLatelyDied(context.now())
           && context.storeQueuedNanos() + context.env.queuedNanos() > Tuning.STARVED_NANOS) {
         recoveringNanos = context.now();
       }

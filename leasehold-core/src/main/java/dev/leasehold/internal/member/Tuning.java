@@ -130,7 +130,7 @@ public final class Tuning {
   /** How long a key that nobody is waiting for is still pursued. It outlasts a recall. */
   public static final long ABANDON_NANOS = 10_000 * MS;
 
-  /** For how long after a member has ended or fallen silent its keys are expected to be used. */
+  /** For how long after a member has died its keys are expected. Half of it, if it is silent. */
   public static final long ORPHANS_NANOS = 10_000 * MS;
 
   /** How long an orphan's row, once read, is kept for a write. An old one may cost a fence. */
