@@ -41,6 +41,12 @@
       <artifactId>asm-analysis</artifactId>
       <version>9.5</version>
     </dependency>
+    <!-- Native TLS. A service may exclude it, and then gets the JVM's own. -->
+    <dependency>
+      <groupId>org.conscrypt</groupId>
+      <artifactId>conscrypt-openjdk-uber</artifactId>
+      <version>2.9.0</version>
+    </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>

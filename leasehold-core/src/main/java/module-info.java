@@ -2,12 +2,14 @@
  * An in-process key-value cache whose owners hold leases on their keys. Start at {@link
  * dev.leasehold.Leasehold}. A module must open the packages of the classes that it stores as JSON.
  */
-@SuppressWarnings("module") // The modules that it exports to are built after it.
+// The modules that it exports to are built after it, and Conscrypt declares none.
+@SuppressWarnings({"module", "requires-automatic"})
 module dev.leasehold {
   requires transitive com.fasterxml.jackson.databind;
   requires com.fasterxml.jackson.datatype.jdk8;
   requires com.fasterxml.jackson.datatype.jsr310;
   requires jdk.unsupported;
+  requires static org.conscrypt;
   requires transitive org.jspecify;
   requires org.objectweb.asm;
   requires org.objectweb.asm.tree;

@@ -24,9 +24,13 @@ record TestCertificate(X500Name name, KeyPair keys, String pem) {
   }
 
   static TestCertificate of(String name, TestCertificate signer, Instant end) throws Exception {
+    return of(name, keysOnCurve(256), signer, end);
+  }
+
+  static KeyPair keysOnCurve(int bits) throws Exception {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(256);
-    return of(name, generator.generateKeyPair(), signer, end);
+    generator.initialize(bits);
+    return generator.generateKeyPair();
   }
 
   static TestCertificate of(String name, KeyPair keys, TestCertificate signer, Instant end)

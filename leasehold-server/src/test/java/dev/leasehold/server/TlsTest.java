@@ -25,7 +25,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.KeyStore;
-import java.security.Provider;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.Instant;
@@ -40,7 +39,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
-import org.conscrypt.Conscrypt;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -168,25 +166,6 @@ class TlsTest {
       assertThat(outcomes).allMatch(outcome -> outcome.join().equals("delivered"));
     } finally {
       nodes.forEach(Node::close);
-    }
-  }
-
-  @Test
-  void aNativeProviderIsUsedOnceInstalledAndTalksWithTheJdks() {
-    Security jdks = pem(ours, ours);
-    Provider conscrypt = Conscrypt.newProvider();
-    // Just ahead of the JDK's TLS, which fails if another provider is ahead of SunEC.
-    java.security.Security.insertProviderAt(conscrypt, 4);
-    try {
-      Security quick = pem(ours, ours);
-      assertThat(quick.sslContext().orElseThrow().getProvider().getName()).isEqualTo("Conscrypt");
-      assertThat(call(quick, quick)).isEqualTo("delivered");
-      assertThat(call(quick, jdks)).isEqualTo("delivered");
-      assertThat(call(jdks, quick)).isEqualTo("delivered");
-      assertThat(call(pem(theirs, ours), quick)).startsWith("failed");
-      assertThat(call(quick, pem(theirs, ours))).startsWith("failed");
-    } finally {
-      java.security.Security.removeProvider(conscrypt.getName());
     }
   }
 

@@ -8,17 +8,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.leasehold.Security;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.rpc.Probe;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.security.SecureRandom;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManager;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLContextSpi;
 import javax.net.ssl.SSLEngine;
@@ -26,10 +32,13 @@ import javax.net.ssl.SSLServerSocketFactory;
 import javax.net.ssl.SSLSessionContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which certificates of the authorities' file count, and until when. */
 @Timeout(120)
@@ -50,6 +59,11 @@ class TlsTrustTest {
 
   private static TestCertificate signedBy(TestCertificate signer) throws Exception {
     return TestCertificate.of("process", signer, 90);
+  }
+
+  private static TestCertificate signedBy(TestCertificate signer, int bits) throws Exception {
+    Instant end = Instant.now().plus(Duration.ofDays(90));
+    return TestCertificate.of("process", TestCertificate.keysOnCurve(bits), signer, end);
   }
 
   @Test
@@ -149,23 +163,75 @@ class TlsTrustTest {
   }
 
   @Test
-  void aResumedSessionDoesNotOutliveItsCertificates() throws Exception {
+  void theNativeLibraryIsUsedAndTalksWithTheJdks() throws Exception {
     TestCertificate root = TestCertificate.of("root", null, 365);
-    Security files = pem(root.pem(), signedBy(root));
-    Security ownContext = resuming(pem(root.pem(), signedBy(root)));
+    TestCertificate other = TestCertificate.of("other", null, 365);
+    Security quick = pem(root.pem(), signedBy(root));
+    Security jdks = ofTheJdk(root, signedBy(root));
+    Security stranger = ofTheJdk(root, signedBy(other));
+
+    assertThat(quick.sslContext().orElseThrow().getProvider().getName()).isEqualTo("Conscrypt");
+    assertThat(java.security.Security.getProvider("Conscrypt")).isNull();
+    assertThat(List.of(call(quick, jdks), call(jdks, quick), call(jdks, jdks)))
+        .containsOnly("delivered");
+    assertThat(List.of(call(stranger, quick), call(quick, stranger)))
+        .allMatch(outcome -> outcome.startsWith("failed"));
+  }
+
+  private static Security ofTheJdk(TestCertificate root, TestCertificate own) throws Exception {
+    KeyStore store = KeyStore.getInstance("JKS");
+    store.load(null, null);
+    store.setKeyEntry("own", own.keys().getPrivate(), new char[0], new Certificate[] {parse(own)});
+    store.setCertificateEntry("root", parse(root));
+    KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
+    keys.init(store, new char[0]);
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(store);
+    SSLContext context = SSLContext.getInstance("TLS", "SunJSSE");
+    context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+    return Security.of(context);
+  }
+
+  private static Certificate parse(TestCertificate certificate) throws Exception {
+    byte[] text = certificate.pem().getBytes(StandardCharsets.US_ASCII);
+    return CertificateFactory.getInstance("X.509")
+        .generateCertificate(new ByteArrayInputStream(text));
+  }
+
+  @Test
+  void aRenewalWithAKeyThatPeersWouldRefuseIsPassedOver() throws Exception {
+    TestCertificate root = TestCertificate.of("root", null, 365);
+    Security peer = pem(root.pem(), signedBy(root));
+    signedBy(root).writeTo(folder);
+    Path trusted = Files.writeString(folder.resolve("ca.crt"), root.pem());
+    Security renewing = Security.pem(folder.resolve("tls.crt"), folder.resolve("tls.key"), trusted);
+
+    signedBy(root, 521).writeTo(folder);
+
+    assertThat(call(renewing, peer)).isEqualTo("delivered");
+  }
+
+  /** The larger curve gets the JDK's TLS, and the smaller one Conscrypt. */
+  @ParameterizedTest
+  @ValueSource(ints = {256, 521})
+  void aResumedSessionDoesNotOutliveItsCertificates(int bits) throws Exception {
+    TestCertificate root = TestCertificate.of("root", null, 365);
+    Security files = pem(root.pem(), signedBy(root, bits));
+    Security ownContext = resuming(pem(root.pem(), signedBy(root, bits)));
     Instant end = Instant.now().plus(SHORT_LIFE);
-    TestCertificate brief = TestCertificate.of("process", root, end);
+    TestCertificate brief =
+        TestCertificate.of("process", TestCertificate.keysOnCurve(bits), root, end);
     TestCertificate middle = TestCertificate.of("middle", root, end);
     record Pair(Security caller, Security listener) {}
     List<Pair> pairs =
         List.of(
             new Pair(resuming(pem(root.pem(), brief)), files),
-            new Pair(resuming(pem(root.pem(), signedBy(middle), middle)), files),
+            new Pair(resuming(pem(root.pem(), signedBy(middle, bits), middle)), files),
             new Pair(resuming(pem(root.pem(), brief)), ownContext),
-            new Pair(resuming(pem(root.pem(), signedBy(middle), middle)), ownContext));
-    Security sound = resuming(pem(root.pem(), signedBy(root)));
+            new Pair(resuming(pem(root.pem(), signedBy(middle, bits), middle)), ownContext));
+    Security sound = resuming(pem(root.pem(), signedBy(root, bits)));
     assertThat(call(sound, ownContext)).isEqualTo("delivered");
-    Security visitor = resuming(pem(root.pem(), signedBy(middle), middle));
+    Security visitor = resuming(pem(root.pem(), signedBy(middle, bits), middle));
     fetchTicket(visitor, ownContext);
     assertThat(pairs).map(pair -> call(pair.caller, pair.listener)).containsOnly("delivered");
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.PublicKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -30,6 +31,9 @@ final class Authorities extends X509ExtendedTrustManager {
   private static final Map<SSLContext, Authorities> BY_CONTEXT =
       Collections.synchronizedMap(new WeakHashMap<>());
 
+  /** So the JDK names the key exchange of TLS 1.3. */
+  private static final String ANY_EXCHANGE = "UNKNOWN";
+
   /** A certificate of the file, and when it or the authority above it in that file expires. */
   private record Listed(X509Certificate certificate, Instant end) {
     boolean isValidAt(Instant time) {
@@ -51,8 +55,8 @@ final class Authorities extends X509ExtendedTrustManager {
     return BY_CONTEXT.get(context);
   }
 
-  SSLContext newContext(KeyManager[] keys) throws GeneralSecurityException {
-    SSLContext context = SSLContext.getInstance("TLS");
+  SSLContext newContext(KeyManager[] keys, PublicKey own) throws GeneralSecurityException {
+    SSLContext context = TlsProvider.newContext(own);
     context.init(keys, new TrustManager[] {this}, null);
     BY_CONTEXT.put(context, this);
     return context;
@@ -108,7 +112,7 @@ final class Authorities extends X509ExtendedTrustManager {
     X509Certificate[] shown = chain.toArray(X509Certificate[]::new);
     try {
       if (ofListener) {
-        checkServerTrusted(shown, "UNKNOWN"); // So TLS 1.3 names its key exchange.
+        checkServerTrusted(shown, ANY_EXCHANGE);
       } else {
         checkClientTrusted(shown, shown[0].getPublicKey().getAlgorithm());
       }
@@ -125,7 +129,7 @@ final class Authorities extends X509ExtendedTrustManager {
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String kind) throws CertificateException {
-    manager().checkServerTrusted(chain, kind);
+    manager().checkServerTrusted(chain, asTheJdkNames(kind));
   }
 
   @Override
@@ -143,13 +147,17 @@ final class Authorities extends X509ExtendedTrustManager {
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String kind, SSLEngine engine)
       throws CertificateException {
-    manager().checkServerTrusted(chain, kind, engine);
+    manager().checkServerTrusted(chain, asTheJdkNames(kind), engine);
   }
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String kind, Socket socket)
       throws CertificateException {
-    manager().checkServerTrusted(chain, kind, socket);
+    manager().checkServerTrusted(chain, asTheJdkNames(kind), socket);
+  }
+
+  private static String asTheJdkNames(String exchange) {
+    return exchange.equals("GENERIC") ? ANY_EXCHANGE : exchange;
   }
 
   @Override

@@ -79,7 +79,7 @@ final class PemFiles {
           KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       keys.init(identity, NO_PASSWORD);
       return new Loaded(
-          trusted.newContext(keys.getKeyManagers()),
+          trusted.newContext(keys.getKeyManagers(), own.getPublicKey()),
           own.getNotBefore().toInstant(),
           expiry,
           trusted.objection(chain, false));

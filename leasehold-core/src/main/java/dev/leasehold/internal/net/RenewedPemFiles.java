@@ -81,6 +81,10 @@ public final class RenewedPemFiles {
             "%s does not lead to an authority in %s: %s"
                 .formatted(certificate, authority, next.objection()));
       }
+      if (!next.context().getProvider().equals(loaded.context().getProvider())) {
+        throw new IllegalArgumentException(
+            key + " is of a kind that peers with the present kind of key cannot talk with");
+      }
       loaded = next;
       contents = found;
       lastProblem = "";

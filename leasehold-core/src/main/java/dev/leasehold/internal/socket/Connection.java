@@ -238,9 +238,13 @@ public final class Connection implements Poller.Handler {
   }
 
   public void close() {
+    boolean wasOpen = !closed;
     closed = true;
     unsent.clear();
     outlet.close();
+    if (wasOpen && tls != null) {
+      tls.close();
+    }
   }
 
   @Override

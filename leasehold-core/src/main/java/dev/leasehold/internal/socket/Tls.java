@@ -14,13 +14,12 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
-/** Passes one connection's bytes through the JDK's TLS engine. Both ends show a certificate. */
+/** Passes one connection's bytes through a TLS engine. Both ends show a certificate. */
 final class Tls {
-  private static final Logger LOG = Logs.of(Tls.class);
+  static final Logger LOG = Logs.of(Tls.class);
 
   /** The kinds of TLS record, one of which is the first byte that the other end sends. */
   private static final int FIRST_KIND = 20;
@@ -28,7 +27,7 @@ final class Tls {
   private static final int LAST_KIND = 23;
 
   /** Far more than a handshake needs, so that a stranger cannot fill the heap during one. */
-  private static final int MOST_HANDSHAKE_BYTES = 256 << 10;
+  static final int MOST_HANDSHAKE_BYTES = 256 << 10;
 
   /** Some providers date a session in whole seconds. */
   private static final long DATE_SLACK_MILLIS = 2000;
@@ -46,15 +45,10 @@ final class Tls {
   private boolean heard;
   private boolean established;
 
-  /** Whether a worker has the engine, for a heavy step of the handshake. */
+  /** Whether a worker has the engine, for a turn of the {@link Handshake}. */
   private boolean computing;
 
-  /** How many such steps have begun. The first is the dialler's, which makes its keys. */
-  private int stage;
-
-  private interface Step {
-    void run() throws SSLException;
-  }
+  private int turns;
 
   Tls(
       SSLContext context,
@@ -73,12 +67,9 @@ final class Tls {
     recordBytes = engine.getSession().getPacketBufferSize();
   }
 
-  void begin() throws SSLException {
+  void begin() {
     if (engine.getUseClientMode()) {
-      compute(engine::beginHandshake);
-    } else {
-      stage++;
-      engine.beginHandshake();
+      shakeHands();
     }
   }
 
@@ -110,7 +101,11 @@ final class Tls {
     if (computing && encrypted.readableBytes() > MOST_HANDSHAKE_BYTES) {
       throw new SSLException("the other end sent too much during the handshake");
     }
-    advance();
+    if (established) {
+      advance();
+    } else if (!computing && encrypted.isReadable()) {
+      shakeHands();
+    }
   }
 
   /** Lets go of the room that its buffers have to spare. */
@@ -119,11 +114,11 @@ final class Tls {
     decrypted = buffers.trim(decrypted);
   }
 
-  /** Does what the engine asks for, until it needs more bytes or a worker. */
-  void advance() throws IOException {
+  /** Does what the engine asks for, until it needs more bytes. */
+  private void advance() throws IOException {
     try {
       boolean more = true;
-      while (more && !computing && !connection.isClosed()) {
+      while (more && !connection.isClosed()) {
         more = step();
       }
     } catch (SSLException e) {
@@ -138,20 +133,13 @@ final class Tls {
     }
   }
 
+  /** After the handshake the engine still answers an update of the keys. */
   private boolean step() throws IOException {
     switch (engine.getHandshakeStatus()) {
-      case NEED_TASK -> compute(this::runTasks);
+      case NEED_TASK -> engine.getDelegatedTask().run();
       case NEED_WRAP -> wrap(ByteBuffer.allocate(0));
-      case NEED_UNWRAP, NEED_UNWRAP_AGAIN -> {
+      case NEED_UNWRAP, NEED_UNWRAP_AGAIN, FINISHED, NOT_HANDSHAKING -> {
         return unwrap();
-      }
-      case FINISHED, NOT_HANDSHAKING -> {
-        if (established) {
-          return unwrap();
-        }
-        refuseIfResumed();
-        established = true;
-        listener.opened();
       }
     }
     return true;
@@ -168,43 +156,75 @@ final class Tls {
     }
   }
 
-  private void compute(Step step) {
+  private void shakeHands() {
+    Handshake turn = new Handshake(engine, encrypted == null ? new byte[0] : encrypted.toArray());
+    encrypted = null;
     computing = true;
+    boolean isFirst = turns++ == 0;
     Workers.shakeHands(
-        stage++,
+        (isFirst ? 0 : 2) + (engine.getUseClientMode() ? 0 : 1),
         () -> {
-          try {
-            if (!connection.isClosed()) {
-              step.run();
-              poller.execute(this::resume);
-            }
-          } catch (SSLException | RuntimeException | Error e) {
-            poller.execute(() -> listener.failed(e));
+          if (!connection.isClosed()) {
+            turn.takeTurn(isFirst);
           }
+          poller.execute(() -> resume(turn));
         });
   }
 
-  /** The engine keeps a task's failure, and throws it at the next step. */
-  private void runTasks() {
-    for (Runnable task = engine.getDelegatedTask();
-        task != null;
-        task = engine.getDelegatedTask()) {
-      task.run();
+  private void resume(Handshake turn) {
+    computing = false;
+    computedNanos = Clock.SYSTEM.nanos();
+    if (connection.isClosed()) {
+      close();
+      return;
     }
-    SSLSession session = engine.getHandshakeSession();
-    if (session != null && !engine.getUseClientMode()) {
-      // The other end then gets no ticket with which to resume it.
-      session.invalidate();
+    try {
+      if (turn.answer.isReadable()) {
+        connection.addRaw(turn.answer);
+        connection.flush();
+      }
+      if (turn.failure != null) {
+        listener.failed(turn.failure);
+      } else {
+        goOnAfter(turn);
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      listener.failed(e);
     }
   }
 
-  private void resume() {
-    computing = false;
-    computedNanos = Clock.SYSTEM.nanos();
-    try {
+  private void goOnAfter(Handshake turn) throws IOException {
+    Buffer newer = encrypted;
+    if (newer != null) {
+      turn.unread.writeBytes(newer, newer.readableBytes());
+      buffers.give(newer);
+    }
+    encrypted = turn.unread.isReadable() ? turn.unread : null;
+    if (connection.isClosed()) {
+      return;
+    } else if (turn.finished) {
+      refuseIfResumed();
+      established = true;
+      decrypted = turn.plain.isReadable() ? turn.plain : null;
+      listener.opened();
       advance();
-    } catch (IOException | RuntimeException | Error e) {
-      listener.failed(e);
+    } else if (newer != null) {
+      shakeHands();
+    }
+  }
+
+  /** Frees what a native engine holds, which would else wait for the garbage collector. */
+  void close() {
+    if (computing) {
+      return;
+    }
+    try {
+      engine.closeOutbound();
+      engine.wrap(ByteBuffer.allocate(0), buffers.record(recordBytes));
+      engine.closeInbound();
+    } catch (SSLException | RuntimeException e) {
+      // The JDK's engine objects that the other end has not said goodbye.
+      LOG.trace("The TLS engine has ended", e);
     }
   }
 
@@ -263,7 +283,7 @@ final class Tls {
     }
   }
 
-  /** Tells the other end why the handshake failed, so that its log can name the cause too. */
+  /** Tells the other end why the connection failed, so that its log can name the cause too. */
   private void sendAlert() {
     try {
       wrap(ByteBuffer.allocate(0));
@@ -274,7 +294,7 @@ final class Tls {
     }
   }
 
-  private static ByteBuffer readable(Buffer bytes) {
+  static ByteBuffer readable(Buffer bytes) {
     return ByteBuffer.wrap(bytes.array(), bytes.readerIndex(), bytes.readableBytes());
   }
 
