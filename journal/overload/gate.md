@@ -142,7 +142,7 @@ The cold lanes were not measured alone on `kill-zone` or `rolling-restart`.
 
 ## Priorities, which were not kept
 
-[priority.patch](../attempts/priority.patch), on 4fe673b1, adds `withPriority` to tables and members. Each priority has its own lanes and patience, a share of a key's limit, and a share of `maxInFlight`.
+This attempt was [finished later](priorities.md). It added `withPriority` to tables and members. Each priority has its own lanes and patience, a share of a key's limit, and a share of `maxInFlight`.
 No message carries it: owners and shards honour it only because the other members' lanes narrow first.
 
 | In the simulation, at 10 times: favoured calls that failed | With no priority | After 3 to 5 s of a milder overload | From a sudden start |

@@ -66,6 +66,12 @@ public interface Leasehold extends AutoCloseable {
   Leasehold failFast();
 
   /**
+   * Returns a view of this member whose transactions and tables {@linkplain Table#withPriority have
+   * this priority}. Closing it closes the member.
+   */
+  Leasehold withPriority(Priority priority);
+
+  /**
    * Changes two keys, whole or not at all.
    *
    * @param id makes a retry safe through any process; null if the caller has none

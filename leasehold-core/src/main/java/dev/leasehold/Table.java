@@ -44,6 +44,16 @@ public interface Table<V> {
   Table<V> failFast();
 
   /**
+   * Returns a view of this table whose reads and writes of keys have this priority under overload.
+   * Scans, watches and the runs of timers keep the share that they have anyway. A transaction has
+   * the priority of the member's view that makes it. The view is cheap to make.
+   *
+   * <p>Once a process has made a view of {@link Priority#HIGH}, its other calls leave an eighth of
+   * {@link LeaseholdBuilder#maxInFlight} to those.
+   */
+  Table<V> withPriority(Priority priority);
+
+  /**
    * Returns a view of this table whose writes give a key this time to live, counted from that
    * write. That holds for each call that sets a value, and for transactions on this view's {@link
    * #key keys}. Without such a view, {@code put} makes a key permanent, and other writes leave its

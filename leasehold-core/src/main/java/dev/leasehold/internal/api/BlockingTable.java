@@ -9,6 +9,7 @@ import dev.leasehold.History;
 import dev.leasehold.Index;
 import dev.leasehold.Owner;
 import dev.leasehold.Page;
+import dev.leasehold.Priority;
 import dev.leasehold.RequestId;
 import dev.leasehold.Table;
 import dev.leasehold.TableKey;
@@ -111,6 +112,11 @@ final class BlockingTable<V> implements Table<V> {
   @Override
   public Table<V> failFast() {
     return through(gate.failFast());
+  }
+
+  @Override
+  public Table<V> withPriority(Priority priority) {
+    return through(gate.withPriority(priority));
   }
 
   private Table<V> through(Gate view) {

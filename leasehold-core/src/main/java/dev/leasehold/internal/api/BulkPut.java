@@ -240,7 +240,7 @@ final class BulkPut {
         failures.put(put.key, put.failure);
       }
     }
-    int most = Math.min(MOST_ROUND_KEYS, gate.settings.maxInFlight() / (2 * ROUNDS_AT_ONCE));
+    int most = Math.min(MOST_ROUND_KEYS, gate.mostInFlight() / (2 * ROUNDS_AT_ONCE));
     roundKeys =
         quick ? roundKeys + roundKeys / 8 + 1 : Math.max(FIRST_ROUND_KEYS, roundKeys * 7 / 8);
     roundKeys = Math.max(1, Math.min(most, roundKeys));

@@ -4,6 +4,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.Priority;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.call.Callers;
 import dev.leasehold.internal.codec.Source;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * bounds their number and their bytes, until their callbacks begin.
  */
 public final class CallsInFlight implements Callers {
+  private static final String NO_ROOM_AT_ITS_PRIORITY =
+      "This process keeps the rest of its limit of calls in flight for calls of higher priority";
+
   private final int mostCalls;
   private final long mostBytes;
   private final String tooManyCalls;
@@ -38,6 +42,7 @@ public final class CallsInFlight implements Callers {
   private final AtomicInteger bulks = new AtomicInteger();
   private final AtomicLong closingNanos = new AtomicLong(Long.MIN_VALUE);
   private volatile boolean open = true;
+  private volatile boolean hasHighPriority;
   private volatile boolean stopped;
   private volatile String whyShut = "This member is closed";
 
@@ -66,8 +71,8 @@ public final class CallsInFlight implements Callers {
   }
 
   /** Counts a call and returns null, or returns why it must be refused. */
-  @Nullable String enter(CallFuture<?, ?> call, boolean inBulk) {
-    String refusal = count(call);
+  @Nullable String enter(CallFuture<?, ?> call, Priority priority, boolean inBulk) {
+    String refusal = count(call, priority);
     if (refusal == null) {
       // A member that closes now either sees this call, or is seen by it.
       unanswered.add(call);
@@ -82,10 +87,32 @@ public final class CallsInFlight implements Callers {
     return refusal;
   }
 
-  private @Nullable String count(CallFuture<?, ?> call) {
-    boolean tooMany = weight.addAndGet(weightOf(call)) > mostCalls;
+  private @Nullable String count(CallFuture<?, ?> call, Priority priority) {
+    int own = weightOf(call);
+    int all = weight.addAndGet(own);
     long heldBytes = isCounted(call.bytes) ? carriedBytes.getAndAdd(call.bytes) : 0;
-    return tooMany ? tooManyCalls : heldBytes >= mostBytes ? tooManyBytes : null;
+    if (all > mostCalls || heldBytes >= mostBytes) {
+      return all > mostCalls ? tooManyCalls : tooManyBytes;
+    }
+    int most = most(priority);
+    boolean fits = all - own < most && heldBytes < mostBytes / mostCalls * most + mostCalls;
+    return fits ? null : NO_ROOM_AT_ITS_PRIORITY;
+  }
+
+  /** Has the other calls leave an eighth of the limits, from now on. */
+  void keepRoomForHighPriority() {
+    if (!hasHighPriority) {
+      hasHighPriority = true;
+    }
+  }
+
+  @Override
+  public int most(Priority priority) {
+    return switch (priority) {
+      case LOW -> mostCalls - mostCalls / 2;
+      case NORMAL -> hasHighPriority ? mostCalls - mostCalls / 8 : mostCalls;
+      case HIGH -> mostCalls;
+    };
   }
 
   /** Decodes a value that a caller has read. */

@@ -6,6 +6,7 @@ import dev.leasehold.Command;
 import dev.leasehold.Feed;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Limits;
+import dev.leasehold.Priority;
 import dev.leasehold.Procedure;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestOutcome;
@@ -92,6 +93,11 @@ public final class Client implements Leasehold {
   @Override
   public Leasehold withTimeout(Duration timeout) {
     return new Client(gate.withTimeout(timeout), tables, counters, lifecycle);
+  }
+
+  @Override
+  public Leasehold withPriority(Priority priority) {
+    return new Client(gate.withPriority(priority), tables, counters, lifecycle);
   }
 
   @Override

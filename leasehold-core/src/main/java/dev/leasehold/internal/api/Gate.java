@@ -1,6 +1,7 @@
 package dev.leasehold.internal.api;
 
 import dev.leasehold.Codec;
+import dev.leasehold.Priority;
 import dev.leasehold.Procedure;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Clock;
@@ -66,6 +67,7 @@ public final class Gate {
   final Env env;
   final long timeoutNanos;
   final boolean failsFast;
+  private final Priority priority;
 
   /** Whether its calls are parts of one that began before the member was closed. */
   private final boolean inBulk;
@@ -76,7 +78,16 @@ public final class Gate {
       CallsInFlight calls,
       OpenWatches watches,
       Entrance entrance) {
-    this(env, settings, calls, watches, entrance, settings.timeoutNanos(), false, false);
+    this(
+        env,
+        settings,
+        calls,
+        watches,
+        entrance,
+        settings.timeoutNanos(),
+        false,
+        Priority.NORMAL,
+        false);
   }
 
   private Gate(
@@ -87,9 +98,11 @@ public final class Gate {
       Entrance entrance,
       long timeoutNanos,
       boolean failsFast,
+      Priority priority,
       boolean inBulk) {
     this.inBulk = inBulk;
     this.failsFast = failsFast;
+    this.priority = priority;
     this.watches = watches;
     this.env = env;
     this.settings = settings;
@@ -106,6 +119,15 @@ public final class Gate {
   /** Returns a gate for calls that begin now, and must end by then. */
   Gate until(long deadlineNanos) {
     return view(Math.max(1, deadlineNanos - clock.nanos()), failsFast, inBulk);
+  }
+
+  Gate withPriority(Priority given) {
+    Objects.requireNonNull(given, "priority");
+    if (given == Priority.HIGH) {
+      calls.keepRoomForHighPriority();
+    }
+    return new Gate(
+        env, settings, calls, watches, entrance, timeoutNanos, failsFast, given, inBulk);
   }
 
   Gate failFast() {
@@ -131,7 +153,7 @@ public final class Gate {
   }
 
   private Gate view(long nanos, boolean fast, boolean bulk) {
-    return new Gate(env, settings, calls, watches, entrance, nanos, fast, bulk);
+    return new Gate(env, settings, calls, watches, entrance, nanos, fast, priority, bulk);
   }
 
   Stamp stamp(
@@ -239,12 +261,13 @@ public final class Gate {
 
     // A getAll waits for each of its rounds, and the line that would refuse it may be its own.
     boolean refusable = !call.keys().isEmpty() && !(inBulk && call.stamp() == null);
-    Admission.Pass pass = refusable ? passFor(call) : Admission.Pass.FREE;
+    Admission.Pass pass =
+        refusable ? passFor(call, startNanos) : Admission.Pass.unrefusable(priority);
     if (pass == null) {
       future.refuse(Router.OVERLOADED);
       return future;
     }
-    String refusal = calls.enter(future, inBulk);
+    String refusal = calls.enter(future, priority, inBulk);
     if (refusal != null) {
       pass.cancel();
       future.refuse(refusal);
@@ -256,15 +279,10 @@ public final class Gate {
           Router router = entrance.router();
           if (future.isAnswered()) {
             pass.cancel();
-          } else if (refusable) {
-            router.admit(
-                call.pending().apply(router, future).timedBy(future.watch),
-                pass,
-                startNanos,
-                future.deadlineNanos);
           } else {
             router.admit(
                 call.pending().apply(router, future).timedBy(future.watch),
+                pass,
                 startNanos,
                 future.deadlineNanos);
           }
@@ -272,14 +290,14 @@ public final class Gate {
     return future;
   }
 
-  private Admission.@Nullable Pass passFor(PreparedCall<?, ?> call) {
+  private Admission.@Nullable Pass passFor(PreparedCall<?, ?> call, long nowNanos) {
     Admission admission = entrance.admission();
     if (admission == null) {
       return null;
     }
     return call.stamp() != null
-        ? admission.admitWrite(call.keys())
-        : admission.admitRead(call.keys().get(0));
+        ? admission.admitWrite(call.keys(), priority, env.callingThread(), nowNanos)
+        : admission.admitRead(call.keys().get(0), priority, env.callingThread(), nowNanos);
   }
 
   /** A call that would only wait in line is not worth a turn, unless its timeout is short. */
@@ -295,9 +313,13 @@ public final class Gate {
     }
   }
 
+  int mostInFlight() {
+    return calls.most(priority);
+  }
+
   /** Returns how many reads one round of a {@code getAll} makes, leaving room for other calls. */
   int readsAtOnce(OwnedTable table) {
     long fitting = 2 * settings.bytesUnderWay() / Math.max(1, table.likelyBytes());
-    return (int) Math.max(1, Math.min(fitting, settings.maxInFlight() / 2));
+    return (int) Math.max(1, Math.min(fitting, mostInFlight() / 2));
   }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.Priority;
 import dev.leasehold.internal.call.Lanes.Kind;
 import dev.leasehold.store.Key;
 import java.util.List;
@@ -10,28 +11,38 @@ import org.jspecify.annotations.Nullable;
  * nothing, so no number of them can keep it from the calls that it has taken.
  *
  * <p>A write is refused if one of its keys is {@linkplain BusyKeys overloaded}. Any call is refused
- * if the {@link Lane} for its shard and its kind of work has no room.
+ * if the {@link Lane} for its shard, its kind of work and its priority has no room. A thread that
+ * {@linkplain Floods makes calls in bulk} is refused a little sooner than the others.
  */
 public final class Admission {
   /** A call's place in the counts, from the gate until its end. */
   public static final class Pass {
-    /** For a call that is counted nowhere. */
-    public static final Pass FREE = new Pass(null, List.of(), false, null);
+    /** That of the calls which the member makes by itself. */
+    static final Pass OWN = unrefusable(Priority.NORMAL);
 
-    final boolean isBusy;
+    final Priority priority;
+
+    /** Whether the engine may refuse it in the gate's place. */
+    final boolean isRefusable;
+
+    // The rest is set at the gate, before the engine gets it.
+    boolean floods;
+    boolean isBusy;
 
     /** The lane that it is likely to join, if that is short of room. */
-    final @Nullable Lane lane;
+    @Nullable Lane lane;
 
-    private final @Nullable BusyKeys busyKeys;
-    private final List<Key> written;
+    private @Nullable BusyKeys countedIn;
+    private List<Key> written = List.of();
 
-    private Pass(
-        @Nullable BusyKeys busyKeys, List<Key> written, boolean busy, @Nullable Lane lane) {
-      this.busyKeys = busyKeys;
-      this.written = written;
-      this.lane = lane;
-      isBusy = busy;
+    private Pass(Priority priority, boolean refusable) {
+      this.priority = priority;
+      isRefusable = refusable;
+    }
+
+    /** Returns one for a call that waits for room, however long the line. */
+    public static Pass unrefusable(Priority priority) {
+      return new Pass(priority, false);
     }
 
     /** See {@link Lane#holdsCalls}. */
@@ -52,14 +63,15 @@ public final class Admission {
     }
 
     void ended() {
-      if (busyKeys != null) {
-        busyKeys.count(written, -1);
+      if (countedIn != null) {
+        countedIn.count(written, priority, -1);
       }
     }
   }
 
   private final FlowControl flow;
   private final BusyKeys busyKeys;
+  private final Floods floods = new Floods();
 
   Admission(FlowControl flow, BusyKeys busyKeys) {
     this.flow = flow;
@@ -67,44 +79,56 @@ public final class Admission {
   }
 
   /** Returns null if the read is refused. */
-  public @Nullable Pass admitRead(Key key) {
-    if (leavesNoRoom(key)) {
-      return null;
-    }
-    Lane lane = shortLane(key, Kind.READS, Kind.COLD_READS);
-    if (lane == null) {
-      return Pass.FREE;
-    }
-    return lane.expect() ? new Pass(null, List.of(), false, lane) : null;
+  public @Nullable Pass admitRead(Key key, Priority priority, long thread, long nowNanos) {
+    Pass pass = begin(priority, thread, nowNanos);
+    pass.lane = shortLane(key, Kind.READS, Kind.COLD_READS, priority);
+    return takesRoom(pass, key) ? pass : null;
   }
 
   /** Returns null if the write is refused. */
-  public @Nullable Pass admitWrite(List<Key> keys) {
-    BusyKeys.Load load = busyKeys.judge(keys);
+  public @Nullable Pass admitWrite(List<Key> keys, Priority priority, long thread, long nowNanos) {
+    Pass pass = begin(priority, thread, nowNanos);
+    if (!takesRoomForWrite(pass, keys)) {
+      flow.contest.refusedWrite();
+      return null;
+    }
+    busyKeys.count(keys, priority, 1);
+    pass.countedIn = busyKeys;
+    pass.written = keys;
+    return pass;
+  }
+
+  private boolean takesRoomForWrite(Pass pass, List<Key> keys) {
+    Priority priority = pass.priority;
+    BusyKeys.Load load = busyKeys.judge(keys, priority);
     Key key = keys.get(0);
-    if (load == BusyKeys.Load.OVERLOADED || flow.isOutageFull(key) || leavesNoRoom(key)) {
-      return null;
+    if (load == BusyKeys.Load.OVERLOADED || flow.isOutageFull(key)) {
+      return false;
     }
-    boolean busy = load == BusyKeys.Load.BUSY;
-    Lane lane =
-        busy
-            ? flow.shortLane(key, Kind.BUSY_WRITES)
-            : shortLane(key, Kind.WRITES, Kind.COLD_WRITES);
-    if (lane != null && !lane.expect()) {
-      return null;
-    }
-    busyKeys.count(keys, 1);
-    return new Pass(busyKeys, keys, busy, lane);
+    pass.isBusy = load == BusyKeys.Load.BUSY;
+    pass.lane =
+        pass.isBusy
+            ? flow.shortLane(key, Kind.BUSY_WRITES, priority)
+            : shortLane(key, Kind.WRITES, Kind.COLD_WRITES, priority);
+    return takesRoom(pass, key);
+  }
+
+  private Pass begin(Priority priority, long thread, long nowNanos) {
+    Pass pass = new Pass(priority, true);
+    pass.floods = floods.count(thread, nowNanos);
+    return pass;
   }
 
   /** Calls on cold keys can be many and slow, as when a zone is lost. */
-  private boolean leavesNoRoom(Key key) {
-    return busyKeys.isFullForColdKeys() && !flow.hasKnownOwner(key);
+  private boolean takesRoom(Pass pass, Key key) {
+    return !(pass.floods && busyKeys.isFullForFloods(pass.priority))
+        && !(busyKeys.isFullForColdKeys(pass.priority) && !flow.hasKnownOwner(key))
+        && (pass.lane == null || pass.lane.expect(pass));
   }
 
-  private @Nullable Lane shortLane(Key key, Kind warm, Kind cold) {
-    Lane ofWarm = flow.shortLane(key, warm);
-    Lane ofCold = flow.shortLane(key, cold);
+  private @Nullable Lane shortLane(Key key, Kind warm, Kind cold, Priority priority) {
+    Lane ofWarm = flow.shortLane(key, warm, priority);
+    Lane ofCold = flow.shortLane(key, cold, priority);
     return (ofWarm == null && ofCold == null) || flow.hasKnownOwner(key) ? ofWarm : ofCold;
   }
 }

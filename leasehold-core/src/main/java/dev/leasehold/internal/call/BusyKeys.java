@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.Priority;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.TimerWheel;
@@ -29,12 +30,21 @@ final class BusyKeys extends Timer {
   /** A write may have to wait for a look-up, a loan and the commits of both. */
   private static final int COMMITS_BEFORE = 4;
 
+  private static final int LIMITS_BEHIND_LOWER = 6;
+
   private final Context context;
   private final Callers callers;
   private final KeyCounts counts = new KeyCounts();
+  private final KeyCounts lowCounts = new KeyCounts();
+  private final KeyCounts highCounts = new KeyCounts();
 
   /** It is empty while no key's writes queue. */
   private final Map<Key, KeyLimit> limits = new ConcurrentHashMap<>();
+
+  /** The lowest priority that has asked for such a key in this second or so, and in the last. */
+  private volatile Priority lowest = Priority.HIGH;
+
+  private volatile Priority lowestBefore = Priority.HIGH;
 
   BusyKeys(Context context, Callers callers) {
     this.context = context;
@@ -42,38 +52,61 @@ final class BusyKeys extends Timer {
   }
 
   /** Judges a new write by the busiest of its keys. Any thread may ask. */
-  Load judge(List<Key> keys) {
+  Load judge(List<Key> keys, Priority priority) {
     Load load = Load.QUIET;
     for (int i = 0; i < keys.size(); i++) {
       int inFlight = counts.of(keys.get(i));
       KeyLimit limit = inFlight == 0 ? null : limitOf(keys.get(i));
-      if (limit != null && limit.refuses(inFlight)) {
+      if (limit != null && limit.refuses(countedAs(keys.get(i), inFlight, priority))) {
         return Load.OVERLOADED;
       } else if (inFlight >= BUSY_WRITES || (limit != null && limit.isInForce())) {
         load = Load.BUSY;
       }
     }
-    return load == Load.BUSY && isNearlyFull() ? Load.OVERLOADED : load;
+    return load == Load.BUSY && isNearlyFull(priority) ? Load.OVERLOADED : load;
+  }
+
+  /**
+   * Returns how many of a key's writes count against one of this priority. Lower ones do not. While
+   * such are being made, the rest count for less, since they may have waited behind those.
+   */
+  private int countedAs(Key key, int inFlight, Priority priority) {
+    if (priority.compareTo(lowest) < 0) {
+      lowest = priority;
+    }
+    if (priority.compareTo(lowest) <= 0 && priority.compareTo(lowestBefore) <= 0) {
+      return inFlight;
+    }
+    int rivals = priority == Priority.HIGH ? highCounts.of(key) : inFlight - lowCounts.of(key);
+    return (rivals - context.settings.maxInFlight() / 8) / LIMITS_BEHIND_LOWER;
   }
 
   /** Busy keys leave the last sixteenth of this process's room to the others. */
-  private boolean isNearlyFull() {
-    return leavesLessThan(16);
+  private boolean isNearlyFull(Priority priority) {
+    return leavesLessThan(16, priority);
   }
 
   /** Cold keys may have half of that, since a quiet key is cold until its owner is known. */
-  boolean isFullForColdKeys() {
-    return leavesLessThan(32);
+  boolean isFullForColdKeys(Priority priority) {
+    return leavesLessThan(32, priority);
   }
 
-  private boolean leavesLessThan(int part) {
-    int most = context.settings.maxInFlight();
+  /** Floods may have half of that again. */
+  boolean isFullForFloods(Priority priority) {
+    return leavesLessThan(64, priority);
+  }
+
+  private boolean leavesLessThan(int part, Priority priority) {
+    int most = callers.most(priority);
     return most >= part && callers.inFlight() >= most - most / part;
   }
 
   /** Counts a write, or with -1 its end. Any thread may. */
-  void count(List<Key> keys, int change) {
+  void count(List<Key> keys, Priority priority, int change) {
     counts.add(keys, change);
+    if (priority != Priority.NORMAL) {
+      (priority == Priority.LOW ? lowCounts : highCounts).add(keys, change);
+    }
   }
 
   private @Nullable KeyLimit limitOf(Key key) {
@@ -125,6 +158,8 @@ final class BusyKeys extends Timer {
   /** A key that answers nothing is in an outage, whose end its writes should be able to await. */
   @Override
   protected void due(long nowNanos) {
+    lowestBefore = lowest;
+    lowest = Priority.HIGH;
     limits.values().removeIf(limit -> limit.isIdleSince(nowNanos - Tuning.STUCK_STORE_NANOS));
     if (!limits.isEmpty()) {
       tidyLater(nowNanos);

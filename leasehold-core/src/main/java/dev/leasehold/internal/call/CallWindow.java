@@ -33,7 +33,7 @@ final class CallWindow {
   private static final int MOST_CROWDING = 8 * WEIGHT_OF_QUICK;
   private static final double OPEN = Double.POSITIVE_INFINITY;
 
-  private final Patience patience;
+  private Patience patience;
   private double limit = OPEN;
 
   // The calls under way are counted in two batches. Those of earlier ones take no room.
@@ -60,6 +60,10 @@ final class CallWindow {
 
   CallWindow(Patience patience) {
     this.patience = patience;
+  }
+
+  void putUpWith(Patience given) {
+    patience = given;
   }
 
   /** Whether an answer has lately met no queue. Calls that wait then wait for something else. */

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.Priority;
 import dev.leasehold.internal.call.Lanes.Kind;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.member.Budgets;
@@ -26,6 +27,7 @@ final class FlowControl {
   }
 
   final Admission admission;
+  final Contest contest = new Contest();
 
   private final Router router;
   private final Context context;
@@ -45,14 +47,19 @@ final class FlowControl {
     this.callers = callers;
     context = router.context;
     bytes = new BytesUnderWay(context.settings.bytesUnderWay());
-    owners = new OwnerLanes(router, callers, this::passedOwnersLane);
-    scans = newLane(Kind.LARGE_READS);
+    owners = new OwnerLanes(router, callers, contest, this::passedOwnersLane);
+    scans = newLane(Kind.LARGE_READS, Priority.NORMAL);
     busyKeys = new BusyKeys(context, callers);
     admission = new Admission(this, busyKeys);
   }
 
-  private Lane newLane(Kind kind) {
-    return new Lane(context, kind, router::start, this::causeOfTimeout, callers, bytes);
+  private Lane newLane(Kind kind, Priority priority) {
+    return new Lane(
+        context, kind, priority, contest, router::start, this::causeOfTimeout, callers, bytes);
+  }
+
+  private Lane laneFor(PendingCall call) {
+    return shardOf(call.key).lanes.of(kindOf(call), call.pass.priority);
   }
 
   private Kind kindOf(PendingCall call) {
@@ -61,9 +68,9 @@ final class FlowControl {
       return isWrite ? Kind.LARGE_WRITES : Kind.LARGE_READS;
     } else if (isWatch(call)) {
       return Kind.WATCHES;
-    } else if (call.pass == null && isWrite) {
+    } else if (!call.pass.isRefusable && isWrite) {
       return Kind.OWN_WRITES;
-    } else if (isBusy(call)) {
+    } else if (call.pass.isBusy) {
       return Kind.BUSY_WRITES;
     } else if (call instanceof WriteCall write) {
       for (int i = 0; i < write.keys.size(); i++) {
@@ -115,9 +122,9 @@ final class FlowControl {
   }
 
   /** Returns a lane of the key's shard if it holds or refuses calls. Any thread may ask. */
-  @Nullable Lane shortLane(Key key, Kind kind) {
+  @Nullable Lane shortLane(Key key, Kind kind, Priority priority) {
     Shard shard = lastKnownShardOf(key);
-    Lane lane = shard == null ? null : shard.lanes.existing(kind);
+    Lane lane = shard == null ? null : shard.lanes.existing(kind, priority);
     return lane != null && lane.isShort() ? lane : null;
   }
 
@@ -166,13 +173,9 @@ final class FlowControl {
       if (shard.outage.isLate() && !isWatch(call) && keepsRoomForOtherShards()) {
         refuse(call);
       } else {
-        offerNew(call, shard.lanes.of(kindOf(call)));
+        offerNew(call, laneFor(call));
       }
     }
-  }
-
-  private static boolean isBusy(PendingCall call) {
-    return call.pass != null && call.pass.isBusy;
   }
 
   private static boolean isWatch(PendingCall call) {
@@ -210,18 +213,18 @@ final class FlowControl {
     }
     router.order.reconsiderLater(write);
     context.timers.cancel(write);
-    Kind kind = kindOf(write);
     Lane ofOwner =
         before != null
             ? before.waitsForOwner ? laneOf(before) : null
-            : write.ownersTicket == null ? owners.of(write, kind == Kind.BUSY_WRITES) : null;
+            : write.ownersTicket == null ? owners.of(write) : null;
     if (ofOwner == null && before != null) {
       offer(write, laneOf(before));
     } else if (ofOwner == null && isNew) {
-      offerNew(write, shardOf(write.key).lanes.of(kind));
+      offerNew(write, laneFor(write));
     } else if (ofOwner == null) {
-      offer(write, shardOf(write.key).lanes.of(kind));
-    } else if (ofOwner.room() <= 0) {
+      offer(write, laneFor(write));
+    } else if (ofOwner.isFullFor(write.pass) && !ofOwner.isOutrankedBy(write)) {
+      contest.refusedWrite();
       // The gate cannot refuse it, since only the engine knows the owners.
       router.giveUp(write, Router.OVERLOADED);
     } else {
@@ -267,9 +270,9 @@ final class FlowControl {
   /** Refuses a call that the gate has taken for another kind, such as one on an orphaned key. */
   @SuppressWarnings("ReferenceEquality")
   private void offerNew(PendingCall call, Lane lane) {
-    if (call.pass != null
-        && ((lane.room() <= 0 && call.pass.lane != lane && !Budgets.isLarge(call.bytes()))
-            || (busyKeys.isFullForColdKeys() && isOrphan(call.key)))) {
+    if (call.pass.isRefusable
+        && ((lane.isFullFor(call.pass) && call.pass.lane != lane && !Budgets.isLarge(call.bytes()))
+            || (busyKeys.isFullForColdKeys(call.pass.priority) && isOrphan(call.key)))) {
       router.giveUp(call, Router.OVERLOADED);
     } else {
       offer(call, lane);
@@ -287,7 +290,7 @@ final class FlowControl {
     for (int i = 0; i < write.keys.size(); i++) {
       outageOf(write.keys.get(i)).answered(write.sentNanos());
     }
-    if (write.pass != null) {
+    if (write.pass.isRefusable) {
       busyKeys.answered(write, context.now());
     }
   }
@@ -331,14 +334,12 @@ final class FlowControl {
     if (call.ticket != null) {
       call.ticket.ended();
     }
-    if (call.pass != null) {
-      call.pass.ended();
-    }
+    call.pass.ended();
     if (call instanceof WriteCall write) {
       if (write.ownersTicket != null) {
         write.ownersTicket.ended();
       }
-      owners.ended(write, isBusy(write));
+      owners.ended(write);
       leaveOutage(write);
     }
   }

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.Priority;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Lines;
 import dev.leasehold.internal.member.Timer;
@@ -20,6 +21,9 @@ import java.util.function.Function;
 final class Lane implements Lines.Line {
   /** A call that waits costs no CPU, while a caller that is refused at once may retry at once. */
   private static final int SHORT_LINE = 512;
+
+  /** The line may be this much longer for threads that make few calls. */
+  private static final int KEPT_FROM_FLOODS = 256;
 
   /** How many more calls an engine that is short of CPU starts before one is answered. */
   private static final int BEFORE_AN_ANSWER = 16;
@@ -72,6 +76,9 @@ final class Lane implements Lines.Line {
           shortFromNanos = nowNanos;
         }
         roundTrip.took(tookNanos, nowNanos);
+        Patience patience = kind.patience(priority, contest.isOn(nowNanos));
+        brake.answered(tookNanos, queuedNanos, patience.allowedNanos(among), nowNanos);
+        window.putUpWith(patience);
         window.answered(among, tookNanos, queuedNanos, call.timeoutNanos(), nowNanos);
       } else if (tookRoom) {
         window.timedOut(causeOfTimeout.apply(call), nowNanos);
@@ -104,6 +111,10 @@ final class Lane implements Lines.Line {
   /** The line of busy keys is kept short by {@link BusyKeys}, which refuses the busiest first. */
   private final boolean refuses;
 
+  private final Lanes.Kind kind;
+  private final Priority priority;
+  private final Contest contest;
+  private final Brake brake = new Brake();
   private final RoundTrip roundTrip = new RoundTrip();
   private final Queue<Ticket> line = new ArrayDeque<>();
   private final Timer recheck = Timer.of(unused -> {});
@@ -114,6 +125,10 @@ final class Lane implements Lines.Line {
   private long shortUntilNanos = Long.MIN_VALUE;
   private long lastEndNanos;
   private boolean waitsForCallbacks;
+  private boolean hasBraked;
+
+  /** How many calls in the line have a higher priority than the lane. */
+  private int outranking;
 
   /** How many calls were under way when one was last held, or the most since. */
   private int capacity;
@@ -127,12 +142,17 @@ final class Lane implements Lines.Line {
   Lane(
       Context context,
       Lanes.Kind kind,
+      Priority priority,
+      Contest contest,
       Consumer<PendingCall> start,
       Function<PendingCall, CallWindow.Cause> causeOfTimeout,
       Callers callers,
       BytesUnderWay budget) {
     this.context = context;
-    window = new CallWindow(kind.patience);
+    window = new CallWindow(kind.patience(priority, false));
+    this.kind = kind;
+    this.contest = contest;
+    this.priority = priority;
     refuses = kind != Lanes.Kind.BUSY_WRITES;
     this.start = start;
     this.causeOfTimeout = causeOfTimeout;
@@ -140,9 +160,18 @@ final class Lane implements Lines.Line {
     bytes = budget.newShare();
   }
 
-  /** Returns how many more calls may come before the rest are refused. Any thread may ask. */
+  /** Returns how many more calls may come before a flood is refused. Any thread may ask. */
   int room() {
     return room;
+  }
+
+  /** Any thread may ask. */
+  boolean isFullFor(Admission.Pass pass) {
+    return roomFor(pass) <= 0;
+  }
+
+  private long roomFor(Admission.Pass pass) {
+    return (long) room + (pass.floods ? 0 : KEPT_FROM_FLOODS);
   }
 
   /** Whether it holds or refuses calls. Any thread may ask. */
@@ -151,8 +180,8 @@ final class Lane implements Lines.Line {
   }
 
   /** Keeps room for a call at the gate until it has {@link #arrived}, or returns false. */
-  boolean expect() {
-    if (coming.get() >= room) {
+  boolean expect(Admission.Pass pass) {
+    if (coming.get() >= roomFor(pass)) {
       return false;
     }
     coming.incrementAndGet();
@@ -205,6 +234,7 @@ final class Lane implements Lines.Line {
       return true;
     }
     line.add(ticket);
+    outranking += isOutrankedBy(call) ? 1 : 0;
     context.lines.add(this);
     return false;
   }
@@ -221,7 +251,7 @@ final class Lane implements Lines.Line {
     for (Ticket next = line.peek(); next != null; next = line.peek()) {
       PendingCall call = next.call;
       if (call.hasEnded()) {
-        line.remove();
+        removeFirst();
         continue;
       }
       boolean tooLate = nowNanos >= call.lastStartNanos();
@@ -229,7 +259,7 @@ final class Lane implements Lines.Line {
       if (!tooLate && (!hasRoom(nowNanos) || (window.isFull() && givesWay(call, nowNanos)))) {
         break;
       }
-      line.remove();
+      removeFirst();
       any = true;
       if (tooLate) {
         call.router.expire(call, Waits.timedOut(call));
@@ -261,9 +291,15 @@ final class Lane implements Lines.Line {
           recheck,
           waitsForCallbacks
               ? nowNanos + 2 * Tuning.FIRST_PAUSE_NANOS
-              : TimerWheel.looselyAfter(nowNanos));
+              : Math.min(
+                  isBraking(nowNanos) ? brake.periodEndNanos() : Long.MAX_VALUE,
+                  TimerWheel.looselyAfter(nowNanos)));
     }
     return any;
+  }
+
+  private void removeFirst() {
+    outranking -= isOutrankedBy(line.remove().call) ? 1 : 0;
   }
 
   /** Whether the answers have stopped. Those of a few slow calls are always far apart. */
@@ -274,17 +310,37 @@ final class Lane implements Lines.Line {
   /**
    * Whether a call makes way for newer ones, which have more time left. One that was made before
    * the line formed is part of a burst, and is waited out. A busy key's is not: if it expired at
-   * the owner, all that follow it in its thread would have to be sent again.
+   * the owner, all that follow it in its thread would have to be sent again. Nor is any while a
+   * call of higher priority waits behind it.
    */
   private boolean givesWay(PendingCall call, long nowNanos) {
     long ageNanos = nowNanos - call.startNanos;
-    return !window.isOpen()
-        && (refuses
-            ? call.startNanos >= shortFromNanos && ageNanos > call.timeoutNanos() / 3
-            : ageNanos > call.timeoutNanos() / 2);
+    if (window.isOpen() || isOutrankedBy(call)) {
+      return false;
+    } else if (outranking > 0) {
+      return ageNanos > call.timeoutNanos() / 4;
+    }
+    return refuses
+        ? call.startNanos >= shortFromNanos && ageNanos > call.timeoutNanos() / 3
+        : ageNanos > call.timeoutNanos() / 2;
+  }
+
+  /** Whether a call has a higher priority, and is here only to stay behind its thread's last. */
+  boolean isOutrankedBy(PendingCall call) {
+    return call.pass.priority.compareTo(priority) > 0;
+  }
+
+  /** The brake is there to keep others' floods from delaying calls of high priority. */
+  private boolean isBraking(long nowNanos) {
+    return window.isOpen() && priority != Priority.HIGH && !brake.admits(nowNanos);
   }
 
   private boolean hasRoom(long nowNanos) {
+    if (isBraking(nowNanos)) {
+      // That is no shortage. It only keeps calls here that would else wait at the server.
+      hasBraked = true;
+      return false;
+    }
     if (bytes.hasRoom() && window.admits(nowNanos)) {
       capacity = Math.max(capacity, window.withinLimit() + 1);
       waitsForCallbacks = !callers.keepUp();
@@ -296,14 +352,16 @@ final class Lane implements Lines.Line {
   }
 
   private void noteShortage(long nowNanos) {
-    if (nowNanos >= shortUntilNanos && line.isEmpty()) {
+    if (nowNanos >= shortUntilNanos && (line.isEmpty() || hasBraked)) {
       shortFromNanos = nowNanos;
     }
+    hasBraked = false;
     shortUntilNanos = nowNanos + Tuning.STANDING_NANOS;
   }
 
   private void start(Ticket ticket, long nowNanos) {
     ticket.batch = window.take(nowNanos);
+    brake.started(nowNanos);
     ticket.among = window.underWay();
     ticket.startedNanos = nowNanos;
     ticket.take(ticket.call.bytes());

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.Priority;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.call.Lanes.Kind;
 import dev.leasehold.internal.cluster.Peer;
@@ -22,15 +23,17 @@ final class OwnerLanes extends Timer {
   private final Router router;
   private final Context context;
   private final Callers callers;
+  private final Contest contest;
   private final Consumer<PendingCall> passOn;
   private final Map<Address, Lanes> lanes = new HashMap<>();
 
   /** A write's bytes are counted in its shard's lane. */
   private final BytesUnderWay anyBytes = new BytesUnderWay(Long.MAX_VALUE);
 
-  OwnerLanes(Router router, Callers callers, Consumer<PendingCall> passOn) {
+  OwnerLanes(Router router, Callers callers, Contest contest, Consumer<PendingCall> passOn) {
     this.router = router;
     this.callers = callers;
+    this.contest = contest;
     this.passOn = passOn;
     context = router.context;
   }
@@ -39,7 +42,7 @@ final class OwnerLanes extends Timer {
    * Hears that a write has ended. One that a later write has passed waited for its keys, and not
    * for their owner.
    */
-  void ended(WriteCall write, boolean busy) {
+  void ended(WriteCall write) {
     Peer owner = write.peer();
     if (owner == null) {
       return;
@@ -48,34 +51,35 @@ final class OwnerLanes extends Timer {
       if (!write.ranOutOfTime) {
         owner.servedAtOnce(write.admittedNanos);
       }
-    } else if (!owner.hasServedAtOnceAfter(write.admittedNanos)) {
+    } else if (!owner.hasServedAtOnceAfter(write.admittedNanos)
+        && write.queuedNanos > kind(write).patience(write.pass.priority, true).queueNanos) {
       // Each turn of an overrun owner is longer than the last, so more news would come too late.
       lanes
           .computeIfAbsent(owner.address, unused -> new Lanes(this::newLane))
-          .of(kind(busy))
+          .of(kind(write), write.pass.priority)
           .goSlowlyFrom((int) (owner.awaited() * Tuning.QUEUE_NANOS / write.queuedNanos) + 1);
       tidyLater(context.now());
     }
   }
 
-  private Lane newLane(Kind kind) {
-    return new Lane(context, kind, passOn, this::cause, callers, anyBytes);
+  private Lane newLane(Kind kind, Priority priority) {
+    return new Lane(context, kind, priority, contest, passOn, this::cause, callers, anyBytes);
   }
 
-  private static Kind kind(boolean busy) {
-    return busy ? Kind.BUSY_WRITES : Kind.WRITES;
+  private static Kind kind(WriteCall write) {
+    return write.pass.isBusy ? Kind.BUSY_WRITES : Kind.WRITES;
   }
 
   /**
    * Returns the lane of any of a write's likely owners that has one. It holds while this member
    * waits to take the key, since an owner that is only overrun falls silent too.
    */
-  @Nullable Lane of(WriteCall write, boolean busy) {
+  @Nullable Lane of(WriteCall write) {
     for (int i = 0; i < write.keys.size() && !lanes.isEmpty(); i++) {
       Key key = write.keys.get(i);
       Member owner = router.hints.peek(key);
       Lanes ofOwner = owner == null ? null : lanes.get(owner.address());
-      Lane lane = ofOwner == null ? null : ofOwner.existing(kind(busy));
+      Lane lane = ofOwner == null ? null : ofOwner.existing(kind(write), write.pass.priority);
       if (lane != null && !router.host.keys.serves(key)) {
         return lane;
       }

@@ -10,9 +10,13 @@ import dev.leasehold.internal.member.Tuning;
  * nothing. A lane with less patience has the smaller share.
  */
 enum Patience {
+  /** Half of the next. */
+  LEAST(Tuning.YIELDING_QUEUE_NANOS / 2, Tuning.STANDING_NANOS / 5),
   /** It keeps a queue that it fills so short that other calls hardly notice. */
   YIELDING(Tuning.YIELDING_QUEUE_NANOS, Tuning.STANDING_NANOS / 5),
-  USUAL(Tuning.QUEUE_NANOS, Tuning.STANDING_NANOS);
+  USUAL(Tuning.QUEUE_NANOS, Tuning.STANDING_NANOS),
+  /** It is not limited by any queue that the others leave. */
+  MOST(Tuning.LONGEST_QUEUE_NANOS, 2 * Tuning.STANDING_NANOS);
 
   /** Any number of calls may queue for this long. */
   final long queueNanos;
@@ -26,9 +30,12 @@ enum Patience {
   }
 
   double allowedNanos(double calls) {
-    double usualNanos = Tuning.QUEUE_NANOS + Tuning.LONE_QUEUE_NANOS / Math.sqrt(calls);
-    return this == USUAL
-        ? usualNanos
-        : Math.min(usualNanos, queueNanos + Tuning.LONE_YIELDING_QUEUE_NANOS / calls);
+    return switch (this) {
+      case LEAST -> YIELDING.allowedNanos(calls) / 2;
+      case YIELDING ->
+          Math.min(
+              USUAL.allowedNanos(calls), queueNanos + Tuning.LONE_YIELDING_QUEUE_NANOS / calls);
+      case USUAL, MOST -> queueNanos + Tuning.LONE_QUEUE_NANOS / Math.sqrt(calls);
+    };
   }
 }

@@ -52,8 +52,7 @@ public abstract class PendingCall extends Timer {
   long startNanos;
   long deadlineNanos;
 
-  /** Null if the gate may not refuse it, as with the calls that the member makes by itself. */
-  Admission.@Nullable Pass pass;
+  Admission.Pass pass = Admission.Pass.OWN;
 
   /** What holds it or has let it start. Calls that the engine makes for other calls have none. */
   Lane.@Nullable Ticket ticket;

@@ -61,6 +61,9 @@ public final class Tuning {
 
   public static final long LONE_YIELDING_QUEUE_NANOS = 6000 * MS;
 
+  /** How long any number of calls of high priority may queue. */
+  public static final long LONGEST_QUEUE_NANOS = 1000 * MS;
+
   /** How long the writes to an overloaded key may wait for it, besides the commits before them. */
   public static final long KEY_QUEUE_NANOS = 200 * MS;
 

@@ -2,6 +2,7 @@ package dev.leasehold.internal.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.Priority;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Observer;
@@ -42,6 +43,11 @@ class LaneTest {
         }
 
         @Override
+        public int most(Priority priority) {
+          return Integer.MAX_VALUE;
+        }
+
+        @Override
         public int inFlight() {
           return 0;
         }
@@ -55,7 +61,15 @@ class LaneTest {
   private final List<Sent> lost = new ArrayList<>();
   private final BytesUnderWay bytes = new BytesUnderWay(context.settings.bytesUnderWay());
   private final Lane lane =
-      new Lane(context, Lanes.Kind.WRITES, this::send, this::causeOfTimeout, FEW_CALLERS, bytes);
+      new Lane(
+          context,
+          Lanes.Kind.WRITES,
+          Priority.NORMAL,
+          new Contest(),
+          this::send,
+          this::causeOfTimeout,
+          FEW_CALLERS,
+          bytes);
   private boolean reportsItsQueue = true;
   private long delayNanos;
   private long callBytes;

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.AsyncTable;
 import dev.leasehold.Codecs;
 import dev.leasehold.MovePolicy;
+import dev.leasehold.Priority;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.sim.world.Cores;
 import dev.leasehold.sim.world.Machine;
@@ -77,6 +78,8 @@ class OverrunShardTest {
       try (Fleet fleet = new Fleet(seed, AsyncTable::get)) {
         Service spared = fleet.cluster.services.get(0);
         fleet.callers.remove(spared);
+        // Other calls are braked before they can make so long a queue.
+        fleet.priority = Priority.HIGH;
         freezeOverrunLeader(fleet);
         for (int i = 0; i < 40; i++) {
           controls.add(fleet.callAt(spared));
@@ -124,6 +127,7 @@ class OverrunShardTest {
     private final BiFunction<AsyncTable<Long>, String, CompletableFuture<?>> call;
     private int keys;
     int succeeded;
+    Priority priority = Priority.NORMAL;
 
     Fleet(long seed, BiFunction<AsyncTable<Long>, String, CompletableFuture<?>> call) {
       this.call = call;
@@ -146,7 +150,8 @@ class OverrunShardTest {
     }
 
     CompletableFuture<?> callAt(Service member) {
-      AsyncTable<Long> table = member.leasehold().table("blob", Codecs.int64()).async();
+      AsyncTable<Long> table =
+          member.leasehold().table("blob", Codecs.int64()).withPriority(priority).async();
       return call.apply(table, "cold" + keys++).thenRun(() -> succeeded++);
     }
 
