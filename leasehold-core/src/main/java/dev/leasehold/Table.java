@@ -232,6 +232,25 @@ public interface Table<V> {
    */
   Feed<Feed.Change<V>> changes();
 
+  /**
+   * Starts to give a handler every present value, and then every change, on a thread of its own.
+   *
+   * @throws IllegalStateException if the table's {@link #changes} are off. Keep them for longer
+   *     than it takes to read the whole table.
+   */
+  Mirror mirror(Mirror.Handler<V> handler);
+
+  /**
+   * Starts a leaderboard of this table in this process, and waits for at most the timeout until it
+   * has read the table. It takes about 50 bytes of heap for each key, so make it once.
+   *
+   * @param fields the score, which is a number, and up to three that break ties. They are written
+   *     as for {@link #index}, but here the highest comes first, and a minus puts the lowest first.
+   * @throws IllegalArgumentException if the table's class has no such fields
+   * @throws IllegalStateException as {@link #mirror} does
+   */
+  Ranking ranking(String... fields);
+
   /** A hint for a login: moves the key to this process, and returns once it is read from here. */
   void prefer(String key);
 

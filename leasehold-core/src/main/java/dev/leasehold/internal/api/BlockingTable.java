@@ -7,9 +7,11 @@ import dev.leasehold.Command;
 import dev.leasehold.Feed;
 import dev.leasehold.History;
 import dev.leasehold.Index;
+import dev.leasehold.Mirror;
 import dev.leasehold.Owner;
 import dev.leasehold.Page;
 import dev.leasehold.Priority;
+import dev.leasehold.Ranking;
 import dev.leasehold.RequestId;
 import dev.leasehold.Table;
 import dev.leasehold.TableKey;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.UnaryOperator;
@@ -208,6 +211,17 @@ final class BlockingTable<V> implements Table<V> {
   @Override
   public Feed<Feed.Change<V>> changes() {
     return StoredFeed.changesOf(gate, calls);
+  }
+
+  @Override
+  public Mirror mirror(Mirror.Handler<V> handler) {
+    return new TableMirror(
+        gate, calls, TableMirror.sinkOf(calls, Objects.requireNonNull(handler, "handler")));
+  }
+
+  @Override
+  public Ranking ranking(String... fields) {
+    return new TableRanking(gate, calls, Definition.of(name(), fields));
   }
 
   @Override

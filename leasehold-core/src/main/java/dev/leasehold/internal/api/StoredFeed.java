@@ -32,7 +32,7 @@ public final class StoredFeed<T> implements Feed<T> {
     retention = new Retention(gate, name, subject);
   }
 
-  static <V> Feed<Change<V>> changesOf(Gate gate, TableCalls<V> calls) {
+  static <V> StoredFeed<Change<V>> changesOf(Gate gate, TableCalls<V> calls) {
     String table = calls.table.name;
     return new StoredFeed<>(
         gate, Feeds.changesOf(table), "the changes of '" + table + "'", FeedItems.changes(calls));
@@ -81,7 +81,7 @@ public final class StoredFeed<T> implements Feed<T> {
   }
 
   /** A service must be able to start while a shard is down. Its subscription finds out later. */
-  private boolean isKnownToBeOff() {
+  boolean isKnownToBeOff() {
     try {
       return !read(new FeedQuery(name, 0, 1, null, 0)).setting().isOn();
     } catch (NotAppliedException e) {

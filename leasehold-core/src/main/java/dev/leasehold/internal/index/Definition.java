@@ -3,6 +3,7 @@ package dev.leasehold.internal.index;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.wire.Text;
 import dev.leasehold.store.HistorySetting;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,6 +108,16 @@ public record Definition(String table, List<Field> fields) {
   public String nameIn(byte[] entry) {
     int start = SortKeys.lengthOf(entry, fields.size());
     return new String(entry, start, entry.length - start, StandardCharsets.UTF_8);
+  }
+
+  /** Whether the first field of an entry or a sort key is a number. */
+  public boolean startsWithNumber(byte[] entry) {
+    return SortKeys.startsWithNumber(entry, fields.get(0).descends());
+  }
+
+  /** Returns that number. */
+  public BigDecimal firstNumberIn(byte[] entry) {
+    return SortKeys.firstNumber(entry, fields.get(0).descends());
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.version.VersionedCodec;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Refuses an index that could only stay empty, or would not sort as its user expects. */
 public final class FieldCheck {
@@ -16,7 +17,21 @@ public final class FieldCheck {
   /** What may hold any member. */
   private static final Set<String> OPEN = Set.of("map", "unordered-map", "any", "converted");
 
+  private static final Set<String> NUMBERS = Set.of("number", "float", "any", "converted");
+
   private FieldCheck() {}
+
+  /** Does as {@link #require}, and the first field must be a number. */
+  public static void requireScore(Definition ranking, Codec<?> codec) {
+    require(ranking, codec);
+    Definition.Field score = ranking.fields().get(0);
+    if (codec instanceof JsonCodec<?> json
+        && score.paths().stream()
+            .noneMatch(path -> mayHold(json.outline(), path, NUMBERS::contains))) {
+      throw new IllegalArgumentException(
+          "A ranking's first field must be a number, and '" + score + "' is not");
+    }
+  }
 
   /** Throws {@link IllegalArgumentException} unless the codec can write each of the fields. */
   public static void require(Definition index, Codec<?> codec) {
@@ -27,7 +42,8 @@ public final class FieldCheck {
     }
     if (VersionedCodec.plainOf(codec) instanceof JsonCodec<?> json) {
       for (Definition.Field field : index.fields()) {
-        if (field.paths().stream().noneMatch(path -> maySort(json.outline(), path))) {
+        if (field.paths().stream()
+            .noneMatch(path -> mayHold(json.outline(), path, kind -> !UNSORTED.contains(kind)))) {
           throw new IllegalArgumentException(
               "%s has no field '%s' that is a number, a text, a boolean, an enum, a date or a time"
                   .formatted(json.type().getTypeName(), field));
@@ -36,20 +52,20 @@ public final class FieldCheck {
     }
   }
 
-  private static boolean maySort(Outline outline, List<String> path) {
+  private static boolean mayHold(Outline outline, List<String> path, Predicate<String> kinds) {
     if (path.isEmpty()) {
-      return !UNSORTED.contains(outline.kind());
+      return kinds.test(outline.kind());
     }
     String name = path.get(0);
     if (outline.kind().equals("one-of")) {
       return outline.typeProperty() == null
           || name.equals(outline.typeProperty())
-          || outline.members().stream().anyMatch(subtype -> maySort(subtype.value(), path));
+          || outline.members().stream().anyMatch(subtype -> mayHold(subtype.value(), path, kinds));
     }
     return outline.members().stream()
         .filter(member -> member.name().equals(name))
         .findAny()
-        .map(member -> maySort(member.value(), path.subList(1, path.size())))
+        .map(member -> mayHold(member.value(), path.subList(1, path.size()), kinds))
         .orElse(OPEN.contains(outline.kind()) || outline.isPartial());
   }
 }

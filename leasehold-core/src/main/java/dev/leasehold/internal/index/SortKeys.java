@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZonedDateTime;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Writes JSON's values as bytes that sort as the values do. PostgreSQL stores them, so they must
@@ -84,6 +85,28 @@ final class SortKeys {
       out.writeByte(0xFE);
     }
     out.writeByte(END);
+  }
+
+  static boolean startsWithNumber(byte[] entry, boolean inverted) {
+    return ((inverted ? ~entry[0] : entry[0]) & TYPE_MASK) == (ZERO & TYPE_MASK);
+  }
+
+  /** Reads the number that an entry starts with. It has no trailing zeros after its point. */
+  static BigDecimal firstNumber(byte[] entry, boolean inverted) {
+    int type = (inverted ? ~entry[0] : entry[0]) & 0xFF;
+    if (type == ZERO) {
+      return BigDecimal.ZERO;
+    }
+    int flip = inverted != (type == NEGATIVE) ? 0xFF : 0;
+    IntUnaryOperator body = at -> (Byte.toUnsignedInt(entry[at]) ^ flip) - 2;
+    int exponent = body.applyAsInt(1) * EXPONENT_BASE + body.applyAsInt(2) - MOST_EXPONENT;
+    StringBuilder digits = new StringBuilder(type == NEGATIVE ? "-0." : "0.");
+    for (int at = 3, end = lengthOf(entry, 1) - (type == NEGATIVE ? 2 : 1); at < end; at++) {
+      digits.append(body.applyAsInt(at) / 10).append(body.applyAsInt(at) % 10);
+    }
+    BigDecimal number =
+        new BigDecimal(digits.toString()).scaleByPowerOfTen(exponent).stripTrailingZeros();
+    return number.scale() < 0 && exponent <= MOST_DIGITS ? number.setScale(0) : number;
   }
 
   static void putText(Buffer out, String text) {

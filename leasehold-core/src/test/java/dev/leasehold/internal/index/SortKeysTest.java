@@ -65,6 +65,9 @@ class SortKeysTest {
       BigDecimal other = BigDecimal.valueOf(random.nextInt(4001) - 2000, random.nextInt(3));
       int order = Arrays.compareUnsigned(entryOf("" + one, "v"), entryOf("" + other, "v"));
       assertThat(Integer.signum(order)).as("%s and %s", one, other).isEqualTo(one.compareTo(other));
+      String field = i % 2 == 0 ? "v" : "-v";
+      assertThat(Definition.of("t", field).firstNumberIn(entryOf("" + one, field)))
+          .isEqualByComparingTo(one);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.leasehold.lab.micro.CallsCommand;
 import dev.leasehold.lab.micro.CodecCommand;
 import dev.leasehold.lab.micro.CoordinatorCommand;
 import dev.leasehold.lab.micro.ExpiryCommand;
+import dev.leasehold.lab.micro.IndexesCommand;
 import dev.leasehold.lab.micro.ReadCommand;
 import dev.leasehold.lab.micro.ShardCommand;
 import dev.leasehold.lab.micro.TimersCommand;
@@ -61,6 +62,7 @@ public final class Main {
         CodecCommand.class,
         ExpiryCommand.class,
         TimersCommand.class,
+        IndexesCommand.class,
         ReadCommand.class
       })
   static final class Lab {}

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.Index;
+import dev.leasehold.Ranking;
 import dev.leasehold.Table;
 import dev.leasehold.internal.api.IndexAudit;
 import dev.leasehold.testkit.EmbeddedCluster;
@@ -102,6 +103,20 @@ class IndexEntriesTest {
     TestServer.await(
         () -> SERVER.sql("select count(*) from leasehold.index_entries").contains("31"));
     assertThat(lots.index("-price").keys(null, 1).items()).containsExactly("k29");
+  }
+
+  @Test
+  void aRankingFollowsThisStoreToo() {
+    fill(30);
+    lots.changes().keepFor(Duration.ofHours(1));
+    try (Ranking board = member().ranking("price")) {
+      lots.put("k3", new Lot(99));
+      lots.delete("k29");
+      board.catchUp().join();
+
+      assertThat(board.top(2)).extracting(Ranking.Place::key).containsExactly("k3", "k28");
+      assertThat(board.size()).isEqualTo(29);
+    }
   }
 
   @Test

@@ -42,7 +42,7 @@ public final class Latencies {
     longestMicros = Math.max(longestMicros, other.longestMicros);
   }
 
-  void add(Latencies other) {
+  public void add(Latencies other) {
     answerMicros.add(other.answerMicros);
     failed += other.failed;
     longestMicros = Math.max(longestMicros, other.longestMicros);

@@ -47,6 +47,11 @@ final class LocalOptions {
   boolean timers;
 
   @Option(
+      names = "--indexes",
+      description = "Also queries an index and a ranking, and checks them.")
+  boolean indexes;
+
+  @Option(
       names = "--feed",
       description = "Consumes the table's changes, and compares them with what callers saw.")
   boolean feed;

@@ -3,6 +3,7 @@ package dev.leasehold.lab.run;
 import dev.leasehold.lab.cluster.Cluster;
 import dev.leasehold.lab.cluster.ConsumedChanges;
 import dev.leasehold.lab.cluster.KeptHistory;
+import dev.leasehold.lab.cluster.Ladder;
 import dev.leasehold.lab.cluster.TimerChains;
 import dev.leasehold.lab.fleet.Fleet;
 import dev.leasehold.lab.fleet.Host;
@@ -61,6 +62,7 @@ final class LocalRun implements AutoCloseable {
   private @Nullable Launcher launcher;
   private @Nullable Fleet fleet;
   private @Nullable ConsumedChanges changes;
+  private @Nullable Ladder ladder;
   private boolean passed;
 
   LocalRun(LocalOptions options, boolean faulty, long expectedOperations, Consumer<String> say)
@@ -74,10 +76,10 @@ final class LocalRun implements AutoCloseable {
       throw new IllegalArgumentException(
           "The floor has no transfers, so it cannot run " + world.workload());
     }
-    if ((options.load.history || options.feed || options.timers)
+    if ((options.load.history || options.feed || options.timers || options.indexes)
         && !options.backend.equals(LocalOptions.LEASEHOLD)) {
       throw new IllegalArgumentException(
-          "--history, --feed and --timers work only with --backend leasehold");
+          "--history, --feed, --timers and --indexes work only with --backend leasehold");
     }
     if (options.load.stored != null
         && Set.of(LocalOptions.FLOOR, "hazelcast").contains(options.backend)) {
@@ -161,6 +163,9 @@ final class LocalRun implements AutoCloseable {
     if (options.timers) {
       TimerChains.start(Objects.requireNonNull(cluster).access());
     }
+    if (options.indexes) {
+      ladder = new Ladder(Objects.requireNonNull(cluster).access());
+    }
     fleet.begin(System.nanoTime());
     return driver;
   }
@@ -228,6 +233,12 @@ final class LocalRun implements AutoCloseable {
         members.tally().missedBar(chains.report());
       }
     }
+    if (ladder != null) {
+      if (!ladder.finish()) {
+        members.tally().missedBar(ladder.report());
+      }
+      say.accept(ladder.report());
+    }
     Findings findings =
         new Findings(
             verdict, Math.max(unserved, readBack.unserved()), members.tally().missedBars());
@@ -253,6 +264,9 @@ final class LocalRun implements AutoCloseable {
     try (processes) {
       if (changes != null) {
         changes.close();
+      }
+      if (ladder != null) {
+        ladder.close();
       }
       if (cluster != null) {
         cluster.close();

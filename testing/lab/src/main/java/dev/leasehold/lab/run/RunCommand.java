@@ -40,9 +40,9 @@ public final class RunCommand implements Callable<Integer> {
       if (options.build != null) {
         throw new IllegalArgumentException("Give --build or --upgrade-from, not both");
       }
-      if (load.history || options.feed || options.timers) {
+      if (load.history || options.feed || options.timers || options.indexes) {
         throw new IllegalArgumentException(
-            "--upgrade-from takes no --history, --feed or --timers. The lab sets those up as a member, and an earlier release refuses it");
+            "--upgrade-from takes no --history, --feed, --timers or --indexes. The lab sets those up as a member, and an earlier release refuses it");
       }
       options.build = upgradeFrom;
       faults.addUpgrade();
