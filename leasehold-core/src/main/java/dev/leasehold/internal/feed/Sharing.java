@@ -64,6 +64,7 @@ final class Sharing {
   private long round;
   private boolean loading;
   private long nextRoundNanos = Long.MIN_VALUE;
+  private long asksFromNanos = Long.MIN_VALUE;
   private long savedBatches;
   private long savedNanos;
   private int racesAtLeaving;
@@ -171,13 +172,23 @@ final class Sharing {
         state.concerning(self),
         inThisRound(
             (Map<Integer, Link> checked) -> {
+              if (checked.keySet().stream().anyMatch(part -> isBack(part, checked))) {
+                // The others may have had the same outage, and must be able to withdraw offers.
+                asksFromNanos = calls.clock().nanos() + 2 * ROUND_NANOS;
+              }
               links = checked;
               plan(stored, state, self);
             }));
   }
 
+  private boolean isBack(int part, Map<Integer, Link> checked) {
+    return links.get(part) == Link.LOST && checked.get(part) != Link.LOST;
+  }
+
   private boolean canServe(int part) {
-    return links.get(part) == Link.ANSWERING && !delivery.hangs();
+    return links.get(part) == Link.ANSWERING
+        && !delivery.hangs()
+        && calls.clock().nanos() >= asksFromNanos;
   }
 
   private boolean isStopped(int part) {
