@@ -92,6 +92,9 @@ public final class Comparison {
   /** The same, for a value whose declared type is known. */
   public static @Nullable String difference(
       Object written, @Nullable Object read, Function<Class<?>, Field[]> kept, Type declared) {
+    if (PlainFields.proveSame(written, read)) {
+      return null;
+    }
     Comparison comparison = new Comparison(kept, false);
     String difference = comparison.compare(written, read, 0);
     if (difference == null && comparison.reordered != null) {
