@@ -64,16 +64,20 @@ public final class Ledger {
    * The small receipts of the last few commits get room on top, up to two full batches. They are
    * about to be settled, and archiving them would make the writes behind them need look-ups.
    */
-  private static final int MAX_RECENT_RECEIPTS = 4096;
+  private static final int MAX_RECENT_RECEIPTS = 16_384;
 
   private static final int SMALL_RECEIPT_BYTES = 96;
 
   /** Each write encodes its ledger twice, so the buffer for that is used again. */
   private static final AtomicReference<@Nullable Buffer> SPARE = new AtomicReference<>();
 
-  private static final int MOST_SPARE_BYTES = 64 << 10;
+  private static final int MOST_SPARE_BYTES = 1 << 20;
 
   private final Map<RequestId, Receipt> inRow = new LinkedHashMap<>(2);
+
+  /** The row's further receipts. Null until the key has had more than a few at once. */
+  private @Nullable PackedReceipts packed;
+
   private long newestMillis;
   private int unsealedReceipts;
   private int recentReceipts;
@@ -123,16 +127,28 @@ public final class Ledger {
 
   /** Returns a receipt that is in the row. None of a caller's id ever is. */
   @Nullable Receipt inRow(RequestId id) {
-    return inRow.get(id);
+    Receipt receipt = packed == null ? null : packed.find(id);
+    return receipt != null || inRow.isEmpty() ? receipt : inRow.get(id);
   }
 
   Set<RequestId> idsInRow() {
+    unpackBefore(Long.MAX_VALUE);
     return inRow.keySet();
+  }
+
+  private void unpackBefore(long millis) {
+    if (packed != null) {
+      packed.takeBefore(millis).forEach(receipt -> inRow.put(receipt.id(), receipt));
+    }
+  }
+
+  private int receiptsInRow() {
+    return inRow.size() + (packed == null ? 0 : packed.size());
   }
 
   /** Returns the receipt that keeps a request from running, if no look-up is needed to find it. */
   public @Nullable Receipt find(RequestId id, long wallMillis, long retentionMillis) {
-    Receipt receipt = inRow.get(id);
+    Receipt receipt = inRow(id);
     return receipt != null || archive == null
         ? receipt
         : archive.find(id, IssueTimes.bindsFrom(id, wallMillis, retentionMillis));
@@ -190,23 +206,33 @@ public final class Ledger {
     if (supplied) {
       toArchive(receipt);
     } else {
-      inRow.put(receipt.id(), receipt);
+      if (packed == null && inRow.size() >= FEW_RECEIPTS) {
+        packed = new PackedReceipts();
+      }
+      if (packed == null || !packed.add(receipt)) {
+        inRow.put(receipt.id(), receipt);
+      }
       unsealedReceipts++;
     }
   }
 
   /** Moves a receipt from the row to the archive, where it stays though its caller settles it. */
   public void keep(RequestId id) {
-    Receipt receipt = inRow.remove(id);
+    Receipt receipt = inRow(id);
     if (receipt != null) {
+      removeFromRow(id);
       toArchive(receipt);
     }
   }
 
   public void settle(RequestId id) {
-    if (inRow.remove(id) != null && largeUpdates != null) {
+    if (removeFromRow(id) && largeUpdates != null) {
       largeUpdates.remove(id);
     }
+  }
+
+  private boolean removeFromRow(RequestId id) {
+    return (packed != null && packed.remove(id)) || inRow.remove(id) != null;
   }
 
   /**
@@ -236,6 +262,7 @@ public final class Ledger {
     // passed its life, and the next row's mark starts at that horizon.
     life = Math.max(nowMillis, Math.max(life, archivedUpToMillis) + 1);
     newestMillis = Math.max(newestMillis, life);
+    unpackBefore(Long.MAX_VALUE);
     inRow.values().forEach(this::toArchive);
     inRow.clear();
     largeUpdates = null;
@@ -273,7 +300,7 @@ public final class Ledger {
     int mostBytes = MAX_ROW_BYTES + SMALL_RECEIPT_BYTES * recentReceipts;
     recentReceipts = Math.min(MAX_RECENT_RECEIPTS, recentReceipts * 3 / 4 + unsealedReceipts);
     unsealedReceipts = 0;
-    if (!inRow.isEmpty()) {
+    if (receiptsInRow() > 0) {
       thinOut(value, nowMillis, mostBytes);
     }
     Margins spared = spare(erasing ? null : stored, value.bytes());
@@ -299,7 +326,8 @@ public final class Ledger {
 
   /** Moves receipts to the archive that are old, or too many, or copies of a deleted value. */
   private void thinOut(Value value, long nowMillis, int mostBytes) {
-    long bytes = 0;
+    unpackBefore(nowMillis - CROWDED_ROW_MILLIS);
+    long bytes = packed == null ? 0 : packed.bytes();
     long oldestMillis = Long.MAX_VALUE;
     for (Receipt receipt : inRow.values()) {
       bytes += rowBytes(receipt, value);
@@ -310,10 +338,14 @@ public final class Ledger {
         && value.bytes() != null) {
       return;
     }
+    if (bytes > mostBytes) {
+      unpackBefore(Long.MAX_VALUE);
+      bytes = inRow.values().stream().mapToLong(receipt -> rowBytes(receipt, value)).sum();
+    }
     for (Iterator<Receipt> receipts = inRow.values().iterator(); receipts.hasNext(); ) {
       Receipt receipt = receipts.next();
       long ageMillis = nowMillis - receipt.id().issuedAtMillis();
-      if (ageMillis > (inRow.size() > FEW_RECEIPTS ? CROWDED_ROW_MILLIS : QUIET_ROW_MILLIS)
+      if (ageMillis > (receiptsInRow() > FEW_RECEIPTS ? CROWDED_ROW_MILLIS : QUIET_ROW_MILLIS)
           || bytes > mostBytes
           || (value.bytes() == null && isLargeUpdate(receipt))) {
         bytes -= rowBytes(receipt, value);
@@ -384,11 +416,14 @@ public final class Ledger {
     Wire.putNumber(out, newestMillis);
     Wire.putNumber(out, archivedUpToMillis);
 
-    Wire.putNumber(out, inRow.size());
+    Wire.putNumber(out, receiptsInRow());
     for (Receipt receipt : inRow.values()) {
       boolean isValue = isValue(receipt, value);
       Encodings.putReceipt(
           out.writeBoolean(isValue), isValue ? withResult(receipt, null) : receipt);
+    }
+    if (packed != null) {
+      packed.put(out);
     }
     boolean anyLarge = largeUpdates != null && !largeUpdates.isEmpty();
     if (margins.bytes() > 0 || anyLarge || life != 0) {

@@ -13,10 +13,13 @@ import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +59,52 @@ class LedgerTest {
 
   private static Ledger reload(Commit.Write write) {
     return Ledger.decode(write.row().ledger(), VALUE);
+  }
+
+  /** Enough members and calls that the row packs them, with gaps, disorder and large results. */
+  @Test
+  void aBusyKeyHasEachReceiptUntilItIsSettledOrArchived() {
+    Random random = new Random(1);
+    List<Receipt> unsettled = new ArrayList<>();
+    Set<RequestId> archived = new HashSet<>();
+    long nowMillis = NOW;
+    for (int call = 1; call <= 30_000; call++) {
+      long sequence = 2L * call - (random.nextInt(20) == 0 ? 101 : 0);
+      byte[] result = new byte[random.nextInt(50) == 0 ? 300 : random.nextInt(40)];
+      random.nextBytes(result);
+      RequestId id = new RequestId("", 1 + random.nextInt(5), sequence, nowMillis);
+      assertThat(ledger.find(id, nowMillis, DAY)).isNull();
+      unsettled.add(new Receipt(id, 0, Receipt.Outcome.APPLIED, result));
+      ledger.add(unsettled.get(unsettled.size() - 1), false, Value.ABSENT);
+      if (unsettled.size() > 200) {
+        // The first few are never settled, so they grow old.
+        RequestId settled = unsettled.remove(5 + random.nextInt(1 + random.nextInt(30))).id();
+        ledger.settle(settled);
+        assertThat(ledger.inRow(settled)).isNull();
+      }
+      if (call % 100 == 0) {
+        nowMillis += 20;
+        Commit.Write write = commit(nowMillis);
+        write.archive().forEach(receipt -> archived.add(receipt.id()));
+        Ledger stored = reload(write);
+        List<Receipt> kept = unsettled.stream().filter(r -> !archived.contains(r.id())).toList();
+        assertThat(stored.idsInRow()).hasSize(kept.size());
+        for (Receipt receipt : kept) {
+          assertThat(stored.inRow(receipt.id()).result()).isEqualTo(receipt.result());
+          assertThat(ledger.inRow(receipt.id()).result()).isEqualTo(receipt.result());
+        }
+        if (call % 12_000 == 0) {
+          assertThat(archived).contains(unsettled.get(0).id());
+          unsettled.subList(0, 5).clear();
+        }
+      }
+    }
+    assertThat(archived).hasSize(10);
+
+    ledger.erase(nowMillis);
+    Commit.Write erasure = commit(nowMillis);
+    assertThat(reload(erasure).idsInRow()).isEmpty();
+    assertThat(erasure.archive()).hasSize(unsettled.size());
   }
 
   @Test
