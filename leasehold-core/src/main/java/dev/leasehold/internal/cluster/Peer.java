@@ -105,7 +105,9 @@ public final class Peer extends Timer {
 
   /** Learns how long calls wait for its engine. A write's outcome counts other queues too. */
   public void noteQueue(PeerMessage message, long nowNanos) {
-    if (message instanceof PeerMessage.Response response) {
+    if (message instanceof PeerMessage.Responses responses) {
+      noteQueue(responses.first(), nowNanos);
+    } else if (message instanceof PeerMessage.Response response) {
       lastQueuedNanos = response.queuedNanos();
       if (lastQueuedNanos < queuedNanos || !response.result().isOutcome()) {
         queuedNanos = lastQueuedNanos;

@@ -283,7 +283,7 @@ public final class Peers {
 
   private void sendDeferred(Peer peer) {
     for (PeerMessage message : peer.deferred) {
-      context.env.send(peer.address, message);
+      context.send(peer.address, message);
     }
     peer.deferred.clear();
   }

@@ -5,6 +5,7 @@ import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Loan;
+import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Member;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * no other, so no cycle forms. The batches that are linked by their keys are a {@link Chain}.
  */
 public final class Batch {
-  private static final int MAX_JOBS = 2048;
+  private static final int MAX_CALLS = 8192;
   private static final int MAX_BYTES = 4 << 20;
 
   /** About what a write's numbers and lengths take in a commit, and what a receipt's do. */
@@ -63,6 +64,9 @@ public final class Batch {
 
   private long bytes;
 
+  /** Those of its jobs and of their series. */
+  private int calls;
+
   /** The largest value of an owned key. It counts for the budget, but does not fill the batch. */
   private int largestBytes;
 
@@ -85,27 +89,52 @@ public final class Batch {
 
   private int indexed;
 
+  /** How many calls of the next job are among them. Only the last job's series can grow. */
+  private int indexedOfNext;
+
   /** Whether a request gets its result with this batch. */
   boolean answers(RequestId id) {
     if (ids == null) {
       ids = new HashSet<>();
     }
     for (; indexed < jobs.size(); indexed++) {
-      ids.add(((Ask.Write) jobs.get(indexed).ask()).stamp().id());
+      List<Forward> more = jobs.get(indexed).calls(indexedOfNext);
+      for (Forward call : more) {
+        ids.add(((Ask.Write) call.ask()).stamp().id());
+      }
+      if (indexed == jobs.size() - 1) {
+        indexedOfNext += more.size();
+        break;
+      }
+      indexedOfNext = 0;
     }
     return ids.contains(id);
   }
 
-  /** Takes in a job's keys, and counts all that it now holds against the store's budget. */
+  void add(Job job) {
+    jobs.add(job);
+    calls++;
+  }
+
+  /** Takes in the keys of a call that joins the series of its last job. */
+  void grow(Stamp stamp, long resultBytes, List<KeyState> states, Budgets budgets) {
+    calls++;
+    addReceipts(stamp, resultBytes, states.size() - 1);
+    for (int i = 0; i < states.size(); i++) {
+      carry(states.get(i));
+    }
+    count(lastJob().shard, budgets);
+  }
+
+  Job lastJob() {
+    return jobs.get(jobs.size() - 1);
+  }
+
+  /** Takes in a job's keys. */
   void grow(Job job, long resultBytes, @Nullable KeyState lead, Budgets budgets) {
-    bytes += resultBytes;
     erases |= job.ask() instanceof Ask.Erase;
     Stamp stamp = ((Ask.Write) job.ask()).stamp();
-    if (stamp.supplied()) {
-      // Its receipt is on each key. The limit on jobs bounds those on the lead.
-      long others = (long) job.loans().size() + job.partners().size();
-      bytes += others * (FIXED_BYTES + stamp.id().name().length());
-    }
+    addReceipts(stamp, resultBytes, job.loans().size() + job.partners().size());
     if (lead != null) {
       carry(lead);
     }
@@ -121,9 +150,22 @@ public final class Batch {
     if (job.isTransaction()) {
       job.gathering().loans = List.of();
     }
+    count(job.shard, budgets);
+  }
+
+  private void addReceipts(Stamp stamp, long resultBytes, long otherKeys) {
+    bytes += resultBytes;
+    if (stamp.supplied()) {
+      // Its receipt is on each key. The limit on calls bounds those on the lead.
+      bytes += otherKeys * (FIXED_BYTES + stamp.id().name().length());
+    }
+  }
+
+  /** Counts all that it now holds against the store's budget. */
+  private void count(int shard, Budgets budgets) {
     leaveBudget();
     budgetBytes = bytes;
-    budget = budgets.of(job.shard, largestBytes);
+    budget = budgets.of(shard, largestBytes);
     budget.take(budgetBytes);
   }
 
@@ -180,13 +222,14 @@ public final class Batch {
 
   /** Returns one open batch with all that this one and the other have. */
   Batch mergedWith(Batch other) {
-    if (other.jobs.size() > jobs.size()) {
+    if (other.calls > calls) {
       return other.mergedWith(this);
     }
     for (int i = 0; i < other.keyCount(); i++) {
       other.draft(i).open = this;
     }
     jobs.addAll(other.jobs);
+    calls += other.calls;
     other.jobs.forEach(job -> job.batch = job.batch == other ? this : job.batch);
     owned.addAll(other.owned);
     loans = joined(loans, other.loans);
@@ -215,7 +258,7 @@ public final class Batch {
   static @Nullable Batch inTheWayOf(List<Draft> drafts) {
     Batch strictest = null;
     long lastAwaited = 0;
-    long jobs = 0;
+    long calls = 0;
     long bytes = 0;
     for (int i = 0; i < drafts.size(); i++) {
       Batch open = drafts.get(i).open;
@@ -223,9 +266,9 @@ public final class Batch {
       if (open == null) {
         lastAwaited = Math.max(lastAwaited, sent == null ? 0 : sent.number);
       } else if (open.isFirstAt(drafts, i)) {
-        jobs += open.jobs.size();
+        calls += open.calls;
         bytes += open.bytes;
-        if (open.isFull() || (strictest != null && (jobs >= MAX_JOBS || bytes >= MAX_BYTES))) {
+        if (open.isFull() || (strictest != null && (calls >= MAX_CALLS || bytes >= MAX_BYTES))) {
           return open;
         }
         lastAwaited = Math.max(lastAwaited, open.lastAwaited);
@@ -290,7 +333,11 @@ public final class Batch {
   }
 
   public boolean isFull() {
-    return erases || jobs.size() >= MAX_JOBS || bytes - largestBytes >= MAX_BYTES;
+    return erases || calls >= MAX_CALLS || bytes - largestBytes >= MAX_BYTES;
+  }
+
+  int calls() {
+    return calls;
   }
 
   public long sentNanos() {
@@ -301,7 +348,7 @@ public final class Batch {
    * Gives up on the commit. If it was sent it may still land, so every key in it must be claimed
    * anew; the callers then try again, and the receipts tell whether they have run.
    */
-  void abandon(Jobs all, Function<Job, @Nullable Member> nextOwners) {
+  void abandon(Jobs all, Function<Key, @Nullable Member> nextOwners) {
     isOpen = false;
     leaveBudget();
     waiting.forEach(all::resume);
@@ -315,8 +362,12 @@ public final class Batch {
     for (Job job : jobs) {
       // The store may have rejected the commit for this timer, and would do so again.
       boolean isTimer = inDoubt && ((Ask.Write) job.ask()).stamp().timer() != null;
-      Result redirect = new Result.Redirect(nextOwners.apply(job), false, inDoubt);
-      all.answer(job, isTimer ? Result.Plain.TIMER_IN_DOUBT : redirect);
+      all.turnAway(
+          job,
+          sent ->
+              isTimer
+                  ? Result.Plain.TIMER_IN_DOUBT
+                  : new Result.Redirect(nextOwners.apply(sent.key()), false, inDoubt));
     }
   }
 }

@@ -3,13 +3,17 @@ package dev.leasehold.internal.key;
 import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.history.Recorder;
 import dev.leasehold.internal.member.Budgets;
+import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Commit;
 import java.util.ArrayList;
@@ -79,15 +83,16 @@ public final class Committer {
         batch = batch == null ? open : batch.mergedWith(open);
       }
     }
+    Entry lead = state == null ? null : state.entry;
     if (batch == null) {
-      batch = joinsCrowd(job, state) ? crowd : null;
+      batch = joinsCrowd(job.drafts(), lead) ? crowd : null;
     }
     if (batch == null) {
       batch = new Batch();
       due.add(batch);
     }
-    if (mayCrowd(job, state)
-        && (crowd == null || !crowd.isOpen || crowd.jobs.size() < batch.jobs.size())) {
+    if ((crowd == null || !crowd.isOpen || crowd.calls() < batch.calls())
+        && mayCrowd(job.drafts(), lead)) {
       crowd = batch;
     }
     batch.grow(job, resultBytes, state, budgets);
@@ -99,15 +104,61 @@ public final class Committer {
   }
 
   /**
+   * Returns the job in whose {@link Series} a call could commit, or null if it needs one of its
+   * own. That is the last in the one batch that the call would join.
+   */
+  public @Nullable Job seriesFor(Arrival call, List<Draft> drafts, KeyState lead) {
+    Batch batch = null;
+    for (int i = 0; i < drafts.size(); i++) {
+      Batch open = drafts.get(i).open;
+      if (open != null && batch != null && open != batch) {
+        return null;
+      }
+      batch = open != null ? open : batch;
+    }
+    if (batch == null && joinsCrowd(drafts, lead.entry)) {
+      batch = crowd;
+    }
+    if (batch == null || Batch.inTheWayOf(drafts) != null || lacksRoom(lead) != null) {
+      return null;
+    }
+    Job last = batch.lastJob();
+    return last.batch == batch && last.mayStandFor(call, context.recentNanos()) ? last : null;
+  }
+
+  /** Adds a call that has run to the series that {@link #seriesFor} has just named. */
+  public void add(Job series, Forward call, List<KeyState> states, Effect effect, long addedBytes) {
+    Stamp stamp = ((Ask.Write) call.ask()).stamp();
+    Objects.requireNonNull(series.batch).grow(stamp, addedBytes, states, budgets);
+    int valueBytes = 0;
+    for (int i = 0; i < states.size(); i++) {
+      valueBytes = Math.max(valueBytes, effect.values().get(i).size());
+    }
+    jobs.addToSeries(series, call, effect, valueBytes);
+  }
+
+  /**
+   * Returns the budget for which a write to a key must wait, if it must. An open batch has its
+   * room, and a key that has just been loaded keeps the room that its claim had. Neither has room
+   * for results that nobody foresaw.
+   */
+  public @Nullable ByteBudget lacksRoom(KeyState state) {
+    ByteBudget budget = budgets.of(state.shard, state.entry.size());
+    boolean fits =
+        (state.open() != null || state.wasJustLoaded()) ? !budget.isOverrun() : budget.hasRoom();
+    return fits ? null : budget;
+  }
+
+  /**
    * Whether a write that could have a commit of its own shares a market's next one instead. The
    * market would soon use one of its keys, and then have to wait for that commit too.
    */
-  private boolean joinsCrowd(Job job, @Nullable KeyState lead) {
-    if (crowd == null || !crowd.isOpen || crowd.isFull() || !mayCrowd(job, lead)) {
+  private boolean joinsCrowd(List<Draft> drafts, @Nullable Entry lead) {
+    if (crowd == null || !crowd.isOpen || crowd.isFull() || !mayCrowd(drafts, lead)) {
       return false;
     }
-    for (int i = 0; i < job.drafts().size(); i++) {
-      Batch sent = job.drafts().get(i).sent;
+    for (int i = 0; i < drafts.size(); i++) {
+      Batch sent = drafts.get(i).sent;
       if (sent != null && sent.number > crowd.awaitsUpTo) {
         return false;
       }
@@ -119,20 +170,21 @@ public final class Committer {
    * Whether a write may share a commit with others that have none of its keys. A shard that is down
    * locks every key of its unfinished commits, so the write must need every shard by itself.
    */
-  private boolean mayCrowd(Job job, @Nullable KeyState lead) {
-    return job.isTransaction()
+  private boolean mayCrowd(List<Draft> drafts, @Nullable Entry lead) {
+    return drafts.size() > 1
         && lead != null
-        && lead.entry.traffic != null
-        && lead.entry.traffic.hasBusyCompany()
-        && !lead.entry.standsIn()
-        && needsEveryShard(job);
+        && lead.traffic != null
+        && lead.traffic.hasBusyCompany()
+        && !lead.standsIn()
+        && needsEveryShard(drafts);
   }
 
-  private boolean needsEveryShard(Job job) {
+  private boolean needsEveryShard(List<Draft> drafts) {
     int shards = context.shards.count();
     return shards == 1
-        || job.gathering().neededKeys().stream().mapToInt(context.shards::of).distinct().count()
-            == shards;
+        || (shards <= drafts.size()
+            && drafts.stream().mapToInt(draft -> context.shards.of(draft.key)).distinct().count()
+                == shards);
   }
 
   /** Sends what waits for no commit. It comes last in a turn, so that the turn's writes fold in. */

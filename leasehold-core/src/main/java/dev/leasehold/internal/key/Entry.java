@@ -259,6 +259,17 @@ public final class Entry {
     return state != null && state.tenure() == Transition.Tenure.STANDING_IN;
   }
 
+  /**
+   * Whether a write that comes now may run on it without joining its queue.
+   *
+   * @param isLead whether the write was sent to this key, and so passes none that waits here
+   */
+  public boolean takesWriteAtOnce(boolean isLead) {
+    return loaded()
+        && (state == null
+            || (!standsIn() && state.takesPassersBy() && (!isLead || state.queue.isEmpty())));
+  }
+
   /** Returns null if the key is idle. */
   public @Nullable KeyState state() {
     return state;

@@ -9,6 +9,7 @@ import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.RecordedIds;
+import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.protocol.Stopwatch;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.receipt.Archived;
@@ -75,6 +76,9 @@ public final class Job extends Timer {
   /** The writes that wait for this one. */
   List<Job> later = List.of();
 
+  /** The calls that wait for it and have no jobs yet. */
+  List<Arrival> followers = List.of();
+
   // Its own key.
 
   /** The owned key that it keeps from being lent while it is away for a loan or a look-up. */
@@ -105,20 +109,20 @@ public final class Job extends Timer {
 
   @Nullable Result result;
 
-  Job(
-      Jobs jobs,
-      Address from,
-      PeerMessage.Forward forward,
-      OwnedTable table,
-      long nowNanos,
-      long expiresNanos) {
+  /** Null unless further calls have joined it in its batch. */
+  @Nullable Series series;
+
+  Job(Jobs jobs, Arrival call, OwnedTable table) {
     this.jobs = jobs;
-    this.from = from;
-    this.forward = forward;
     this.table = table;
-    this.expiresNanos = expiresNanos;
-    arrivedNanos = nowNanos;
-    watch = new Stopwatch(Phase.OWNER_BUSY, nowNanos - jobs.socketWaitNanos(from));
+    from = call.from;
+    forward = call.forward;
+    expiresNanos = call.expiresNanos;
+    arrivedNanos = call.nanos;
+    watch = new Stopwatch(Phase.OWNER_BUSY, call.reachedNanos);
+    if (call.heldNanos != 0) {
+      watch.enter(Phase.EARLIER_WRITE, call.heldNanos);
+    }
     shard = jobs.shardOf(forward.key());
     ask = forward.ask();
     Ask.Run run = ask instanceof Ask.Run asked ? asked : null;
@@ -298,6 +302,13 @@ public final class Job extends Timer {
     aside().end(inputs, effect);
   }
 
+  /** The same for a run from before it was a job. */
+  void ran(Arrival.Ran ran) {
+    ranAside(ran.inputs(), ran.effect());
+    ranNanos = ran.endedNanos() - ran.beganNanos();
+    watch.enter(Phase.FUNCTION, ran.beganNanos());
+  }
+
   /** Returns what its code did to these very values, if it has run on them already. */
   public @Nullable Effect effectOn(List<Value> inputs) {
     return aside == null ? null : aside.effectOn(inputs);
@@ -325,6 +336,27 @@ public final class Job extends Timer {
       largest = Math.max(largest, drafts.get(i).value.size());
     }
     return largest;
+  }
+
+  /** Returns its own call and then those of its series, leaving out the first so many. */
+  List<PeerMessage.Forward> calls(int skipped) {
+    List<PeerMessage.Forward> calls = series != null ? series.calls : List.of(forward);
+    return calls.subList(skipped, calls.size());
+  }
+
+  /**
+   * Whether a call that has run until now may join it in its batch. That call is told this job's
+   * times, so both must have come together and run together.
+   */
+  boolean mayStandFor(Arrival call, long nowNanos) {
+    return forward.fromMember() == call.forward.fromMember()
+        && Math.abs(call.nanos - arrivedNanos) < Spent.LEAST_NANOS
+        && nowNanos - (arrivedNanos + waitedNanos - ranNanos) < Spent.LEAST_NANOS
+        && leavesReceipt
+        && result instanceof Result.Done done
+        && done.result().size() <= Series.MOST_RESULT_BYTES
+        && ((Ask.Write) ask).stamp().timer() == null
+        && (series == null || !series.isFull());
   }
 
   public Key key() {

@@ -1,8 +1,7 @@
 package dev.leasehold.internal.key;
 
 import dev.leasehold.Limits;
-import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.actor.LongMap;
+import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.cluster.Peers;
 import dev.leasehold.internal.key.Transition.Hold;
 import dev.leasehold.internal.member.ByteBudget;
@@ -14,6 +13,7 @@ import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Spent;
+import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,23 +35,21 @@ import org.jspecify.annotations.Nullable;
 public final class Jobs {
 
   /** About the heap that a job takes, besides what it carries. */
-  private static final int JOB_BYTES = 512;
+  static final int JOB_BYTES = 512;
 
   public final Loans loans;
   public final Partners partners;
+  public final Followers followers;
 
   /** The keys that large transactions keep in memory, whatever the cap says. */
   private final Quota roomForKeys;
 
   private final Context context;
+  private final OwnedKeys keys;
   private final Agenda agenda;
   private final Peers peers;
 
-  /** By the numbers of their calls, which start at random in each process. */
-  private final LongMap<Job> writes = new LongMap<>();
-
-  private final EndedWrites ended = new EndedWrites();
-
+  private final KnownWrites writes = new KnownWrites();
   private final Queue<Job> resumed = new ArrayDeque<>();
   private final Quota bytes;
   private final Quota ownWriteBytes;
@@ -59,11 +58,13 @@ public final class Jobs {
 
   public Jobs(Context context, OwnedKeys keys, Agenda agenda, Peers peers) {
     this.context = context;
+    this.keys = keys;
     this.agenda = agenda;
     this.peers = peers;
     loans = new Loans(context);
     partners = new Partners(keys, agenda);
     bytes = new Quota(context.shards, context.settings.bytesHeld());
+    followers = new Followers(context, bytes);
     ownWriteBytes = new Quota(context.shards, 2 * context.settings.bytesHeld());
     roomForKeys = new Quota(context.shards, context.settings.bytesHeld() / 2);
   }
@@ -77,18 +78,14 @@ public final class Jobs {
     onAnswer = action;
   }
 
-  long socketWaitNanos(Address from) {
-    return context.isSelf(from) ? 0 : context.env.queuedNanos();
-  }
-
   /** A wait may end in a task that has not looked at the clock. All other steps follow a look. */
   long nanosOfStepTo(Stage next) {
-    return next == Stage.RESUMED ? context.now() : context.recentNanos();
+    return next == Stage.RESUMED ? context.lap() : context.recentNanos();
   }
 
   /** Returns where the time of a write that has no answer yet has gone. */
   public Spent spentOn(long call) {
-    Job job = writes.get(call);
+    Job job = jobOf(call);
     return job == null ? Spent.NONE : spentOn(job);
   }
 
@@ -101,6 +98,11 @@ public final class Jobs {
     return bytes.isFull(shardOf(key));
   }
 
+  /** Whether there is room for a call on any key, from any member. */
+  public boolean hasRoomOnEveryShard() {
+    return bytes.isUnderLimit();
+  }
+
   /**
    * Whether there is none for this member's own write. Those that are in flight have a lower limit,
    * but one that has run stays here until its commit ends, long after its caller has left.
@@ -109,8 +111,7 @@ public final class Jobs {
     return ownWriteBytes.isFull(shardOf(key));
   }
 
-  private void count(Job job, int change) {
-    long addedBytes = (long) change * (JOB_BYTES + job.carriedBytes);
+  private void count(Job job, long addedBytes) {
     bytes.add(job.shard, addedBytes);
     if (job.ask() instanceof Ask.Write && context.isSelf(job.from)) {
       ownWriteBytes.add(job.shard, addedBytes);
@@ -126,16 +127,17 @@ public final class Jobs {
   }
 
   /** Takes a call. Unless it is answered at once, {@link #expireIfWaiting} must follow. */
-  public Job admit(
-      Address from,
-      PeerMessage.Forward forward,
-      OwnedTable table,
-      long nowNanos,
-      long expiresNanos) {
-    Job job = new Job(this, from, forward, table, nowNanos, expiresNanos);
-    count(job, 1);
-    if (job.ask() instanceof Ask.Write) {
-      writes.put(forward.call(), job);
+  public Job admit(Arrival call, OwnedTable table) {
+    PeerMessage.Forward forward = call.forward;
+    Job job = call.job;
+    if (job != null) {
+      job.enter(Stage.ACTIVE);
+    } else {
+      job = begin(call, table);
+      if (call.ran != null) {
+        job.ran(call.ran);
+      }
+      job.watch.enter(Phase.OWNER_BUSY, context.recentNanos());
     }
     if (forward.after() != 0) {
       follow(job, forward.after());
@@ -145,7 +147,7 @@ public final class Jobs {
     }
     if (job.ask() instanceof Ask.Run run && !run.loans().isEmpty()) {
       for (Loan loan : run.loans()) {
-        Borrowed borrowed = loans.receive(from, loan, job);
+        Borrowed borrowed = loans.receive(call.from, loan, job);
         addLoan(job, borrowed);
         loans.release(borrowed);
       }
@@ -153,10 +155,31 @@ public final class Jobs {
     return job;
   }
 
+  private Job begin(Arrival call, OwnedTable table) {
+    Job job = new Job(this, call, table);
+    count(job, JOB_BYTES + job.carriedBytes);
+    if (job.ask() instanceof Ask.Write) {
+      writes.add(job);
+    }
+    return job;
+  }
+
+  /** Returns the job of a write that has no answer yet. A follower gets one for the purpose. */
+  private @Nullable Job jobOf(long call) {
+    Arrival follower = followers.get(call);
+    if (follower == null) {
+      return writes.get(call);
+    } else if (follower.job == null) {
+      follower.job = begin(follower, keys.table(follower.forward.key().table()));
+      follower.job.enter(Stage.FOLLOWS);
+    }
+    return follower.job;
+  }
+
   private void follow(Job job, long call) {
-    Job earlier = writes.get(call);
+    Job earlier = jobOf(call);
     if (earlier == null) {
-      job.lacksEarlier |= !ended.contains(call);
+      job.lacksEarlier |= !writes.hasEnded(call);
     } else {
       job.earlier = job.earlier.isEmpty() ? new ArrayList<>(2) : job.earlier;
       job.earlier.add(earlier);
@@ -233,6 +256,54 @@ public final class Jobs {
     return true;
   }
 
+  /**
+   * Whether a call with no job passes both of those tests, and so may run now.
+   *
+   * @param entries those of its keys
+   */
+  public boolean mayRunAtOnce(PeerMessage.Forward call, List<Entry> entries) {
+    for (int i = 0; i < call.alsoAfter().size(); i++) {
+      if (!mayFollow(call.alsoAfter().get(i), entries)) {
+        return false;
+      }
+    }
+    return call.after() == 0 || mayFollow(call.after(), entries);
+  }
+
+  private boolean mayFollow(long call, List<Entry> entries) {
+    Job earlier = writes.get(call);
+    if (earlier == null) {
+      return writes.hasEnded(call);
+    } else if (earlier.batch == null || !earlier.leavesReceipt()) {
+      return false;
+    }
+    for (int i = 0; i < entries.size(); i++) {
+      KeyState state = entries.get(i).state;
+      if (state != null && (state.open() == earlier.batch || state.sent() == earlier.batch)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the newest job that has yet to run, and that a call could not pass; or null. */
+  public @Nullable Job awaitedBy(PeerMessage.Forward call) {
+    Job newest = awaitedFor(call.after());
+    for (int i = 0; i < call.alsoAfter().size(); i++) {
+      Job other = awaitedFor(call.alsoAfter().get(i));
+      if (newest == null || (other != null && other.forward.call() > newest.forward.call())) {
+        newest = other;
+      }
+    }
+    return newest;
+  }
+
+  private @Nullable Job awaitedFor(long earlier) {
+    Arrival follower = followers.get(earlier);
+    Job job = follower != null ? follower.behind : writes.get(earlier);
+    return job != null && job.stage().isBeforeRun() ? job : null;
+  }
+
   private static boolean sharesAKey(Job job, @Nullable Batch batch) {
     for (int i = 0; i < job.drafts().size() && batch != null; i++) {
       if (job.drafts().get(i).open == batch || job.drafts().get(i).sent == batch) {
@@ -255,7 +326,7 @@ public final class Jobs {
 
   /** Turns a write away unless it has run, and returns whether it did. */
   public boolean withdraw(long call) {
-    Job job = writes.get(call);
+    Job job = jobOf(call);
     boolean waiting = job != null && job.stage().isBeforeRun();
     if (job != null && waiting) {
       answer(job, Result.Plain.EXPIRED);
@@ -315,7 +386,25 @@ public final class Jobs {
       // A repeat of a transaction is answered with a batch that may have none of its other keys.
       job.batch = batch;
     }
-    batch.jobs.add(job);
+    batch.add(job);
+  }
+
+  /** Has a job stand for a call that has just run into its batch. */
+  void addToSeries(Job job, PeerMessage.Forward call, Effect effect, int valueBytes) {
+    job.series = job.series != null ? job.series : new Series(job);
+    job.series.add(call, effect, valueBytes);
+    writes.addToSeries(job, job.series, call.call());
+    int addedBytes = JOB_BYTES + ((Ask.Run) call.ask()).argument().size();
+    job.series.countedBytes += addedBytes;
+    count(job, addedBytes);
+  }
+
+  /** Turns away a job whose batch is given up, and each call of its series. */
+  void turnAway(Job job, Function<PeerMessage.Forward, Result> reasons) {
+    if (!job.isAnswered()) {
+      answer(job, reasons.apply(job.forward));
+      job.calls(1).forEach(call -> context.respond(job.from, call.call(), reasons.apply(call)));
+    }
   }
 
   public void answer(Job job, Result result) {
@@ -326,15 +415,16 @@ public final class Jobs {
     boolean mayBeFollowed = result.isOutcome() && job.leavesReceipt() && job.earlierHaveEnded();
     end(job, mayBeFollowed ? Stage.ENDED : Stage.TURNED_AWAY);
     if (job.ask() instanceof Ask.Write) {
-      writes.remove(job.forward.call());
-      if (job.stage() == Stage.ENDED) {
-        ended.add(job.forward.call());
-      }
+      writes.remove(job);
     }
     if (result == Result.Plain.EXPIRED || result == Result.Plain.OUT_OF_ORDER) {
       onMiss.accept(job);
     }
-    context.respond(job.from, job.forward.call(), result, job.waitedNanos, spentOn(job));
+    PeerMessage.Response response =
+        context.response(job.from, job.forward.call(), result, job.waitedNanos, spentOn(job));
+    context.send(
+        job.from,
+        job.series != null && result.isOutcome() ? job.series.answersAfter(response) : response);
     onAnswer.accept(job);
   }
 
@@ -353,12 +443,12 @@ public final class Jobs {
     if (cancelWait != null) {
       cancelWait.run();
     }
-    count(job, -1);
+    count(job, -JOB_BYTES - job.carriedBytes - (job.series == null ? 0 : job.series.countedBytes));
   }
 
   private void leaveWaiting(Job job, Stage next) {
     if (job.stage().isBeforeRun()) {
-      job.waitedNanos = context.now() - job.arrivedNanos;
+      job.waitedNanos = context.recentNanos() - job.arrivedNanos;
     }
     job.enter(next);
     job.forgetRun();
@@ -370,6 +460,9 @@ public final class Jobs {
       // From here on its batch counts its keys, at their real size.
       roomForKeys.add(job.shard, -job.gathering().keysBytes);
       job.gathering().keysBytes = 0;
+    }
+    if (!job.followers.isEmpty()) {
+      followers.release(job);
     }
     if (!job.later.isEmpty()) {
       job.later.forEach(this::resume);
@@ -425,7 +518,7 @@ public final class Jobs {
   }
 
   private void notePossession(Job job) {
-    long nowNanos = context.now();
+    long nowNanos = context.recentNanos();
     if (!job.hasKeys()) {
       job.firstKeyNanos = nowNanos;
     }

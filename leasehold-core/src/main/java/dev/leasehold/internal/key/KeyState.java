@@ -424,7 +424,9 @@ public final class KeyState extends Timer {
   }
 
   private boolean isKeyOf(Job job) {
-    return job.key().equals(key) || (job.ask() instanceof Ask.Run run && run.keys().contains(key));
+    return job.key().equals(key)
+        || job.calls(0).stream()
+            .anyMatch(call -> call.ask() instanceof Ask.Run run && run.keys().contains(key));
   }
 
   @Override

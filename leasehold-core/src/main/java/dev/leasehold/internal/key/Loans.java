@@ -48,7 +48,7 @@ public final class Loans {
 
   /** Takes a loan for a job's key. The caller is its first user, and must {@link #release} it. */
   public Borrowed receive(Address lender, Loan loan, Job job) {
-    Borrowed borrowed = new Borrowed(lender, loan, job, context.now());
+    Borrowed borrowed = new Borrowed(lender, loan, job, context.recentNanos());
     borrowed.users = 1;
     Borrowed last = returned.isEmpty() ? null : returned.remove(loan.key());
     if (last != null && last.version() == loan.row().version()) {

@@ -543,7 +543,7 @@ public final class Ownership {
   private void abandon(Chain chain, KeyState gone, @Nullable Member next) {
     Member self = context.joined() ? context.self() : null;
     for (Batch batch : chain.batches()) {
-      batch.abandon(jobs, job -> job.key().equals(gone.key) ? next : self);
+      batch.abandon(jobs, key -> key.equals(gone.key) ? next : self);
     }
     for (KeyState state : chain.owned()) {
       state.draft().open = null;
@@ -568,7 +568,7 @@ public final class Ownership {
     }
     if (batch.owned.isEmpty()) {
       // Transactions that borrow all of their keys share those with no others.
-      Chain.of(batch).batches().forEach(each -> each.abandon(jobs, job -> null));
+      Chain.of(batch).batches().forEach(each -> each.abandon(jobs, key -> null));
     } else {
       fence(batch.owned.get(0));
     }

@@ -18,6 +18,8 @@ public enum Stage {
   AWAITS_ROOM,
   /** It is in a key's queue, which may wait for a grant, a claim, a hold or a budget. */
   QUEUED,
+  /** Its call is still one of the {@link Followers}. It exists so that another job can name it. */
+  FOLLOWS,
   /** A write that its caller's thread made before it has yet to run, or to land. */
   AWAITS_EARLIER,
   /** It has asked for loans that a lender either gives or refuses at once. */
@@ -64,7 +66,7 @@ public enum Stage {
   Phase phase() {
     return switch (this) {
       case ACTIVE, RESUMED, QUEUED, AWAITS_ENGINE, ENDED, TURNED_AWAY -> Phase.OWNER_BUSY;
-      case AWAITS_EARLIER -> Phase.EARLIER_WRITE;
+      case FOLLOWS, AWAITS_EARLIER -> Phase.EARLIER_WRITE;
       case TRIES_LOANS, AWAITS_LOAN -> Phase.LOAN;
       case AWAITS_RECEIPT, QUEUED_FOR_RECEIPT -> Phase.RECEIPT;
       case COMPUTING -> Phase.FUNCTION;
@@ -77,10 +79,15 @@ public enum Stage {
   boolean mayFollow(Stage last) {
     return switch (this) {
       case ACTIVE ->
-          last == RESUMED || last == QUEUED || last == AWAITS_ROOM || last == AWAITS_RELAY;
+          last == FOLLOWS
+              || last == RESUMED
+              || last == QUEUED
+              || last == AWAITS_ROOM
+              || last == AWAITS_RELAY;
       case QUEUED -> last == ACTIVE || last == QUEUED_FOR_RECEIPT;
       case QUEUED_FOR_RECEIPT -> last == AWAITS_RECEIPT;
-      case AWAITS_ROOM,
+      case FOLLOWS,
+          AWAITS_ROOM,
           AWAITS_EARLIER,
           TRIES_LOANS,
           AWAITS_LOAN,

@@ -28,6 +28,8 @@ public final class Context {
   /** One period under one member id. */
   public record Incarnation(Lease lease, Directory directory) {}
 
+  private static final long UNREAD = Long.MIN_VALUE;
+
   public final Env env;
   public final MemberSettings settings;
   public final Counters counters;
@@ -41,6 +43,7 @@ public final class Context {
   private final Clock clock;
   private final Address address;
   private final Queue<PeerMessage> toSelf = new ArrayDeque<>();
+  private final Outgoing outgoing;
   private final AtomicLong stepDueNanos;
   private @Nullable Incarnation incarnation;
   private @Nullable Member self;
@@ -51,6 +54,15 @@ public final class Context {
   private LongSupplier replyQueuedNanos = () -> 0;
   private Supplier<Spent> replySpent = () -> Spent.NONE;
   private long recentNanos;
+
+  /** Whether the clock has been read since the last turn ended. */
+  private boolean hasLooked;
+
+  // What the other clocks have shown since then, if they were asked.
+  private long recentWallMillis = UNREAD;
+  private long recentSteadyMillis = UNREAD;
+  private long recentQueuedNanos = UNREAD;
+
   private boolean abandoned;
 
   public Context(Env env, MemberSettings settings, Counters counters) {
@@ -59,6 +71,7 @@ public final class Context {
     this.settings = settings;
     clock = env.clock();
     address = env.self();
+    outgoing = new Outgoing(env);
     stepDueNanos = new AtomicLong(clock.nanos());
 
     steadyClock = new SteadyClock(clock);
@@ -69,19 +82,58 @@ public final class Context {
 
   /** Returns the time, to the engine alone, and notes that it is still working. */
   public long now() {
+    hasLooked = true;
+    recentWallMillis = UNREAD;
+    recentSteadyMillis = UNREAD;
+    recentQueuedNanos = UNREAD;
+    return lap();
+  }
+
+  /** As {@link #now}, between the calls of a batch. They share the other clocks' readings. */
+  public long lap() {
     long nanos = clock.nanos();
     stepDueNanos.lazySet(nanos);
     recentNanos = nanos;
     return nanos;
   }
 
-  /** Returns what {@link #now} last did. It is good enough to time phases, and costs nothing. */
+  /** Returns the last time that was read in this turn. It is good enough to time phases. */
   public long recentNanos() {
-    return recentNanos;
+    return hasLooked ? recentNanos : now();
+  }
+
+  /** Returns the wall clock, as it was at some time since the last {@link #now}. */
+  public long recentWallMillis() {
+    if (!hasLooked || recentWallMillis == UNREAD) {
+      recentNanos();
+      recentWallMillis = clock.wallMillis();
+    }
+    return recentWallMillis;
+  }
+
+  /**
+   * The same for the steady clock. Every message is received with a {@link #now}, so this is no
+   * earlier than the time at which the newest came.
+   */
+  public long recentSteadyMillis() {
+    if (!hasLooked || recentSteadyMillis == UNREAD) {
+      recentSteadyMillis = steadyClock.millis(recentNanos());
+    }
+    return recentSteadyMillis;
+  }
+
+  /** The same for {@link Env#queuedNanos}. */
+  public long recentQueuedNanos() {
+    if (!hasLooked || recentQueuedNanos == UNREAD) {
+      recentNanos();
+      recentQueuedNanos = env.queuedNanos();
+    }
+    return recentQueuedNanos;
   }
 
   /** Notes that the engine owes no work before this time, unless a message comes. */
   public void restUntil(long nanos) {
+    hasLooked = false;
     stepDueNanos.lazySet(nanos);
   }
 
@@ -107,34 +159,36 @@ public final class Context {
     if (isSelf(to)) {
       toSelf.add(message);
     } else {
-      env.send(to, message);
+      outgoing.add(to, message);
     }
+  }
+
+  /** Ends a turn's messages to other members. */
+  public void sendAll() {
+    outgoing.sendAll();
   }
 
   /** Answers a forward. Another member also learns this one's clock, for its next deadline. */
   public void respond(Address to, long call, Result result) {
-    respond(to, call, result, 0, null);
+    send(to, response(to, call, result, 0, null));
   }
 
-  /** The same for a call that has been a job, and so knows how long it waited and for what. */
-  public void respond(
+  /** Returns such an answer. A call that has been a job knows how long it waited and for what. */
+  public PeerMessage.Response response(
       Address to, long call, Result result, long waitedNanos, @Nullable Spent spent) {
     boolean own = isSelf(to);
-    long clockMillis = own ? 0 : steadyClock.millis(now());
-    long busyNanos = own ? 0 : env.queuedNanos();
+    long clockMillis = own ? 0 : recentSteadyMillis();
+    long busyNanos = own ? 0 : recentQueuedNanos();
     long queuedNanos = storeQueuedNanos() + busyNanos;
-    send(
-        to,
-        new PeerMessage.Response(
-            call,
-            result,
-            clockMillis,
-            QueueTime.toMillis(queuedNanos),
-            QueueTime.toMillis(waitedNanos),
-            spent != null
-                ? spent
-                : Spent.NONE.plus(
-                    Phase.OWNER_BUSY, busyNanos < Spent.LEAST_NANOS ? 0 : busyNanos)));
+    return new PeerMessage.Response(
+        call,
+        result,
+        clockMillis,
+        QueueTime.toMillis(queuedNanos),
+        QueueTime.toMillis(waitedNanos),
+        spent != null
+            ? spent
+            : Spent.NONE.plus(Phase.OWNER_BUSY, busyNanos < Spent.LEAST_NANOS ? 0 : busyNanos));
   }
 
   /** While a reply of the store runs, returns how long its request has queued, and otherwise 0. */

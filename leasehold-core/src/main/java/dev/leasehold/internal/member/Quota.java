@@ -42,6 +42,11 @@ public final class Quota {
     return reaches(shard, limit);
   }
 
+  /** Whether no shard is full. */
+  public boolean isUnderLimit() {
+    return total < limit;
+  }
+
   /** Whether a shard would be full under twice the limit too. */
   public boolean isOverrun(int shard) {
     return reaches(shard, 2 * limit);

@@ -130,6 +130,10 @@ public final class SideThread {
     return leftBehind.of(invocation.key(), invocation.id()) != null;
   }
 
+  public boolean hasLeftAnyBehind() {
+    return !leftBehind.runs.isEmpty();
+  }
+
   /** Whether a new request must not run, because earlier ones like it have not returned. */
   public boolean bars(Invocation invocation) {
     return leftBehind.bars(invocation) && !hasLeftBehind(invocation);

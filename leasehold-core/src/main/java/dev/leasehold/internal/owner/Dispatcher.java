@@ -7,6 +7,7 @@ import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Alarms;
 import dev.leasehold.internal.key.Batch;
+import dev.leasehold.internal.key.Committer;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.Jobs;
@@ -14,7 +15,6 @@ import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.key.Ownership;
 import dev.leasehold.internal.key.Stage;
 import dev.leasehold.internal.key.Transition.Hold;
-import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Tuning;
@@ -34,7 +34,7 @@ final class Dispatcher {
   private final Agenda agenda;
   private final Jobs jobs;
   private final Ownership ownership;
-  private final Budgets budgets;
+  private final Committer committer;
   private final Lender lender;
   private final Borrower borrower;
   private final Writer writer;
@@ -50,7 +50,7 @@ final class Dispatcher {
       Agenda agenda,
       Jobs jobs,
       Ownership ownership,
-      Budgets budgets,
+      Committer committer,
       Lender lender,
       Borrower borrower,
       Writer writer,
@@ -68,7 +68,7 @@ final class Dispatcher {
     this.agenda = agenda;
     this.jobs = jobs;
     this.ownership = ownership;
-    this.budgets = budgets;
+    this.committer = committer;
     this.lender = lender;
     this.borrower = borrower;
     this.writer = writer;
@@ -81,11 +81,54 @@ final class Dispatcher {
       jobs.answer(job, new Result.Redirect(hints.use(job.key()), false, false));
     } else if (entry == null || job.borrowsAll()) {
       runOnLoans(job);
-    } else if (!entry.loaded()
-        || rivalsWhatComputes(job, entry.state())
-        || (!writer.looksUpAhead(job, entry.state()) && borrower.gather(job))) {
+    } else if (!runsAtOnce(job, entry)
+        && (!entry.loaded()
+            || rivalsWhatComputes(job, entry.state())
+            || (!writer.looksUpAhead(job, entry.state()) && borrower.gather(job)))) {
       // A key that is only being taken may be elsewhere, so no loan is asked for before it is here.
       enqueue(job, agenda.open(job.key(), job.table, entry));
+    }
+  }
+
+  /**
+   * Starts a procedure if it has all of its keys and no job waits for its own, and returns whether
+   * it did. A thread's writes then run in the order in which they came, where the queues of their
+   * keys would have each wait for the one before.
+   */
+  private boolean runsAtOnce(Job job, Entry entry) {
+    if (!(job.ask() instanceof Ask.Run)
+        || job.holdsItsKey()
+        || !entry.takesWriteAtOnce(true)
+        || !mayRunInThisTurn(job)) {
+      return false;
+    }
+    KeyState state = agenda.open(job.key(), job.table, entry);
+    if (!isReady(job, state) || (job.isTransaction() && !hasOtherKeys(job))) {
+      return false;
+    }
+    job.queuedAt(context.recentNanos());
+    runInOrder(job, state);
+    return true;
+  }
+
+  private boolean hasOtherKeys(Job job) {
+    jobs.loans.closeOld(job);
+    jobs.partners.find(job);
+    for (int i = 0; i < job.partners().size(); i++) {
+      if (!job.partners().get(i).takesPassersBy()) {
+        return false;
+      }
+    }
+    if (!job.missingLoans().isEmpty()) {
+      return false;
+    }
+    job.gathering().takeTurn();
+    return true;
+  }
+
+  private void runInOrder(Job job, KeyState state) {
+    if (!writer.looksUpEarly(job, state) && jobs.isInOrder(job)) {
+      writer.run(job, state);
     }
   }
 
@@ -120,7 +163,7 @@ final class Dispatcher {
   }
 
   private void enqueue(Job job, KeyState state) {
-    long nowNanos = context.now();
+    long nowNanos = context.recentNanos();
     job.queuedAt(nowNanos);
     if (!lender.needsNoGrant(job)) {
       ownership.wantGrant(state);
@@ -157,15 +200,10 @@ final class Dispatcher {
     }
   }
 
-  /**
-   * Whether it is a write to one key which would be the first to leave the queue, and at once.
-   * Another member's call comes while its socket is being read, where no {@link
-   * dev.leasehold.internal.member.TurnGuard function} may run.
-   */
+  /** Whether it is a write to one key which would be the first to leave the queue, and at once. */
   private boolean isUnhindered(Job job, KeyState state) {
     return job.ask() instanceof Ask.Write
         && !job.isTransaction()
-        && (!(job.ask() instanceof Ask.Run) || context.isSelf(job.from))
         && state.isFree()
         && state.queue.isIdle()
         && state.heir() == null
@@ -305,19 +343,12 @@ final class Dispatcher {
         || (job.ask() == Ask.Plain.TAKE && context.isSelf(job.from));
   }
 
-  /**
-   * An open batch has its room, and a key that has just been loaded keeps the room that its claim
-   * had. Neither has room for results that nobody foresaw.
-   */
   private boolean hasRoomToCommit(KeyState state) {
-
-    ByteBudget budget = budgets.of(state.shard, state.entry.size());
-    boolean fits =
-        (state.open() != null || state.wasJustLoaded()) ? !budget.isOverrun() : budget.hasRoom();
-    if (!fits) {
-      agenda.wakeWithin(state, budget, this::advance);
+    ByteBudget lacking = committer.lacksRoom(state);
+    if (lacking != null) {
+      agenda.wakeWithin(state, lacking, this::advance);
     }
-    return fits;
+    return lacking == null;
   }
 
   private void start(Job job, KeyState state) {
@@ -325,9 +356,7 @@ final class Dispatcher {
       startTransaction(job, state);
       return;
     } else if (job.ask() instanceof Ask.Write) {
-      if (!writer.looksUpEarly(job, state) && jobs.isInOrder(job)) {
-        writer.run(job, state);
-      }
+      runInOrder(job, state);
       return;
     }
     switch ((Ask.Plain) job.ask()) {

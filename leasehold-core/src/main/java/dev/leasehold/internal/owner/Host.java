@@ -9,6 +9,7 @@ import dev.leasehold.internal.history.Recorder;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Alarms;
+import dev.leasehold.internal.key.Arrival;
 import dev.leasehold.internal.key.Committer;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.Job;
@@ -36,13 +37,14 @@ import dev.leasehold.internal.placement.Meetings;
 import dev.leasehold.internal.placement.Mover;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Spent;
-import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.timer.TimerChanges;
 import dev.leasehold.internal.txn.Borrower;
 import dev.leasehold.internal.txn.Lender;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +78,14 @@ public final class Host implements Directory.Listener {
   private final Reservations reservations;
   private final Committer committer;
   private final Recorder recorder;
+  private final SeriesWriter seriesWriter;
+
+  /**
+   * The calls that have come while sockets were being read, where no {@linkplain TurnGuard
+   * function} may run, from the first procedure on.
+   */
+  private final Queue<Arrival> arrivals = new ArrayDeque<>();
+
   private boolean leaving;
 
   public Host(
@@ -110,10 +120,24 @@ public final class Host implements Directory.Listener {
     timers = new TimerChanges(context);
     committer = new Committer(context, keys, agenda, jobs, ownership, budgets, recorder);
     Repeats repeats = new Repeats(context, jobs, committer, mover, ownership.doubted);
+    Effects effects = new Effects(recorder, timers);
     Writer writer =
         new Writer(
             context,
-            keys,
+            agenda,
+            jobs,
+            procedures,
+            committer,
+            sideThread,
+            turnGuard,
+            repeats,
+            meetings,
+            effects,
+            timers,
+            new DueValues(context.env.clock(), removals));
+    seriesWriter =
+        new SeriesWriter(
+            context,
             agenda,
             jobs,
             procedures,
@@ -123,8 +147,11 @@ public final class Host implements Directory.Listener {
             repeats,
             meetings,
             recorder,
-            timers,
-            new DueValues(context.env.clock(), removals));
+            effects,
+            writer,
+            inspector,
+            (call, entry) ->
+                account(call.from, call.forward, entry, call.isLocal, context.recentNanos()));
     reservations = new Reservations(context, agenda, jobs, writer);
     dispatcher =
         new Dispatcher(
@@ -133,7 +160,7 @@ public final class Host implements Directory.Listener {
             agenda,
             jobs,
             ownership,
-            budgets,
+            committer,
             lender,
             new Borrower(jobs, loans),
             writer,
@@ -166,13 +193,46 @@ public final class Host implements Directory.Listener {
   }
 
   private void receive(Address from, PeerMessage.Forward forward, boolean local, long nowNanos) {
-    OwnedTable table = keys.table(forward.key().table());
-    Entry entry = table.entries.get(forward.key().name());
-    if (!forward.ask().reads()
-        || entry == null
-        || !showsAtOnce(from, forward, entry, local, nowNanos)) {
-      admit(from, forward, table, entry, local, nowNanos);
+    Entry entry = forward.ask().reads() ? keys.get(forward.key()) : null;
+    if (entry != null && showsAtOnce(from, forward, entry, local, nowNanos)) {
+      return;
     }
+    Arrival call = new Arrival(context, from, forward, local);
+    if (forward.ask().reads() || (!(forward.ask() instanceof Ask.Run) && !hasArrivals())) {
+      admit(call);
+    } else {
+      arrivals.add(call);
+      if (local) {
+        takeArrivals();
+      }
+    }
+  }
+
+  private boolean hasArrivals() {
+    return !arrivals.isEmpty() || jobs.followers.hasReleased();
+  }
+
+  /** Takes the calls that wait for the end of the turn, and returns whether there were any. */
+  public boolean takeArrivals() {
+    boolean any = false;
+    for (Arrival call = nextArrival(); call != null; call = nextArrival()) {
+      any = true;
+      if (call.isAnswered()
+          || (takesCall(call.forward, call.isLocal) && seriesWriter.takes(call))) {
+        continue;
+      }
+      admit(call);
+      if (call.forward.ask() instanceof Ask.Run && hasArrivals()) {
+        // If it stayed in its key's queue, all that come for that key would have to join it there.
+        dispatcher.advance();
+      }
+    }
+    return any;
+  }
+
+  private @Nullable Arrival nextArrival() {
+    Arrival released = jobs.followers.nextReleased();
+    return released != null ? released : arrivals.poll();
   }
 
   /** Answers a read of a value that may be shown, which needs no job and no room. */
@@ -196,17 +256,16 @@ public final class Host implements Directory.Listener {
   }
 
   /** Makes a job of a call, unless it must be turned away. */
-  private void admit(
-      Address from,
-      PeerMessage.Forward forward,
-      OwnedTable table,
-      @Nullable Entry entry,
-      boolean local,
-      long nowNanos) {
+  private void admit(Arrival call) {
+    Address from = call.from;
+    PeerMessage.Forward forward = call.forward;
+    boolean local = call.isLocal;
+    long nowNanos = context.recentNanos();
+    OwnedTable table = keys.table(forward.key().table());
+    Entry entry = table.entries.get(forward.key().name());
     Ask ask = forward.ask();
-    long expiresNanos = expiry(forward, nowNanos);
     Result result = screen(from, forward, entry, local, nowNanos);
-    if (result == null && expiresNanos <= nowNanos) {
+    if (result == null && call.expiresNanos <= nowNanos) {
       result = Result.Plain.EXPIRED;
     }
     if (result == null && entry != null) {
@@ -220,11 +279,11 @@ public final class Host implements Directory.Listener {
     }
     // A transaction becomes a job even so, which gives back the loans that came with it.
     // Those sent to an earlier member are left to time out, since it may have used them.
-    if (result != null && !(ask instanceof Ask.Run && isFor(forward))) {
+    if (result != null && !call.hasJob() && !(ask instanceof Ask.Run && isFor(forward))) {
       context.respond(from, forward.call(), result);
       return;
     }
-    Job job = jobs.admit(from, forward, table, nowNanos, expiresNanos);
+    Job job = jobs.admit(call, table);
     if (result != null) {
       jobs.answer(job, result);
       return;
@@ -287,16 +346,6 @@ public final class Host implements Directory.Listener {
         take(key, null);
       }
     }
-  }
-
-  /** Returns when a call must have started by, on this member's clock. */
-  private long expiry(PeerMessage.Forward forward, long nowNanos) {
-    long leftMillis = forward.budgetMillis();
-    if (forward.startByMillis() != PeerMessage.Forward.ANY_TIME) {
-      leftMillis =
-          Math.min(leftMillis, forward.startByMillis() - context.steadyClock.millis(nowNanos));
-    }
-    return nowNanos + Math.max(0, leftMillis) * Timing.MILLISECOND_NANOS;
   }
 
   private boolean isFor(PeerMessage.Forward forward) {
@@ -488,13 +537,14 @@ public final class Host implements Directory.Listener {
 
   /** Runs what is due, and returns whether there was anything. */
   public boolean advance() {
-    return dispatcher.advance();
+    boolean any = dispatcher.advance();
+    return takeArrivals() || any;
   }
 
   /** Sends the turn's commits, and evicts if memory is short. */
   public void endTurn(long nowNanos) {
     committer.sendDue();
-    if (dispatcher.hasWorkDue()) {
+    if (dispatcher.hasWorkDue() || hasArrivals()) {
       // What waited for a batch to be sent runs in a turn of its own, while that commit is out.
       context.env.execute(() -> {});
     }
@@ -522,6 +572,6 @@ public final class Host implements Directory.Listener {
   }
 
   public boolean hasJobs() {
-    return !jobs.isEmpty();
+    return !jobs.isEmpty() || hasArrivals();
   }
 }

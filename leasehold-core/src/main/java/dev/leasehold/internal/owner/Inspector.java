@@ -114,8 +114,12 @@ public final class Inspector {
   }
 
   void answered(Job job) {
-    if (sampler != null && job.ranNanos > 0) {
-      sampler.ran(job.key(), job.ranNanos);
+    ran(job.key(), job.ranNanos);
+  }
+
+  void ran(Key key, long nanos) {
+    if (sampler != null && nanos > 0) {
+      sampler.ran(key, nanos);
     }
   }
 

@@ -3,9 +3,10 @@ package dev.leasehold.internal.owner;
 import dev.leasehold.Codec;
 import dev.leasehold.Procedure;
 import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.key.WrittenTables;
 import dev.leasehold.internal.peer.Ask;
-import dev.leasehold.internal.peer.Puts;
+import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.peer.Terms;
 import dev.leasehold.internal.value.Logic;
 import java.util.ArrayList;
@@ -28,8 +29,65 @@ final class Procedures {
     }
   }
 
+  /** A procedure that this process may run, with the tables of a call's keys. */
+  static final class Bound {
+    final List<Codec<?>> codecs;
+    private final Signature signature;
+    private final WrittenTables tables;
+
+    /** Null for one that its table has, and for code that has come with its call. */
+    private final @Nullable Registered registered;
+
+    private Bound(Signature signature, WrittenTables tables, @Nullable Registered registered) {
+      this.signature = signature;
+      this.tables = tables;
+      this.registered = registered;
+      codecs = tables.codecs();
+    }
+
+    OwnedTable table(int cell) {
+      return tables.tables().get(cell);
+    }
+
+    /** The calls of one bundle share their signature, and have its terms checked once. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean fits(Ask.Run run) {
+      if (run.procedure() != signature || run.keys().size() != codecs.size()) {
+        return false;
+      }
+      for (int i = 0; i < codecs.size(); i++) {
+        if (!table(i).name.equals(run.keys().get(i).table()) || !table(i).isUsable()) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    Logic logic(Ask.Run run, boolean isOwnCall) {
+      if (run.logic() != null) {
+        return run.logic();
+      }
+      Logic logic;
+      if (registered == null) {
+        logic = table(0).puts().logic(signature, run.argument());
+      } else {
+        registered.runs = Math.min(PROVING_RUNS, registered.runs + 1);
+        logic = Logic.ofRegistered(registered.procedure, run.argument());
+      }
+      if (run.stamp().timer() != null) {
+        logic = logic.asTimer(run.stamp().timer().setForMillis());
+      }
+      Terms terms = signature.terms();
+      if (!isOwnCall && !terms.unseen().isEmpty()) {
+        logic = logic.checkedBy(cells -> terms.requireUnseenKept(cells, codecs));
+      }
+      return tables.settingNoHeldField(logic).living(run.livesMillis());
+    }
+  }
+
   private final OwnedKeys owned;
   private final Map<String, List<Registered>> byName = new HashMap<>();
+  private @Nullable Bound last;
 
   Procedures(List<Procedure<?, ?>> registered, OwnedKeys owned) {
 
@@ -43,54 +101,44 @@ final class Procedures {
 
   /** Whether this process has a call's code, and has opened all of its tables. */
   boolean canRun(Ask.Run run) {
-    for (int i = 0; i < run.keys().size(); i++) {
-      if (!owned.table(run.keys().get(i).table()).isUsable()) {
-        return false;
-      }
-    }
-    if (run.logic() != null) {
-      return true;
-    }
-    Registered registered = find(run);
-    if (registered == null) {
-      return puts(run).has(run.procedure());
-    }
-    List<Codec<?>> codecs = new WrittenTables(owned, run.keys()).codecs();
-    return run.procedure().terms().admit(registered.procedure, codecs);
+    return bind(run) != null;
   }
 
-  /** Returns the code for a call that this process {@linkplain #canRun can run}. */
-  Logic logic(Ask.Run run, boolean isOwnCall) {
-    if (run.logic() != null) {
-      return run.logic();
+  /** Returns null unless this process {@linkplain #canRun can run} the call. */
+  @Nullable Bound bind(Ask.Run run) {
+    if (last != null && run.logic() == null && last.fits(run)) {
+      return last;
     }
     WrittenTables tables = new WrittenTables(owned, run.keys());
-    Registered registered = find(run);
-    Logic logic;
-    if (registered == null) {
-      logic = puts(run).logic(run.procedure(), run.argument());
-    } else {
-      registered.runs = Math.min(PROVING_RUNS, registered.runs + 1);
-      logic = Logic.ofRegistered(registered.procedure, run.argument());
+    for (int i = 0; i < run.keys().size(); i++) {
+      if (!tables.tables().get(i).isUsable()) {
+        return null;
+      }
     }
-    if (run.stamp().timer() != null) {
-      logic = logic.asTimer(run.stamp().timer().setForMillis());
+    Bound bound = new Bound(run.procedure(), tables, find(run));
+    if (run.logic() != null) {
+      return bound;
     }
-    Terms terms = run.procedure().terms();
-    if (!isOwnCall && !terms.unseen().isEmpty()) {
-      logic = logic.checkedBy(cells -> terms.requireUnseenKept(cells, tables.codecs()));
-    }
-    return tables.settingNoHeldField(logic).living(run.livesMillis());
+    Registered registered = bound.registered;
+    boolean isKnown =
+        registered == null
+            ? bound.table(0).puts().has(run.procedure())
+            : run.procedure().terms().admit(registered.procedure, bound.codecs);
+    last = isKnown ? bound : null;
+    return last;
+  }
+
+  /** Returns the procedure of a call that this process could run when it came. */
+  Bound bindAgain(Ask.Run run) {
+    return last != null && last.fits(run)
+        ? last
+        : new Bound(run.procedure(), new WrittenTables(owned, run.keys()), find(run));
   }
 
   /** Whether a call's code may run in a turn that its caller's thread takes. */
   boolean isProven(Ask.Run run) {
     Registered registered = find(run);
     return run.logic() == null && (registered == null || registered.runs == PROVING_RUNS);
-  }
-
-  private Puts puts(Ask.Run run) {
-    return owned.table(run.keys().get(0).table()).puts();
   }
 
   private @Nullable Registered find(Ask.Run run) {

@@ -63,7 +63,7 @@ final class Repeats {
     if (earlier != null && mayBeErased(earlier, drafts)) {
       job.lookedUp(null);
     }
-    long wallMillis = context.env.clock().wallMillis();
+    long wallMillis = context.recentWallMillis();
     Stamp stamp = asFiled(job, given, drafts, wallMillis);
     Draft holder = null;
     Receipt receipt = null;
@@ -95,6 +95,29 @@ final class Repeats {
       committer.add(job, result, 0, state);
     }
     return false;
+  }
+
+  /**
+   * Does what {@link #isFirstRun} does for a request that needs neither an answer nor a look-up,
+   * and returns false for any other. The id must not be from a record.
+   */
+  boolean isFirstRunAtOnce(Stamp stamp, List<Draft> drafts) {
+    long wallMillis = context.recentWallMillis();
+    boolean isUnsure = false;
+    for (int i = 0; i < drafts.size(); i++) {
+      if (find(drafts.get(i), stamp, wallMillis) != null) {
+        return false;
+      }
+      isUnsure |= needsLookUp(drafts.get(i), stamp, wallMillis);
+    }
+    return !isUnsure || leavesToCommit(stamp, drafts, wallMillis);
+  }
+
+  /** Whether a request that is not from a record would have to wait for a look-up. */
+  boolean wouldLookUp(Stamp stamp, List<Draft> drafts) {
+    long wallMillis = context.recentWallMillis();
+    return !mayLeaveToCommit(stamp, drafts, wallMillis)
+        && drafts.stream().anyMatch(draft -> needsLookUp(draft, stamp, wallMillis));
   }
 
   /**

@@ -5,8 +5,6 @@ import dev.leasehold.CodecException;
 import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.FieldRefusal;
-import dev.leasehold.internal.history.OpenRecords;
-import dev.leasehold.internal.history.Recorder;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Borrowed;
 import dev.leasehold.internal.key.Committer;
@@ -15,7 +13,6 @@ import dev.leasehold.internal.key.Gathering;
 import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.Jobs;
 import dev.leasehold.internal.key.KeyState;
-import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.Stage;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Invocation;
@@ -27,10 +24,8 @@ import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.placement.Meetings;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.internal.receipt.Receipts;
 import dev.leasehold.internal.timer.TimerChanges;
 import dev.leasehold.internal.value.Effect;
-import dev.leasehold.internal.value.Intent;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -50,7 +45,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Writer {
   private final Context context;
-  private final OwnedKeys keys;
   private final Agenda agenda;
   private final Jobs jobs;
   private final Procedures procedures;
@@ -59,14 +53,13 @@ final class Writer {
   private final TurnGuard turnGuard;
   private final Repeats repeats;
   private final Meetings meetings;
-  private final Recorder recorder;
+  private final Effects effects;
   private final TimerChanges timers;
   private final Receivers receivers;
   private final DueValues dueValues;
 
   Writer(
       Context context,
-      OwnedKeys keys,
       Agenda agenda,
       Jobs jobs,
       Procedures procedures,
@@ -75,14 +68,13 @@ final class Writer {
       TurnGuard turnGuard,
       Repeats repeats,
       Meetings meetings,
-      Recorder recorder,
+      Effects effects,
       TimerChanges timers,
       DueValues dueValues) {
     this.dueValues = dueValues;
     this.timers = timers;
-    this.recorder = recorder;
+    this.effects = effects;
     this.context = context;
-    this.keys = keys;
     this.agenda = agenda;
     this.jobs = jobs;
     this.procedures = procedures;
@@ -134,15 +126,14 @@ final class Writer {
       }
       drafts.add(draft);
     }
-    return repeats.startsLookUp(job, run.stamp(), drafts, state, context.env.clock().wallMillis());
+    return repeats.startsLookUp(job, run.stamp(), drafts, state, context.recentWallMillis());
   }
 
   /** Starts the look-up that a job needs, if it needs one, and returns whether it did. */
   boolean startsLookUp(Job job, @Nullable KeyState state) {
     Stamp stamp = ((Ask.Write) job.ask()).stamp();
     return job.archived() == null
-        && repeats.startsLookUp(
-            job, stamp, drafts(job, state), state, context.env.clock().wallMillis());
+        && repeats.startsLookUp(job, stamp, drafts(job, state), state, context.recentWallMillis());
   }
 
   /** Runs a job that has all of its loans. {@code state} is null if it has borrowed every key. */
@@ -185,22 +176,20 @@ final class Writer {
 
   /** Once its time to start is over, its caller may make a later write, which it must not undo. */
   private boolean isTooLate(Job job) {
-    long nowNanos = context.now();
-    return nowNanos >= job.expiresNanos()
-        || (context.steadyClock.millis(nowNanos) >= job.forward.startByMillis()
-            && !job.hasKeptItsPlace());
+    return context.recentNanos() >= job.expiresNanos()
+        || (context.recentSteadyMillis() >= job.forward.startByMillis() && !job.hasKeptItsPlace());
   }
 
   private void invoke(Job job, Ask.Run run, List<Draft> drafts, @Nullable KeyState state) {
-    List<Codec<?>> codecs = new ArrayList<>(drafts.size());
     List<Value> values = new ArrayList<>(drafts.size());
-    for (Draft draft : drafts) {
-      codecs.add(Objects.requireNonNull(keys.table(draft.key.table()).codec()));
-      values.add(draft.value);
+    for (int i = 0; i < drafts.size(); i++) {
+      values.add(drafts.get(i).value);
     }
     Effect effect = job.effectOn(values);
     if (effect == null) {
-      Logic logic = procedures.logic(run, context.isSelf(job.from));
+      Procedures.Bound procedure = procedures.bindAgain(run);
+      List<Codec<?>> codecs = procedure.codecs;
+      Logic logic = procedure.logic(run, context.isSelf(job.from));
       Invocation call = Invocation.of(logic.function(), run.keys(), run.argument(), run.stamp());
       if (sideThread.bars(call)) {
         jobs.answer(job, Result.Plain.FUNCTION_STUCK);
@@ -221,7 +210,7 @@ final class Writer {
       long beganNanos = context.recentNanos();
       job.watch.enter(Phase.FUNCTION, beganNanos);
       effect = turnGuard.run(code, () -> setAside(job, state, call, values, code));
-      job.ranNanos += context.now() - beganNanos;
+      job.ranNanos += context.lap() - beganNanos;
       job.watch.enter(Phase.OWNER_BUSY, context.recentNanos());
     }
     if (effect.cause() instanceof CodecException && !context.isSelf(job.from)) {
@@ -265,7 +254,7 @@ final class Writer {
    * Has a job wait for its code, and returns that run. The job comes back with its effect, which
    * counts only if its keys still have those values.
    */
-  private SideThread.Run setAside(
+  SideThread.Run setAside(
       Job job,
       @Nullable KeyState state,
       Invocation call,
@@ -371,48 +360,23 @@ final class Writer {
 
   private void record(
       Job job, List<Draft> drafts, Effect effect, @Nullable KeyState state, Result result) {
-    Ask.Write write = (Ask.Write) job.ask();
-    Stamp stamp = write.stamp();
-    if (stamp.timer() != null || !effect.intents().isEmpty()) {
-      Result refusal = timers.permit.refusalOf(effect.intents());
-      if (refusal != null) {
-        jobs.answer(job, refusal);
-        return;
-      }
-      if (stamp.timer() != null && !receivers.admit(job, effect.intents())) {
-        if (!job.isAnswered()) {
-          job.ranAside(List.of(drafts.get(0).value), effect);
-        }
-        return;
-      }
-      timers.add(stamp.timer(), effect, i -> drafts.get(i).openTimers());
-      for (Intent intent : effect.intents()) {
-        if (intent instanceof Intent.Emit emit) {
-          recorder.emit(drafts.get(emit.cell()).records, stamp.id(), emit.topic(), emit.body());
-        }
-      }
+    Stamp stamp = ((Ask.Write) job.ask()).stamp();
+    Result refusal = effects.refusalOf(stamp, effect);
+    if (refusal != null) {
+      jobs.answer(job, refusal);
+      return;
     }
-    Receipt receipt = stamp.receipt(effect.outcome(), Receipts.keptResult(write, effect.result()));
-    long historyBytes = addToHistory(job, drafts, effect, receipt);
-    if (effect.outcome() == Receipt.Outcome.REFUSED && !effect.intents().isEmpty()) {
-      // It changes a timer alone. The value and its history stay, but the request takes effect.
-      receipt = stamp.receipt(Receipt.Outcome.APPLIED, null);
-    }
-    if (stamp.isFromRecord() && job.leavesReceipt()) {
-      receipt = repeats.makeRoom(job, stamp, drafts).receipt(receipt.outcome(), receipt.result());
-    }
-    for (int i = 0; i < drafts.size(); i++) {
-      Draft draft = drafts.get(i);
-      draft.value = effect.values().get(i);
-      draft.name = job.forward.call();
-      // A retry looks at all of its keys, so one receipt would do; a caller's id is on each key so
-      // that its reuse is noticed on any of them.
-      if (job.leavesReceipt()
-          && (stamp.supplied() || drafts.size() == 1 || draft.key.equals(job.key()))) {
-        boolean isUpdate = effect.result() == draft.value;
-        draft.ledger.add(receipt, stamp.supplied(), isUpdate ? draft.value : Value.ABSENT);
+    if (stamp.timer() != null && !receivers.admit(job, effect.intents())) {
+      if (!job.isAnswered()) {
+        job.ranAside(List.of(drafts.get(0).value), effect);
       }
+      return;
     }
+    Stamp filed =
+        !job.leavesReceipt()
+            ? null
+            : stamp.isFromRecord() ? repeats.makeRoom(job, stamp, drafts) : stamp;
+    long addedBytes = effects.apply(job.forward, drafts, effect, filed);
     if (state != null) {
       state.overwritten();
     }
@@ -422,32 +386,7 @@ final class Writer {
     if (state != null && job.isTransaction()) {
       meetings.ran(job, state);
     }
-    long callBytes = (long) stamp.callBytes() * drafts.size();
-    committer.add(job, result, effect.resultBytes() + historyBytes + callBytes, state);
-  }
-
-  /** Records a write whose values the drafts do not have yet, and returns the records' size. */
-  private long addToHistory(Job job, List<Draft> drafts, Effect effect, Receipt receipt) {
-    long bytes = 0;
-    List<OpenRecords> all = null;
-    for (int i = 0; i < drafts.size(); i++) {
-      Draft draft = drafts.get(i);
-      if (recorder.wants(draft.records)) {
-        all = all != null ? all : drafts.stream().map(each -> each.records).toList();
-        Ask.Write write = (Ask.Write) job.ask();
-        bytes +=
-            recorder.record(
-                draft.records,
-                all,
-                write.cause(),
-                receipt,
-                write.stamp().timer() != null,
-                effect.intents(),
-                draft.value,
-                effect.values().get(i));
-      }
-    }
-    return bytes;
+    committer.add(job, result, addedBytes, state);
   }
 
   /** Returns the job's keys, in its caller's order. */

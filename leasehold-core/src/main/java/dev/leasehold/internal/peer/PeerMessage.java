@@ -6,15 +6,20 @@ import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.QueueTime;
 import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Fixed;
+import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What members say to each other. A member also sends these to itself, without encoding them. */
@@ -36,6 +41,7 @@ public sealed interface PeerMessage extends Message {
                   QueueTime.received(Wire.getNumber(in)),
                   QueueTime.received(Wire.getNumber(in)),
                   Spent.get(in)));
+      case Responses.TAG -> Responses.get(in);
       case LoanEnd.TAG ->
           new LoanEnd(
               Encodings.getKey(in),
@@ -212,6 +218,72 @@ public sealed interface PeerMessage extends Message {
         Wire.putNumber(out, waitedMillis);
         Spent.put(out, spent);
       }
+    }
+  }
+
+  /**
+   * The answers to writes that ran one after another and shared a commit. The later ones are all
+   * {@link Result.Done}, and have the first one's times.
+   */
+  record Responses(Response first, byte[] later) implements PeerMessage {
+    static final int TAG = 411;
+
+    /**
+     * Adds one of the later answers.
+     *
+     * @param step by how much its call's number is above that of the answer before
+     * @param valueBytes see {@link Spent#valueBytes}
+     */
+    public static void putLater(
+        Buffer out, long step, Receipt.Outcome outcome, Value result, int valueBytes) {
+      Wire.putNumber(out, step);
+      Value.put(out.writeByte(outcome.ordinal()), result);
+      Wire.putNumber(out, valueBytes);
+    }
+
+    private static Responses get(Buffer in) {
+      int tag = in.readUnsignedByte();
+      if (tag != Response.TAG && tag != Response.QUEUED_TAG) {
+        throw new MalformedException("answers that begin with message " + tag);
+      }
+      Response first = (Response) Objects.requireNonNull(read(tag, in));
+      byte[] later = Wire.getBytes(in);
+      // Bad bytes must end their connection here, and not the engine's turn later.
+      for (Buffer checked = new Buffer(later); checked.isReadable(); Wire.getNumber(checked)) {
+        Wire.getNumber(checked);
+        Encodings.getOutcome(checked);
+        checked.skipBytes(checked.readBoolean() ? Wire.getCount(checked) : 0);
+      }
+      return new Responses(first, later);
+    }
+
+    public List<Response> all() {
+      List<Response> all = new ArrayList<>();
+      all.add(first);
+      long call = first.call;
+      for (Buffer in = new Buffer(later); in.isReadable(); ) {
+        call += Wire.getNumber(in);
+        all.add(
+            new Response(
+                call,
+                new Result.Done(Encodings.getOutcome(in), Value.get(in), null),
+                first.clockMillis,
+                first.queuedMillis,
+                first.waitedMillis,
+                first.spent.forValueOf((int) Wire.getNumber(in))));
+      }
+      return all;
+    }
+
+    @Override
+    public int tag() {
+      return TAG;
+    }
+
+    @Override
+    public void write(Buffer out) {
+      Messages.put(out, first);
+      Wire.putBytes(out, later);
     }
   }
 

@@ -16,6 +16,8 @@ import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Key;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings keys that keep meeting in transactions to one owner, where they need no loans.
@@ -57,23 +59,11 @@ public final class Meetings {
 
   /** Hears of a transaction that has just run here, and still has its keys. */
   public void ran(Job job, KeyState lead) {
-    long nowNanos = context.now();
-    Traffic traffic = lead.entry.traffic;
-    if (traffic == null || isPrivate(job, traffic, nowNanos)) {
-      job.partners().forEach(partner -> partner.entry.calledLocally());
+    Traffic traffic = ran(job.from, job.forward, lead, job.partners());
+    if (traffic == null) {
       return;
     }
-    for (int i = 0; i < job.partners().size(); i++) {
-      Entry partner = job.partners().get(i).entry;
-      partner.addCredit(1);
-      Traffic other = Mover.trafficOf(partner, nowNanos);
-      other.written(context.settings.readsBeforeCopies(), nowNanos);
-      other.partnerFor(job.forward.fromMember());
-      traffic.ranWith(other, nowNanos);
-      if (traffic.hasBusyCompany()) {
-        markets.met(job.partners().get(i).key, job.from, false, nowNanos);
-      }
-    }
+    long nowNanos = context.recentNanos();
     for (int i = 0; i < job.loans().size(); i++) {
       Borrowed loan = job.loans().get(i);
       boolean isCallers = loan.lender.equals(job.from);
@@ -90,6 +80,36 @@ public final class Meetings {
   }
 
   /**
+   * The same for its keys that are owned here. Returns the lead's traffic, unless it is private.
+   *
+   * @param partners may have the lead among them
+   */
+  public @Nullable Traffic ran(
+      Address from, PeerMessage.Forward call, KeyState lead, List<KeyState> partners) {
+    long nowNanos = context.recentNanos();
+    Traffic traffic = lead.entry.traffic;
+    traffic = traffic == null || isPrivate(from, traffic, nowNanos) ? null : traffic;
+    for (int i = 0; i < partners.size(); i++) {
+      Entry partner = partners.get(i).entry;
+      if (partner == lead.entry) {
+        continue;
+      } else if (traffic == null) {
+        partner.calledLocally();
+        continue;
+      }
+      partner.addCredit(1);
+      Traffic other = Mover.trafficOf(partner, nowNanos);
+      other.written(context.settings.readsBeforeCopies(), nowNanos);
+      other.partnerFor(call.fromMember());
+      traffic.ranWith(other, nowNanos);
+      if (traffic.hasBusyCompany()) {
+        markets.met(partners.get(i).key, from, false, nowNanos);
+      }
+    }
+    return traffic;
+  }
+
+  /**
    * Hears of a call that was turned away. A transaction has voted for its lead to stay, so it
    * counts for the meeting of its keys too. Otherwise a market that is too slow because its keys
    * are apart would never gather them.
@@ -98,7 +118,7 @@ public final class Meetings {
     Entry lead = job.isTransaction() && !job.borrowsAll() ? job.entry() : null;
     Traffic traffic = lead == null || !lead.loaded() ? null : lead.traffic;
     long nowNanos = context.now();
-    if (traffic == null || isPrivate(job, traffic, nowNanos) || !context.joined()) {
+    if (traffic == null || isPrivate(job.from, traffic, nowNanos) || !context.joined()) {
       return;
     }
     for (Key key : job.gathering().neededKeys()) {
@@ -112,8 +132,8 @@ public final class Meetings {
   }
 
   /** Whether it is this member's own call, on a key that others have little use for. */
-  private boolean isPrivate(Job job, Traffic traffic, long nowNanos) {
-    return context.isSelf(job.from) && !traffic.isContended(nowNanos);
+  private boolean isPrivate(Address from, Traffic traffic, long nowNanos) {
+    return context.isSelf(from) && !traffic.isContended(nowNanos);
   }
 
   private void wanted(Key key, Job job, Traffic traffic, long nowNanos) {

@@ -63,6 +63,11 @@ public final class Spent {
     return new Spent(more, valueBytes);
   }
 
+  /** Returns the same times, for a call on a value of another size. */
+  public Spent forValueOf(int bytes) {
+    return bytes == valueBytes || isNone() ? this : new Spent(micros, bytes);
+  }
+
   public long nanos(Phase phase) {
     return 1000L * micros[phase.ordinal()];
   }

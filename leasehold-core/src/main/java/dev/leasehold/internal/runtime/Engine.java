@@ -19,6 +19,7 @@ import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.owner.Host;
 import dev.leasehold.internal.peer.AlarmMessages;
+import dev.leasehold.internal.peer.Bundle;
 import dev.leasehold.internal.peer.CensusMessage;
 import dev.leasehold.internal.peer.HandOverMessages;
 import dev.leasehold.internal.peer.PeerMessage;
@@ -53,6 +54,7 @@ public final class Engine implements Actor {
   /** Reads every message that an engine or its lease keeper can get. */
   public static final Message.Reader READER =
       PeerMessage.READER
+          .or(Bundle.READER)
           .or(CopyMessage.READER)
           .or(AlarmMessages.READER)
           .or(HandOverMessages.READER)
@@ -96,28 +98,11 @@ public final class Engine implements Actor {
   public void receive(Address from, Message message) {
     long nowNanos = context.now();
     if (message instanceof PeerMessage peerMessage) {
+      receive(router.peers.heard(from, nowNanos), peerMessage, nowNanos);
+    } else if (message instanceof Bundle bundle) {
       Peer peer = router.peers.heard(from, nowNanos);
-      peer.noteQueue(peerMessage, nowNanos);
-      if (message instanceof PeerMessage.Forward forward) {
-        host.receive(peer, forward, nowNanos);
-      } else if (message instanceof PeerMessage.UsedTogether used) {
-        host.mover.usedTogether(from, used, nowNanos);
-      } else if (message instanceof PeerMessage.WhoIsListed who) {
-        LookUpForPeer.start(context, from, who.key());
-      } else if (message instanceof PeerMessage.Listed listed) {
-        host.ownership.listed(from, listed);
-      } else if (message instanceof PeerMessage.Ping) {
-        context.send(from, new PeerMessage.Pong(host.member()));
-      } else if (message instanceof PeerMessage.Pong pong) {
-        if (router.peers.ponged(peer, pong.member())) {
-          host.ownership.answered(new Member(pong.member(), from));
-        }
-      } else if (message instanceof PeerMessage.Response response
-          && response.result() instanceof Result.Reserved) {
-        // It makes lambdas run, which TurnGuard allows only at the end of a turn.
-        context.send(context.env.self(), response);
-      } else {
-        handle(peerMessage, nowNanos);
+      for (int i = 0; i < bundle.messages().size(); i++) {
+        receive(peer, bundle.messages().get(i), nowNanos);
       }
     } else if (message instanceof CopyMessage copyMessage) {
       handle(from, copyMessage);
@@ -149,6 +134,36 @@ public final class Engine implements Actor {
     }
   }
 
+  private void receive(Peer peer, PeerMessage message, long nowNanos) {
+    Address from = peer.address;
+    peer.noteQueue(message, nowNanos);
+    if (message instanceof PeerMessage.Forward forward) {
+      host.receive(peer, forward, nowNanos);
+    } else if (message instanceof PeerMessage.UsedTogether used) {
+      host.mover.usedTogether(from, used, nowNanos);
+    } else if (message instanceof PeerMessage.WhoIsListed who) {
+      LookUpForPeer.start(context, from, who.key());
+    } else if (message instanceof PeerMessage.Listed listed) {
+      host.ownership.listed(from, listed);
+    } else if (message instanceof PeerMessage.Ping) {
+      context.send(from, new PeerMessage.Pong(host.member()));
+    } else if (message instanceof PeerMessage.Pong pong) {
+      if (router.peers.ponged(peer, pong.member())) {
+        host.ownership.answered(new Member(pong.member(), from));
+      }
+    } else if (message instanceof PeerMessage.Response response
+        && response.result() instanceof Result.Reserved) {
+      // It makes lambdas run, which TurnGuard allows only at the end of a turn.
+      context.send(context.env.self(), response);
+    } else if (message instanceof PeerMessage.WantedBack
+        || message instanceof PeerMessage.TurnOver) {
+      // It must not pass the calls that it speaks of, which are taken at the end of the turn.
+      context.send(context.env.self(), message);
+    } else {
+      handle(message, nowNanos);
+    }
+  }
+
   private void handle(Address from, CopyMessage message) {
     if (message instanceof CopyMessage.Renew renew) {
       host.inspector.renewed(renew);
@@ -170,6 +185,10 @@ public final class Engine implements Actor {
       host.receive(forward, nowNanos);
     } else if (message instanceof PeerMessage.Response response) {
       router.receive(response, nowNanos);
+    } else if (message instanceof PeerMessage.Responses responses) {
+      for (PeerMessage.Response response : responses.all()) {
+        router.receive(response, nowNanos);
+      }
     } else if (message instanceof PeerMessage.Settled settled) {
       host.receive(settled);
     } else if (message instanceof PeerMessage.WantedBack wanted) {
@@ -210,6 +229,7 @@ public final class Engine implements Actor {
       quiet = runWhatIsDue();
     }
     host.endTurn(nowNanos);
+    context.sendAll();
     if (context.hasStore()) {
       context.store().flush();
     }
@@ -226,10 +246,12 @@ public final class Engine implements Actor {
   /** Passes messages between the two halves, and returns whether they have come to rest. */
   private boolean runWhatIsDue() {
     for (int round = 0; round < MAX_ROUNDS; round++) {
+      context.now();
+      host.takeArrivals();
       for (PeerMessage message = context.nextToSelf();
           message != null;
           message = context.nextToSelf()) {
-        handle(message, context.now());
+        handle(message, context.lap());
       }
       boolean started = context.lines.startWaiting();
       if (!host.advance() && !started) {

@@ -39,9 +39,26 @@ public interface Logic {
    * on its keys and its argument, and on nothing that this process has read in part.
    */
   static <A, R> Logic ofRegistered(Procedure<A, R> procedure, Value argument) {
-    Logic call = of(procedure, argument).checkedBy(ScratchCells::encodeAll);
-    return new Named(
-        procedure.name(), cells -> OutdatedTypes.excusing(Excuse.READS, () -> call.run(cells)));
+    return new Registered(procedure, argument);
+  }
+
+  /** See {@link #ofRegistered}. It is one object, since an owner makes one for every call. */
+  record Registered(Procedure<?, ?> procedure, Value argument) implements Logic {
+    @Override
+    public String function() {
+      return procedure.name();
+    }
+
+    @Override
+    public Value run(ScratchCells cells) {
+      return OutdatedTypes.excusing(
+          Excuse.READS,
+          () -> {
+            Value result = cells.call(procedure, argument);
+            cells.encodeAll();
+            return result;
+          });
+    }
   }
 
   /** Returns this logic with a last step, which throws if the write must not be applied. */

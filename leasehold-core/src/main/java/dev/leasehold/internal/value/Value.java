@@ -17,6 +17,8 @@ import dev.leasehold.internal.version.VersionMark;
 import dev.leasehold.internal.version.VersionedCodec;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,6 +41,9 @@ public final class Value {
 
   public static final int TRAIT_BITS = 3;
 
+  /** A plain store to a volatile field would wait for all earlier stores of the thread. */
+  private static final VarHandle DECODED = decodedField();
+
   private final byte @Nullable [] bytes;
 
   /** Whether this process made the bytes, so that they mean nothing that it does not know. */
@@ -58,6 +63,14 @@ public final class Value {
   private Value(byte @Nullable [] bytes, boolean encodedHere) {
     this.bytes = bytes;
     this.encodedHere = encodedHere;
+  }
+
+  private static VarHandle decodedField() {
+    try {
+      return MethodHandles.lookup().findVarHandle(Value.class, "decoded", Object.class);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("The field is this class's own", e);
+    }
   }
 
   public static Value of(byte @Nullable [] bytes) {
@@ -273,7 +286,7 @@ public final class Value {
     Value value = new Value(bytes, (traits & 1) != 0);
     value.checked = (traits & 2) != 0;
     if (shared != null) {
-      value.decoded = shared;
+      DECODED.setRelease(value, shared);
     }
     return value;
   }
@@ -328,7 +341,7 @@ public final class Value {
 
   private <V> void share(Codec<V> codec, @Nullable V value) {
     if (value != null && codec.isImmutable(value)) {
-      decoded = value;
+      DECODED.setRelease(this, value);
     }
   }
 

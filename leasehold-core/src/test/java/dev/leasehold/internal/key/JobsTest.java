@@ -14,7 +14,6 @@ import dev.leasehold.internal.peer.Cause;
 import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
-import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -139,6 +138,6 @@ class JobsTest {
   private Job admit(long call, long after, Ask ask) {
     Forward forward =
         new Forward(call, 0, 1, 1, new Key("t", "k"), true, false, 0, 1000, ask, after, 0, false);
-    return jobs.admit(context.env.self(), forward, keys.table("t"), 0, Timing.SECOND_NANOS);
+    return jobs.admit(new Arrival(context, context.env.self(), forward, true), keys.table("t"));
   }
 }

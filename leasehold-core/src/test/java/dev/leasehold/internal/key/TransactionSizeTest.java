@@ -15,7 +15,6 @@ import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.peer.Stamp;
-import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.receipt.Ledger;
 import dev.leasehold.internal.txn.Borrower;
 import dev.leasehold.internal.value.Value;
@@ -116,7 +115,7 @@ class TransactionSizeTest {
     Ask ask = new Ask.Run(stamp, Signature.NONE, Value.ABSENT, all, List.of(), List.of(), null);
     Forward forward =
         new Forward(call, 0, 1, 1, all.get(0), true, false, 0, 1000, ask, 0, 0, false);
-    return jobs.admit(context.env.self(), forward, keys.table("t"), 0, Timing.SECOND_NANOS);
+    return jobs.admit(new Arrival(context, context.env.self(), forward, true), keys.table("t"));
   }
 
   private static Loan loan(Key key, Value value) {

@@ -6,6 +6,7 @@ import dev.leasehold.internal.due.DelegateMessage;
 import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.peer.AlarmMessages;
+import dev.leasehold.internal.peer.Bundle;
 import dev.leasehold.internal.peer.CensusMessage;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.rpc.Envelopes;
@@ -46,6 +47,7 @@ final class Cluster implements AutoCloseable {
               .or(PeerMessage.READER)
               .or(CensusMessage.READER)
               .or(DelegateMessage.READER)
+              .or(Bundle.READER)
               .or(CopyMessage.READER)
               .or(AlarmMessages.READER));
 
@@ -213,6 +215,7 @@ final class Cluster implements AutoCloseable {
 
   @Override
   public void close() {
+    count("answers in series", network.answersInSeries());
     servers.close();
   }
 }

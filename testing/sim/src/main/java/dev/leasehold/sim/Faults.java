@@ -90,7 +90,7 @@ final class Faults {
       case PAUSE_MEMBER -> member.machine().pause(nanos);
       case SUSPEND_MEMBER -> suspend(member.machine(), nanos);
       case HANG_ENGINE -> member.hangEngine(nanos);
-      case HANG_FUNCTION -> member.hangNextFunction(nanos);
+      case HANG_FUNCTION -> member.hangFunction(world.random().nextInt(3), nanos);
       case STALL_THREAD -> member.machine().stallInClock(world.random().nextInt(8), nanos);
       case STARVE -> {
         long turnNanos = world.between(MILLISECOND / 5, 50 * MILLISECOND);

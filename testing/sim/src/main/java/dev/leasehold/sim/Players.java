@@ -26,8 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class Players {
   private static final int MAX_SESSIONS = 30;
   private static final int THREADS = 6;
+  private static final long OLDEST_ID_MILLIS = 60_000;
   static final long LONGEST_LIFE_MILLIS = 4000;
   private static final List<Long> ROUNDING_MILLIS = List.of(10L, 100L, 1000L);
+
+  private static final List<Kind> PROCEDURES =
+      List.of(Kind.COMMAND, Kind.TRANSFER, Kind.TRANSFER, Kind.TRANSACTION);
 
   private final World world;
   private final Cluster cluster;
@@ -65,6 +69,33 @@ final class Players {
               world.chance(mix.trading() ? 0.8 : 0.2)),
           length);
     }
+    if (world.chance(0.5) && sessions < MAX_SESSIONS) {
+      // The first burst often finds its keys cold, or does not know their owner yet.
+      Service member = world.pick(cluster.services);
+      long thread = drawThread();
+      for (int i = 0; i < 3; i++) {
+        world.after(world.between(1, 300 * MILLISECOND), () -> burst(member, thread, hotKey));
+      }
+    }
+  }
+
+  /** Makes calls in one instant, nearly all of them procedures, so that they run as a series. */
+  private void burst(Service member, long thread, int hotKey) {
+    for (int left = world.random().nextInt(3, 12); left > 0 && !stopped && member.up(); left--) {
+      Request request = draw(world.pick(world.chance(0.1) ? mix.calls() : PROCEDURES), hotKey);
+      // Keys of other owners break a series up, which a few should.
+      for (int tries = 0; tries < 5 && !hasOwnerOf(request, hotKey); tries++) {
+        request = draw(world.pick(PROCEDURES), hotKey);
+      }
+      mayGiveId(request, member, world.chance(0.1) ? OLDEST_ID_MILLIS : 100);
+      sessions++;
+      call(
+          member.onThread(world.chance(0.1) ? drawThread() : thread), request, 3, () -> sessions--);
+    }
+  }
+
+  private boolean hasOwnerOf(Request request, int hotKey) {
+    return request.keys().stream().allMatch(key -> cluster.ownerOf(key) == cluster.ownerOf(hotKey));
   }
 
   void stop() {
@@ -90,19 +121,9 @@ final class Players {
             .nextLong(
                 session.hasty ? session.thinkNanos / (mix.trading() ? 5 : 50) : session.thinkNanos),
         () -> {
-          Request request =
-              draw(session.onlyReads ? Kind.GET : world.pick(mix.calls()), session.hotKey);
-          if (request.kind().writes() && world.chance(mix.callerIds())) {
-            long issuedMillis =
-                session.member.machine().peekWallMillis() - world.between(1, 60_000);
-            ids.put(request, RequestId.of(request.number(), Instant.ofEpochMilli(issuedMillis)));
-            if (world.chance(0.2)) {
-              retrySoon(request, 0);
-            }
-            if (world.chance(0.2)) {
-              askSoon(request);
-            }
-          }
+          Kind kind = session.onlyReads ? Kind.GET : world.pick(mix.calls());
+          Request request = draw(kind, session.hotKey);
+          mayGiveId(request, session.member, OLDEST_ID_MILLIS);
           Service caller = session.member.onThread(session.thread);
           if (session.hasty && sessions < MAX_SESSIONS) {
             sessions++;
@@ -112,6 +133,19 @@ final class Players {
             call(caller, request, 3, () -> play(session, left - 1));
           }
         });
+  }
+
+  private void mayGiveId(Request request, Service member, long oldestMillis) {
+    if (request.kind().writes() && world.chance(mix.callerIds())) {
+      long issuedMillis = member.machine().peekWallMillis() - world.between(1, oldestMillis);
+      ids.put(request, RequestId.of(request.number(), Instant.ofEpochMilli(issuedMillis)));
+      if (world.chance(0.2)) {
+        retrySoon(request, 0);
+      }
+      if (world.chance(0.2)) {
+        askSoon(request);
+      }
+    }
   }
 
   private void call(Service member, Request request, int retries, Runnable then) {

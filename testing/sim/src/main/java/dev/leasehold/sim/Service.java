@@ -62,6 +62,7 @@ final class Service implements Observer {
   private long nextThread;
   private long sideDelayNanos;
   private long nextFunctionReturnsNanos;
+  private int functionsBeforeHang;
   private long functionHoldsEngineUntil;
 
   /** The threads that are inside a call, where one can stall while the world goes on. */
@@ -243,13 +244,19 @@ final class Service implements Observer {
 
   /** Keeps the next function that runs in the engine's turn from returning for a time from now. */
   void hangNextFunction(long nanos) {
+    hangFunction(0, nanos);
+  }
+
+  /** The same after so many others, so that it can be one in a series. */
+  void hangFunction(int after, long nanos) {
+    functionsBeforeHang = after;
     nextFunctionReturnsNanos = world.now() + nanos;
   }
 
   @Override
   public void runsFunction() {
     long nanos = nextFunctionReturnsNanos - world.now();
-    if (nanos > 0 && !world.stalling()) {
+    if (nanos > 0 && !world.stalling() && functionsBeforeHang-- == 0) {
       nextFunctionReturnsNanos = 0;
       functionHoldsEngineUntil = world.now() + LONGEST_HOLD_NANOS;
       world.trace(

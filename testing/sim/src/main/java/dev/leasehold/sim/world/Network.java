@@ -1,11 +1,14 @@
 package dev.leasehold.sim.world;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.peer.Bundle;
+import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,7 @@ public final class Network {
   private final Buffer buffer = new Buffer(256);
   private Weather weather = Weather.CALM;
   private long distanceNanos;
+  private long answersInSeries;
 
   public Network(World world, Message.Reader reader) {
     this.world = world;
@@ -102,6 +106,11 @@ public final class Network {
     distanceNanos += nanos / 2;
   }
 
+  /** Returns how many answers have been sent to calls that had no job of their own. */
+  public long answersInSeries() {
+    return answersInSeries;
+  }
+
   public boolean reaches(Machine from, Machine to) {
     for (Cut cut : cuts) {
       if (!from.equals(to) && cut.from.contains(from) && cut.to.contains(to)) {
@@ -125,10 +134,32 @@ public final class Network {
       mayNotice(sender, to, 0.1);
       return;
     }
-    message.write(buffer.clear());
-    byte[] bytes = buffer.toArray();
-    world.digest(bytes);
-    Packet packet = new Packet(sender.machine(), receiver.machine(), message);
+    List<? extends Message> parts = partsOf(message);
+    if (message instanceof PeerMessage.Responses) {
+      answersInSeries += parts.size() - 1;
+    }
+    long[] heldNanos = new long[parts.size()];
+    for (int i = 0; i < parts.size(); i++) {
+      heldNanos[i] = watchAndHold(new Packet(sender.machine(), receiver.machine(), parts.get(i)));
+    }
+    if (Arrays.stream(heldNanos).allMatch(nanos -> nanos == heldNanos[0])) {
+      carry(sender, to, message, heldNanos[0]);
+      return;
+    }
+    // A rule delays just the messages that it names, whatever they would have travelled with.
+    for (int i = 0; i < parts.size(); i++) {
+      carry(sender, to, parts.get(i), heldNanos[i]);
+    }
+  }
+
+  /** Returns the messages that one stands for. */
+  static List<? extends Message> partsOf(Message message) {
+    return message instanceof Bundle bundle
+        ? bundle.messages()
+        : message instanceof PeerMessage.Responses responses ? responses.all() : List.of(message);
+  }
+
+  private long watchAndHold(Packet packet) {
     watchers.forEach(watcher -> watcher.accept(packet));
     long heldNanos = 0;
     for (Rule rule : rules) {
@@ -136,6 +167,13 @@ public final class Network {
         heldNanos += rule.delayNanos;
       }
     }
+    return heldNanos;
+  }
+
+  private void carry(Node sender, Address to, Message message, long heldNanos) {
+    message.write(buffer.clear());
+    byte[] bytes = buffer.toArray();
+    world.digest(bytes);
     int tag = message.tag();
     long sentNanos = world.now();
     do {
@@ -180,6 +218,7 @@ public final class Network {
       receiver.deliver(
           actor -> {
             receiver.connected.add(sender.self());
+            receiver.payForParts(message);
             actor.receive(sender.self(), message);
           });
     }

@@ -170,6 +170,12 @@ public final class Node implements Env {
                 reply.spent())
             : message;
     outbox.add(() -> network.send(this, to, timed));
+    payForParts(message);
+  }
+
+  /** A message that stands for several costs as much as they would, so no overload gets milder. */
+  void payForParts(Message message) {
+    unpaidMessages += Network.partsOf(message).size() - 1;
   }
 
   @Override
