@@ -57,11 +57,6 @@ public final class Peer extends Timer {
     this.address = address;
   }
 
-  /** Whether its connection has failed, and it has not been heard since. */
-  public boolean hasHungUp() {
-    return hungUp;
-  }
-
   public boolean isAwaited() {
     return awaited > 0;
   }

@@ -59,10 +59,6 @@ final class SilentOwners {
     return peers.isKnownSilent(member);
   }
 
-  boolean hasHungUp(Member member) {
-    return peers.at(member.address()).hasHungUp();
-  }
-
   /** Adds a key, which waits here unless {@link #movedToDirectory} follows. */
   void add(Member owner, KeyState state) {
     Objects.requireNonNull(state.taking()).silentOwner = owner;

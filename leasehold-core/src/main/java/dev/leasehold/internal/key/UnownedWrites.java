@@ -98,14 +98,14 @@ public final class UnownedWrites {
     return silenceNanos > nowNanos - Tuning.ORPHANS_NANOS / 2 || hasLatelyDied(nowNanos);
   }
 
-  /** Whether one has ended or hung up. In a fleet that is short of CPU, some are always silent. */
+  /** Whether one's lease has ended. In a fleet that is short of CPU, some are always silent. */
   private boolean hasLatelyDied(long nowNanos) {
     return deathNanos > nowNanos - Tuning.ORPHANS_NANOS;
   }
 
   /** Whether so many cold keys, which all wait at once, are probably a dead owner's. */
   public boolean areOrphans(int keys, long nowNanos) {
-    return keys > FEW_KEYS && hasLatelyDied(nowNanos);
+    return keys > FEW_KEYS && expectsOrphans(nowNanos);
   }
 
   /** Hears of a row that was read for a caller, and for no write. An orphan's is kept for one. */
@@ -131,7 +131,6 @@ public final class UnownedWrites {
   /** Makes a key that is only written wait for a silent owner, here or at the directory. */
   void await(KeyState state, Member owner, int calls) {
     silenceNanos = context.now();
-    deathNanos = silentOwners.hasHungUp(owner) ? silenceNanos : deathNanos;
     Ownership.taking(state).calls = calls;
     silentOwners.add(owner, state);
     if (silentOwners.belongsAtDirectory(owner, calls)

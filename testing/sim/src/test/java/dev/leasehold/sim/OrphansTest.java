@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -160,11 +161,12 @@ class OrphansTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"GET", "COMMAND"})
-  void rowsThatAreLateSendNoFloodToTheDirectory(Kind kind) {
+  @CsvSource({"GET, 500", "COMMAND, 500", "GET, 2500", "COMMAND, 2500"})
+  void rowsThatAreLateSendNoFloodToTheDirectory(Kind kind, int silentMillis) {
     learnThatRowsNameOwners();
-    loseA();
-    world.runFor(2 * SECOND);
+    a.machine().pause(60 * SECOND);
+    b.call(request(Kind.COMMAND, 0), null, answer -> {});
+    world.runFor(silentMillis * MILLISECOND);
     sentByB.clear();
     cluster.slowStore(700 * MILLISECOND, SECOND);
 
