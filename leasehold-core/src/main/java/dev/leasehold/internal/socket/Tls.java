@@ -236,13 +236,16 @@ final class Tls {
     }
     Buffer out = decrypted != null ? decrypted : buffers.take();
     decrypted = out;
-    SSLEngineResult result = engine.unwrap(readable(in), room(out));
+    // A record shrinks when it is decrypted, so a small one need not make the buffer grow.
+    int roomBytes = Math.min(recordBytes, in.readableBytes());
+    SSLEngineResult result = engine.unwrap(readable(in), room(out, roomBytes));
     out.writerIndex(out.writerIndex() + result.bytesProduced());
     encrypted = buffers.keepRest(in.skipBytes(result.bytesConsumed()));
     return switch (result.getStatus()) {
       case OK -> true;
       case BUFFER_UNDERFLOW -> false;
-      case BUFFER_OVERFLOW -> enlarge();
+      // The JDK's engine asks for the room before it has the whole record.
+      case BUFFER_OVERFLOW -> roomBytes == recordBytes && enlarge();
       case CLOSED -> throw new EOFException();
     };
   }
@@ -298,8 +301,8 @@ final class Tls {
     return ByteBuffer.wrap(bytes.array(), bytes.readerIndex(), bytes.readableBytes());
   }
 
-  private ByteBuffer room(Buffer bytes) {
-    int at = bytes.extend(recordBytes);
-    return ByteBuffer.wrap(bytes.writerIndex(at).array(), at, recordBytes);
+  private static ByteBuffer room(Buffer bytes, int length) {
+    int at = bytes.extend(length);
+    return ByteBuffer.wrap(bytes.writerIndex(at).array(), at, length);
   }
 }
