@@ -15,8 +15,9 @@ import java.util.stream.*;
  * shard's leader and the command are killed. The gold must be exact, and no call may meet a codec's
  * failure.
  *
- * <p>Its arguments are the number of players and each game process's calls a second. With a third,
- * it first times both directions without faults, and at the end it times clear.
+ * <p>Its arguments are the number of players and each game process's calls a second. With "all" as
+ * a third, it first times both directions without faults, and at the end it times clear. With
+ * "times" it leaves the faults out.
  */
 class GoldMovesIntoWallets {
   static final long START_GOLD = 1000;
@@ -164,7 +165,8 @@ class GoldMovesIntoWallets {
       report("up", () -> migrate(1));
       report("down", () -> migrate(0));
     }
-    for (int version : new int[] {1, 0}) report("faults", () -> migrateAmidFaults(version));
+    if (args.length <= 2 || args[2].equals("all"))
+      for (int version : new int[] {1, 0}) report("faults", () -> migrateAmidFaults(version));
     deploy("old");
     Rig.sleep(2000);
     for (int i = 0; i < games.length; i++) stop(i);
