@@ -2,6 +2,7 @@ package dev.leasehold.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -395,6 +396,70 @@ class DeclaredVersionsTest {
     cluster.awaitTimers();
     assertThat(laterPlayers.getAll(List.of("ada", "bo", "cy")).values())
         .containsExactlyInAnyOrderElementsOf(news);
+  }
+
+  private static void emit(Leasehold member, Codec<Player> codec, Player event) {
+    Command<Long, Void, Void> emit =
+        new Command<>(
+            "emit",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (cell, none) -> {
+              cell.emit(new Topic<>("news", codec), event);
+              return null;
+            });
+    member.table("desk", Codecs.int64()).apply("a", emit, null);
+  }
+
+  @Test
+  void aTopicWaitsForItsConsumersAndRefusesAnEmitterThatHasDroppedAMigration() {
+    Leasehold consumer = member();
+    consumer.events(new Topic<>("news", OLD));
+    Leasehold emitter = member();
+    emit(emitter, NEW, ADA);
+    assertThatThrownBy(() -> emit(emitter, NEW, ADA.plus(0, 1)))
+        .hasMessageContaining("leasehold migrate --topic news --to 1");
+    assertThatThrownBy(() -> cluster.migrate(new Topic<>("news", NEW), 1))
+        .hasMessageContaining("only version 0");
+
+    consumer.close();
+    cluster.migrate(new Topic<>("news", NEW), 1);
+
+    emit(emitter, NEW, ADA.plus(0, 1));
+    assertThatThrownBy(() -> emit(member(), DROPPED, ADA))
+        .hasMessageContaining("dropped the migration");
+  }
+
+  @Test
+  void knownIssueAMemberThatWasCutOffCanStoreTheOldVersionWhichAnotherRunConverts() {
+    Codec<String> full =
+        Codecs.versioned(
+            Codecs.string(),
+            Migration.of(
+                1,
+                Codecs.string(),
+                Codecs.string(),
+                text -> text + "0",
+                text -> text.substring(0, text.length() - 1)));
+    Leasehold member = member();
+    Table<String> old = member.table("cents", Codecs.string());
+    old.put("ada", "1");
+    member().table("cents", full);
+    try (Fault unused = cluster.cutOff(member)) {
+      cluster.migrate("cents", 1);
+    }
+    Table<String> later = member().table("cents", Codecs.versioned(Codecs.string(), 1));
+
+    assertThatCode(() -> old.put("bo", "2"))
+        .as("This is now refused, so take it off the known issues")
+        .doesNotThrowAnyException();
+
+    assertThatThrownBy(() -> later.get("bo")).hasMessageContainingAll("cents/bo", "migrate");
+    assertThatThrownBy(() -> later.put("bo", "0")).hasMessageContaining("dropped the migration");
+    member.close();
+    cluster.migrate("cents", 1);
+    assertThat(later.get("bo")).isEqualTo("20");
   }
 
   @Test

@@ -20,21 +20,21 @@ public enum VersionMark {
   MEMBER {
     @Override
     public Split split(byte[] stored) {
-      int at = OPENING.length;
-      int version = 0;
-      boolean isMarked = startsWith(stored, 0, OPENING);
-      for (; isMarked && at < stored.length && isDigit(stored[at]) && version <= MOST; at++) {
-        version = version * 10 + stored[at] - '0';
+      int version = atStart(stored);
+      if (version == 0) {
+        return holdsName(stored) ? parsed(stored) : new Split(0, stored);
       }
-      if (version == 0
-          || version > MOST
-          || !startsWith(stored, at, COMMA)
-          || startsWith(stored, at, WRAPPING)) {
-        return isMarked || holdsName(stored) ? parsed(stored) : new Split(0, stored);
-      }
-      byte[] body = Arrays.copyOfRange(stored, at, stored.length);
+      int end = OPENING.length + Integer.toString(version).length();
+      byte[] body = Arrays.copyOfRange(stored, end, stored.length);
       body[0] = '{';
       return new Split(version, body);
+    }
+
+    /** Each write asks, so it copies nothing. */
+    @Override
+    public int versionOf(byte[] stored) {
+      int version = atStart(stored);
+      return version != 0 ? version : super.versionOf(stored);
     }
 
     @Override
@@ -116,6 +116,20 @@ public enum VersionMark {
 
   public static boolean hasHeader(byte[] stored) {
     return stored.length >= HEADER_BYTES && stored[0] == MAGIC[0] && startsWith(stored, 0, MAGIC);
+  }
+
+  /** Returns the version of an object that starts just as this class writes one, or else 0. */
+  private static int atStart(byte[] json) {
+    int at = OPENING.length;
+    if (!startsWith(json, 0, OPENING) || at == json.length || json[at] == '0') {
+      return 0;
+    }
+    int version = 0;
+    for (; at < json.length && isDigit(json[at]) && version <= MOST; at++) {
+      version = version * 10 + json[at] - '0';
+    }
+    boolean isUsual = startsWith(json, at, COMMA) && !startsWith(json, at, WRAPPING);
+    return isUsual && version <= MOST ? version : 0;
   }
 
   /** Reads a mark that an editor may have moved or spaced out. */
