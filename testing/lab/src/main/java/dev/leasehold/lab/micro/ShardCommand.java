@@ -10,6 +10,7 @@ import dev.leasehold.store.HistorySetting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,8 @@ public final class ShardCommand implements Callable<Integer> {
           "--open must be at least 2, --keys four times that, --every at least 1, and --rate not negative");
     }
     Path folder = Files.createTempDirectory("leasehold-shard");
+    // PostgreSQL may run as another user.
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx--x--x"));
     try (Processes processes = new Processes(folder, List.of(folder));
         Cluster servers =
             new Cluster(processes, cluster, Build.OWN, false, Ports::reserve, 0, null)) {
