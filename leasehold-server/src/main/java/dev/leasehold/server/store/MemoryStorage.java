@@ -29,14 +29,24 @@ public final class MemoryStorage implements Storage {
   private final KeyGaps gaps = new KeyGaps();
 
   private final long indexBytes;
+  private final long headBytes;
 
   public MemoryStorage() {
-    this(ShardRole.TABLE_BYTES);
+    this(ShardRole.TABLE_BYTES, ShardRole.TABLE_BYTES);
   }
 
-  /** With a few kilobytes for indexes, a few dozen keys make them merge often. */
-  public MemoryStorage(long indexBytes) {
+  /**
+   * With a few kilobytes for indexes, a few dozen keys make them merge often. With no room for
+   * heads, a shard remembers only its last two.
+   */
+  public MemoryStorage(long indexBytes, long headBytes) {
+    this.headBytes = headBytes;
     this.indexBytes = indexBytes;
+  }
+
+  @Override
+  public long headBytes() {
+    return headBytes;
   }
 
   @Override

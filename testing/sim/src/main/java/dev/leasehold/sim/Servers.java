@@ -251,13 +251,21 @@ final class Servers implements AutoCloseable {
                       fileOf(shard),
                       shard,
                       mix.retention(),
-                      new MemoryStorage(INDEX_BYTES),
+                      new MemoryStorage(INDEX_BYTES, headBytesOf(env.self())),
                       new StoreAudit(shard, first));
               // Behind gateways the shards play a database, which the coordinator does not know.
               return layout.shards().isEmpty()
                   ? role
                   : role.awaitingFence().using(new AddressBook(layout.coordinators()));
             }));
+  }
+
+  /**
+   * Replicas remember two heads, a few dozen or all, so that some need the heads in their leader's
+   * entries, and some leaders have none to tell.
+   */
+  private static long headBytesOf(Address replica) {
+    return List.of(0, 1300, 1 << 20).get(Math.floorMod(replica.hashCode(), 3));
   }
 
   /** A founding shard's servers have the first cluster file or, after a restart, the newest. */
