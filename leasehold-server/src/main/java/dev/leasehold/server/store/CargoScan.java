@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CargoScan implements Cargo.Scan {
   /** So many records take the target's log a few milliseconds. */
-  private static final int MOST_ITEMS = 4096;
+  private static final int MOST_ITEMS = 8192;
 
   private final Storage storage;
   private final Env env;
