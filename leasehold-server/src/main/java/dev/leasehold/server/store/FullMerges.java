@@ -37,6 +37,9 @@ final class FullMerges implements AutoCloseable {
   /** A replica that has just started has more urgent uses for its disk. */
   private static final Duration QUIET_START = Duration.ofMinutes(10);
 
+  /** History that is gone sooner is not worth a merge for its readers' sake. */
+  private static final Duration LASTING = Duration.ofMinutes(10);
+
   /** Late records do not have a closed period merged again until they are this much of it. */
   private static final int LATE_PERCENT = 10;
 
@@ -84,7 +87,10 @@ final class FullMerges implements AutoCloseable {
       for (int i = 0; i < all.size(); i++) {
         Family family = all.get(i);
         boolean closed = i + 1 < all.size() && family.isFollowedBy(all.get(i + 1));
-        boolean slowsLookUps = closed && Kinds.isLookedUp(family.range().from());
+        boolean slowsLookUps =
+            closed
+                && (Kinds.isLookedUp(family.range().from())
+                    || (Kinds.isReadByKey(family.range().from()) && hasLasted(family.handle())));
         if (((slowsLookUps && isScattered(family.handle()))
                 || (byAge && isOverdue(family.handle())))
             && done.add(family.name())) {
@@ -100,29 +106,36 @@ final class FullMerges implements AutoCloseable {
     }
   }
 
-  /** A look-up asks a filter in each sorted run. */
+  /** A look-up asks a filter in each sorted run, and a read of history unpacks a block of each. */
   private boolean isScattered(ColumnFamilyHandle family) {
     ColumnFamilyMetaData files = rocks.getColumnFamilyMetaData(family);
     long mergedBytes = files.levels().get(files.levels().size() - 1).size();
     return (files.size() - mergedBytes) * 100 > files.size() * LATE_PERCENT;
   }
 
+  private boolean hasLasted(ColumnFamilyHandle family) {
+    return filesOf(family).stream().anyMatch(file -> isOlder(file, LASTING));
+  }
+
+  private List<SstFileMetaData> filesOf(ColumnFamilyHandle family) {
+    return rocks.getColumnFamilyMetaData(family).levels().stream()
+        .flatMap(level -> level.files().stream())
+        .toList();
+  }
+
   /** A full merge leaves no sequence number, unless a reader has made it keep an older record. */
   private boolean isOverdue(ColumnFamilyHandle family) {
-    List<SstFileMetaData> files =
-        rocks.getColumnFamilyMetaData(family).levels().stream()
-            .flatMap(level -> level.files().stream())
-            .toList();
+    List<SstFileMetaData> files = filesOf(family);
     return files.stream().anyMatch(file -> file.largestSeqno() != 0)
-        && files.stream().anyMatch(FullMerges::isOld);
+        && files.stream().anyMatch(file -> isOlder(file, LONGEST_GAP));
   }
 
   /** A file from the future counts too, so that a clock which was wrong puts no merge off. */
-  private static boolean isOld(SstFileMetaData file) {
+  private static boolean isOlder(SstFileMetaData file, Duration age) {
     // It is 0 if a compaction has just deleted the file.
     long writtenMillis = new File(file.path(), file.fileName()).lastModified();
     return writtenMillis != 0
-        && Math.abs(Clock.SYSTEM.wallMillis() - writtenMillis) >= LONGEST_GAP.toMillis();
+        && Math.abs(Clock.SYSTEM.wallMillis() - writtenMillis) >= age.toMillis();
   }
 
   private void merge(Family family) throws RocksDBException {

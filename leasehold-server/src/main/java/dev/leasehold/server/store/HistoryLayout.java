@@ -54,6 +54,11 @@ final class HistoryLayout implements Kind {
     return lengthUpToPeriod(recordKey);
   }
 
+  @Override
+  public boolean isReadByKey() {
+    return true;
+  }
+
   /** Returns the length of what {@link #in} has written, or 0 if the key is too short to tell. */
   static int lengthUpToPeriod(byte[] recordKey) {
     if (recordKey.length < 2 * Long.BYTES) {

@@ -45,6 +45,11 @@ interface Kind {
     return false;
   }
 
+  /** Whether one key's records are often read from all of its periods, which few files speed up. */
+  default boolean isReadByKey() {
+    return false;
+  }
+
   /** Returns the index in which a record is often read in order, if any. */
   default Storage.@Nullable Index indexOf(byte[] recordKey) {
     return null;

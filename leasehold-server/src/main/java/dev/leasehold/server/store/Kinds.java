@@ -60,6 +60,11 @@ final class Kinds {
     return kind != null && kind.isLookedUp();
   }
 
+  static boolean isReadByKey(byte[] period) {
+    Kind kind = of(period);
+    return kind != null && kind.isReadByKey();
+  }
+
   static Storage.@Nullable Index indexOf(byte[] recordKey) {
     Kind kind = of(recordKey);
     return kind == null ? null : kind.indexOf(recordKey);

@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -301,6 +303,24 @@ class FamiliesTest {
       }
     }
     return found;
+  }
+
+  @Test
+  void aClosedPeriodOfHistoryIsMergedOnceItHasLasted() throws IOException {
+    try (Database database = open(BUFFER_BYTES, CACHE_BYTES)) {
+      for (long period : List.of(1L, 1L, 1L, 2L, 2L)) {
+        fill(database, period, 100);
+        database.flush();
+      }
+      int before = files().size();
+      database.merges.run(false);
+      assertThat(files()).hasSize(before);
+      for (Path file : files()) {
+        Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(3600)));
+      }
+      database.merges.run(false);
+      assertThat(files()).hasSize(before - 2);
+    }
   }
 
   @Test
