@@ -1,6 +1,7 @@
 package dev.leasehold.server.reshape;
 
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.server.reshape.MoveMessages.Drop;
 import dev.leasehold.server.reshape.MoveMessages.Swept;
 import java.util.ArrayList;
@@ -11,11 +12,15 @@ final class Sweep {
   /** So many pages are being read or in the log at once. */
   private static final int MOST_UNDER_WAY = 3;
 
+  /** A view keeps erased records on disk, and a sweep may take hours. */
+  private static final long REFRESH_NANOS = 10 * Timing.SECOND_NANOS;
+
   final long number;
   private final Cargo cargo;
   private final Leadership leader;
   private final Cargo.Scan scan;
   private final Restraint restraint;
+  private long refreshNanos;
   private int underWay;
   private boolean ended;
 
@@ -23,6 +28,7 @@ final class Sweep {
     this.number = holdings.sweepDue();
     this.cargo = cargo;
     this.leader = leader;
+    this.refreshNanos = now + REFRESH_NANOS;
     this.restraint = new Restraint(now);
     // A key that leaves later makes another sweep due.
     RangeMap map = holdings.map();
@@ -32,7 +38,11 @@ final class Sweep {
 
   /** Takes the next steps, and returns when to call it again at the latest. */
   long run(long now) {
-    while (!ended && underWay < MOST_UNDER_WAY && scan.canRead()) {
+    if (!ended && underWay == 0 && now >= refreshNanos) {
+      refreshNanos = now + REFRESH_NANOS;
+      scan.refresh();
+    }
+    while (!ended && now < refreshNanos && underWay < MOST_UNDER_WAY && scan.canRead()) {
       if (now < restraint.nextNanos()) {
         return restraint.nextNanos();
       }
