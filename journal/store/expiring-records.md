@@ -136,3 +136,48 @@ The kernel counts about 970 B for each write, since it charges each sync of the 
   Rows and timers now pass through the cache. `HistoryBench`, `FeedBench`, `TimerBench` and `ShardBench` will tell, and the manual's figures from them are still 0.11.1's.
 - The 42 B of a receipt are the prototype's, and the 44 B of history come from one reading of a metric.
 - A shard whose filters really outgrow its cache. The manual's 800 million receipts are arithmetic.
+
+## Twelve minutes
+
+One run on a quiet 32-core machine, before names were checked in the commit. Three replicas had 8 cores, ids and history were kept for 6 minutes, and 6,000 writes were under way.
+A load of 30 million rows, its backup and its move used other cores and **the same disk** during most of it. To spare the machine's time it was run once, and not in turns with another build.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Thousand writes a second | 94 | 98 | 90 | 101 | 88 | 87 | 103 | 101 | 99 | 106 | 96 | 85 |
+
+So the rate is level, at 95,000 before expiry and 98,000 with it, and **a third short of 150,000**. The leader's thread took 9.1 µs a write and was 87% busy. Look-ups of names took 7.9 µs, each replica's writer 4.5,
+and RocksDB's flushes and merges 4. Those wrote 175 B a write. The tables ended at 3.4 GiB.
+
+| Then, in spans of 30 s | p50, ms | p99, ms |
+|---|---|---|
+| 55,000 a second | 7.9, 4.0 | 152, 11.5 |
+| 75,000 a second | 9.2, 8.1 | 59, 35 |
+
+The first span began beside the other cluster's move and the full load's last merges. The p99 of 25 ms was met in one span of four.
+
+## Reads of history, and many families
+
+`HistoryBench` with 20 million records read a key's last 100 in 1.6 ms, against 0.5 ms on 0.11.1 with 50 million. A read unpacks 16 KiB of each sorted run of each period. Old periods were merged into one run only after 16 hours,
+and now are once they are closed and ten minutes old. That takes the place of the later merge. The benchmark ends too soon to show it, so **that gain is not measured**.
+
+Reads had also timed out at about 300 families. Our guess was the cursor, which opens an iterator for each. That costs only 0.1 ms a period. The cause was the writer: making a family rewrites the options of all, and a read waits
+once 16 buffers have queued behind that. A period must now be as much busier as there are more families, by 4 MiB for every 16, which keeps that share of the writer's time constant.
+[ManyPeriods.java](../programs/ManyPeriods.java) files 50,000 records a second into buffers of a sixteenth of the real size. These are single runs on a busy machine, of the last 10 s of 40.
+
+| | Families | Median read, ms | Slowest, ms | Behind the load, s |
+|---|---|---|---|---|
+| 18 tables kept for 16 s, before | 251 | 9.6 | 7,815 | 149 |
+| Now | NOW1 |
+| One table that drops nothing, as during a move, before | 309 | 29 | 5,058 | 14 |
+| Now | NOW2 |
+
+## Crashes and power losses
+
+No step of making, merging or dropping a family should matter, since a start reads only the snapshot. `ShardLosesPowerAmidItsFiles` now tries it on a shard of one replica, on a file system that it shuts down without its journal.
+It strikes within some milliseconds of a file's coming or going, so it hits a kind of step and not an exact system call. Eight power losses and a kill lost nothing of 18,000 writes. PLANTED
+
+The simulation's replicas now remember two heads, a few dozen or all. Two hundred seeds use about 10,000 logged heads. With the comparison of indexes taken out, one of the first 45 fails.
+
+At 30 million rows a leader had 3.5 GiB of memory of its own with a heap of 3 GiB, after a backup and a move. The manual allows 5. The day for erased bytes was read through again and still not watched.
+The reading found one hole: a move, and the deletion after it, each kept one view for what may be hours. Both now take a new one every few seconds.
