@@ -261,11 +261,12 @@ final class Servers implements AutoCloseable {
   }
 
   /**
-   * Replicas remember two heads, a few dozen or all, so that some need the heads in their leader's
+   * Under random faults, replicas remember two heads, a few dozen or all, so that some need the heads in their leader's
    * entries, and some leaders have none to tell.
    */
-  private static long headBytesOf(Address replica) {
-    return List.of(0, 1300, 1 << 20).get(Math.floorMod(replica.hashCode(), 3));
+  private long headBytesOf(Address replica) {
+    int size = mix.faults().isEmpty() ? 0 : Math.floorMod(replica.hashCode(), 3);
+ return List.of(1 << 28, 0, 1300).get(size);
   }
 
   /** A founding shard's servers have the first cluster file or, after a restart, the newest. */
