@@ -63,6 +63,8 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Cold keys: only the leader reads](store/cold-heads.md)
 - [Compactions, snapshots' checks and timers on a small disk](store/background-work.md)
 - [Backups and moves of a large shard](store/backups-and-moves.md)
+- [Moves that go on, and that make way](store/long-moves.md)
+- [Large values in a feed](store/feed-differences.md)
 - [Scans and deleted keys](store/deleted-keys.md)
 - [A bulk load and the server's heap](store/heap-under-load.md)
 - [What a commit costs a shard](store/commit-cost.md)

@@ -55,3 +55,5 @@ One run on a quiet machine, with 10 million rows, cold files and no other load. 
 | `add-shard`, with the new servers' start | 63 s, of which the second move's 9.2 million records took 33 | 130 to 190 s | 190 s | 60 s |
 
 **Both times miss their targets, and no gain in `add-shard` has been shown.** The second move ran at 280,000 records a second. We did not find out how the first 30 s divide between the servers' start, their leader's election and the first twelfth.
+
+At 30 million rows, beside another cluster on the same disk, `backup` later took 63 s for 4.4 GiB, and `add-shard` 176 s. [Moves were then rebuilt](long-moves.md).

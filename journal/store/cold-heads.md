@@ -72,3 +72,16 @@ The study's failover of 20 s did not show on 0.11.1 here. Its load was longer, a
 would cut the replay, at the price of more merging. The readers' 60 µs, for three look-ups of which one waits for the disk, are what limits both rates. One seek for all three records would be the next thing to try.
 
 What the logged heads cost a warm commit was not measured.
+
+### At 30 million rows
+
+One later run in the same way, with another cluster at full load on the same disk. Nothing is slower than at 10 million.
+
+| | Measured | Wanted |
+|---|---|---|
+| Reads a second, in three spans of 5 s | 64,000 to 73,000 | 60,000 |
+| Writes a second, in three spans of 7 s | 58,000 to 69,000 | 30,000 |
+| A new leader under that load; the longest write | 0.2 s; 0.9 s | 2 s |
+| A leader after all are killed, with cold files | 6.8 s: 2.6 for the JVM, 1.2 for the snapshot and 2.9 for the election and the replay | 5 s |
+
+The restart still misses. Not touching the heap would save about half of what is missing, but [first touches under load](../speed/jvm.md#memory-that-is-touched-for-the-first-time) are worse.

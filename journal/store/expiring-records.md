@@ -129,7 +129,7 @@ The kernel counts about 970 B for each write, since it charges each sync of the 
 - **Feeds still hold whole values.** A shard cannot fix that alone, since the member's commit already carries the whole value in the entry's body. The member would send the patch, the store would keep a base for each key and
   period, and a page would bring the bases that its reader lacks. PostgreSQL needs the same.
 
-## What was not measured
+## What was not measured at first
 
 - A run of twelve minutes or an hour, the p99 at half of the load, the public API's rate, and PostgreSQL under this load.
 - What reads pay. History and feeds now come in Zstandard blocks of 16 KiB, and a period younger than 16 hours may have eight runs, so a key's history is probably slower to read than the manual's 0.5 ms.
@@ -168,16 +168,22 @@ once 16 buffers have queued behind that. A period must now be as much busier as 
 | | Families | Median read, ms | Slowest, ms | Behind the load, s |
 |---|---|---|---|---|
 | 18 tables kept for 16 s, before | 251 | 9.6 | 7,815 | 149 |
-| Now | NOW1 |
+| Now | 16 | 1.8 | 322 | 0 |
 | One table that drops nothing, as during a move, before | 309 | 29 | 5,058 | 14 |
-| Now | NOW2 |
+| Now | 32 | 5.8 | 15 | 0 |
 
 ## Crashes and power losses
 
 No step of making, merging or dropping a family should matter, since a start reads only the snapshot. `ShardLosesPowerAmidItsFiles` now tries it on a shard of one replica, on a file system that it shuts down without its journal.
-It strikes within some milliseconds of a file's coming or going, so it hits a kind of step and not an exact system call. Eight power losses and a kill lost nothing of 18,000 writes. PLANTED
+It strikes within some milliseconds of a file's coming or going, so it hits a kind of step and not an exact system call. Eight power losses and a kill lost nothing of 18,000 writes. With the snapshots' syncs taken out, the server does not start after the second.
 
-The simulation's replicas now remember two heads, a few dozen or all. Two hundred seeds use about 10,000 logged heads. With the comparison of indexes taken out, one of the first 45 fails.
+Under random faults, the simulation's replicas now remember two heads, a few dozen or all. Two hundred seeds use about 10,000 logged heads. With the comparison of indexes taken out, one of the first 45 fails.
 
 At 30 million rows a leader had 3.5 GiB of memory of its own with a heap of 3 GiB, after a backup and a move. The manual allows 5. The day for erased bytes was read through again and still not watched.
 The reading found one hole: a move, and the deletion after it, each kept one view for what may be hours. Both now take a new one every few seconds.
+
+## The same load on PostgreSQL
+
+`lab shard --store postgres` sends it through gateways to a primary with a synchronous standby. On four busy cores, with 100,000 keys and both kept for 10 s, that took 15,000 to 16,500 writes a second, at about 200 µs of CPU each.
+The bundled store's three replicas take 55. **Nothing was mended.** By the schema, each such write adds five index entries, three of them for its receipt, and each record is later deleted and vacuumed alone.
+Partitions by period would be the counterpart of the families here. They need a migration of every user's tables, and we did not profile enough to be sure of the gain.

@@ -55,4 +55,5 @@ for each that is written, or it could chase a growing history for ever. The sign
 
 ## Measured
 
-MEASURED
+On four busy cores, with 4 million rows and one replica at each end, the two moves took 5.4 and 10.8 s before, and 4.4 and 10.2 s now. There the cores are the limit, and the scan uses most of them.
+With three replicas at each end, and a load with ids and history that saturated those same four cores, the first move ended within 38 s of the servers' start and the second had not after 30 more. No change was timed alone.

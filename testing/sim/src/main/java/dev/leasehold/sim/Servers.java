@@ -261,12 +261,12 @@ final class Servers implements AutoCloseable {
   }
 
   /**
-   * Under random faults, replicas remember two heads, a few dozen or all, so that some need the heads in their leader's
-   * entries, and some leaders have none to tell.
+   * Under random faults, replicas remember two heads, a few dozen or all, so that some need the
+   * heads in their leader's entries, and some leaders have none to tell.
    */
   private long headBytesOf(Address replica) {
     int size = mix.faults().isEmpty() ? 0 : Math.floorMod(replica.hashCode(), 3);
- return List.of(1 << 28, 0, 1300).get(size);
+    return List.of(1 << 28, 0, 1300).get(size);
   }
 
   /** A founding shard's servers have the first cluster file or, after a restart, the newest. */
