@@ -265,8 +265,8 @@ final class Servers implements AutoCloseable {
    * heads in their leader's entries, and some leaders have none to tell.
    */
   private long headBytesOf(Address replica) {
-    int size = mix.faults().isEmpty() ? 0 : Math.floorMod(replica.hashCode(), 3);
-    return List.of(1 << 28, 0, 1300).get(size);
+    int size = mix.faults().isEmpty() ? 2 : Math.floorMod(replica.hashCode(), 3);
+    return List.of(0, 1300, 1 << 28).get(size);
   }
 
   /** A founding shard's servers have the first cluster file or, after a restart, the newest. */
