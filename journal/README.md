@@ -39,6 +39,8 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [A directory that is full](ownership/full-directory.md)
 - [Many owners at once, and a rolling restart](ownership/mass-takeover.md)
 - [A dead owner's keys, without the directory](ownership/orphans.md)
+- [Less work for a burst of orphans](ownership/orphan-burst.md)
+- [A lease of 2 s](ownership/lease-length.md)
 
 ## Overload
 
@@ -181,6 +183,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Small network faults that stopped the main job](network/network-faults.md)
 - [Refusing processes before 0.7.2](network/oldest-release.md), replaced by [One upgrade with a stop](network/upgrade-with-a-stop.md)
 - [What TLS did to a fleet of 400](network/tls-at-size.md)
+- [Native TLS by default](network/native-tls.md)
 - [The transport](network/transport.md)
 
 ## Speed
@@ -189,6 +192,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Where the time goes at full size](speed/where-time-goes.md)
 - [The baseline](speed/baseline.md)
 - [What the JIT costs a cold member](speed/compilation.md)
+- [What the survivors of a lost zone compile](speed/survivors-compilers.md)
 - [What limits one hot key](speed/hot-keys.md)
 - [Idle keys and the garbage collector](speed/idle-keys.md)
 - [Where the CPU goes, and the JVM's options](speed/jvm.md)

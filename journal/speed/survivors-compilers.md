@@ -1,0 +1,79 @@
+# What the survivors of a lost zone compile
+
+## The problem
+
+When a zone dies, the survivors' CPU is the limit, and their compilers take most of it. With 400 members the optimizing compiler had 38 cores and the engines 29.
+[Taking the directory away](../ownership/orphans.md) gained nothing for that reason. We had inferred that the JVMs throw their code away when the branches of a failure are first taken.
+
+A fleet of 12 members on four cores has the same load for each core as 96 on 32, and fails in the same way. All runs here are of this command, unless they say otherwise.
+
+    taskset -c 0-3 ./leasehold lab run trades --members 12 --keys 60000 --rate 6000 --warm-up 60 --steady 5 --seconds 10 \
+      --shards 1 --directories 1 --server-jvm=-Xmx768m --server-jvm=-Xms768m --faults kill-zone
+
+## Where the time goes
+
+The limit is about 3.5 s: the lease of 2 s, and then 20,000 reads and 20,000 writes at about 100 µs each on the three cores that the steady load leaves once it is batched. That cost is judged from the floor's, and was not measured here.
+Each column is one run on a busy machine. "After" has this entry's warm-up, [the shorter lease](../ownership/lease-length.md) and [less work for each orphan](../ownership/orphan-burst.md).
+
+| Cores, until all orphans took a write | Steady | Before: 8.1 s | After: 7.2 s |
+|---|---|---|---|
+| Members' optimizing compilers | 0.82 | 1.39 | 1.36 |
+| Members' quick compilers | 0.07 | 0.29 | 0.24 |
+| Members' engines | 0.58 | 0.57 | 0.49 |
+| The lab's load, its reconnecting players, and callbacks | 0.46 | 0.51 | 0.49 |
+| Servers' compilers | 0.12 | 0.47 | 0.56 |
+| The servers' other threads | 0.62 | 0.48 | 0.44 |
+| Idle | 24% | 1% | 0% |
+| Calls that failed; of those, on other keys | | 37,390; 3,650 | 21,874; 1,273 |
+
+There is no tail: half of the members were done after 7.6 s, and the last after 8.1. An engine waits ten times as long as it runs, and gets no more CPU in the failure than before it.
+
+## What is compiled
+
+The JVMs' own logs (`-XX:+LogCompilation`) give these means for the eight survivors, before any change. The optimizing compiler makes about 0.4 MB of code a second.
+
+| | Start | The minute of load | 9 s from the kill | The next 20 s |
+|---|---|---|---|---|
+| Optimized: methods; KB | 372; 577 | 739; 1,549 | 224; 558 | 225; 764 |
+| Quickly compiled: methods; KB | 2,948; 7,030 | 1,534; 3,913 | 582; 1,653 | 146; 423 |
+| Traps | 35 | 87 | 140 | 26 |
+
+**Two thirds of what is optimized in the failure is optimized for the first time, and most of that is the ordinary path of a write.** A member at 75 writes a second needs over a minute to reach the threshold of 5,000 calls,
+and its 2,500 orphans push all those methods over it at once. The other third was thrown away, by a long tail of branches: the dearest cost 12 KB of 383, and the 60 dearest two thirds of that.
+Many are in the JDK's maps and futures, or in the lab. So there was no short list of branches to remove.
+
+## Options
+
+Eight fleets ran side by side on a quiet 32-core machine, each on four cores, three times. All but the first row have the new warm-up, and all have a lease of 2 s and the old work for each orphan. The JVM options are the members', and only show what could be gained.
+
+| | All writable, s | Thousands of calls that failed | Of those, on other keys |
+|---|---|---|---|
+| The old warm-up | 9.7, 9.1, 9.9 | 33, 17, 34 | 1.2, 2.0, 2.1 |
+| **A warm-up that loses an owner** | 6.7, 8.3, 7.7 | 27, 27, 38 | 0.8, 0.8, 1.3 |
+| That warm-up 15 times over | 5.1, 5.2 | 10, 20 | 0.8, 1.1 |
+| No traps (`-XX:PerMethodTrapLimit=0`, and the same for each bytecode) | 8.1, 6.0, 6.6 | 34, 4, 17 | 1.5, 0.2, 0.5 |
+| Compilers at the lowest priority | 8.2, 6.9, 6.3 | 36, 24, 13 | 1.1, 0.7, 0.6 |
+| A directive that keeps the optimizing compiler off our classes | 8.7, 7.3, 10.0 | 43, 34, 39 | 4.7, 1.9, 3.0 |
+| The quick compiler alone (`-XX:TieredStopAtLevel=1`) | 4.4, 4.7, 4.4 | 5, 11, 8 | 0.0, 0.8, 0.5 |
+
+The warm-up now makes transfers and writes to vacant keys, kills one of its two members, and has the other read and write all of its keys, some with too short a timeout. That takes a fifth off the recovery and about halves the failures on other keys,
+but not the failures in all. The fleet of 12 took up to 2 s longer to start.
+
+The long warm-up gains more, since the ordinary path is then optimized before the load comes. It was not kept: it made the start 75 s longer on those cores, which is worse for a fleet that must come back, and one of its three runs outlasted the time that it was given.
+
+With 400 members on separate machines, hosts without traps were no quicker than the others, and the quick compiler alone took the median host from 11.4 s to 6.6.
+
+## Wrong guesses
+
+- **That thrown-away code was the cause.** It is a third of the work, and no traps at all gained about a second.
+- **That less optimizing would be enough.** The directive took two thirds of that compiler's CPU away and gained nothing. We infer that what hurts as much is the code that profiles itself, in which a method runs until its 5,000th call whether or not it may then be optimized.
+  Only the JVM option skips that tier. A library could add such a directive at run time, so this was the hope for a cure without a flag.
+- **That priorities would do it.** The compilers still got most of their CPU, since Linux shares it among the processes first. One such run lost two leases.
+
+## What stands in the way
+
+No means that a library has will keep the JVM from profiling and compiling when a burst makes code hot. On these cores even the quick compiler alone needs 4.4 s.
+A fleet that has run for ten minutes has the ordinary path behind it, so the lab's one minute overstates the problem for it. By how much was not measured here.
+
+The servers have the same trouble, and we do choose their options. A follower that becomes the leader has never run a leader's code, and its compilers take more than its serving threads. Nothing was tried for that.
+A warm-up that goes on in the background while cores are free would get the long warm-up's gain without its start. It was not built.
