@@ -44,6 +44,8 @@ Three things would have gone wrong without a rule of their own:
 - Its pages may still be on their way. The new leader has the target renumber the session, and sends nothing until it has logged a round.
 - After `trust-disk` the target may hold writes that the source has lost, or lack pages that it confirmed. The source then forgets the copy, or the target refuses to go on.
 
+With either of the first two rules taken out, six of `LongMoveTest`'s ten cases fail. The simulation's moves are too small to be resumed.
+
 A partition's copy takes seconds and its replicas order their keys differently, so it starts again as before.
 
 ## Making way
@@ -57,3 +59,6 @@ for each that is written, or it could chase a growing history for ever. The sign
 
 On four busy cores, with 4 million rows and one replica at each end, the two moves took 5.4 and 10.8 s before, and 4.4 and 10.2 s now. There the cores are the limit, and the scan uses most of them.
 With three replicas at each end, and a load with ids and history that saturated those same four cores, the first move ended within 38 s of the servers' start and the second had not after 30 more. No change was timed alone.
+
+**The new copy has not been timed at 30 million rows, nor on a quiet machine, so no gain in time has been shown.** The target's one writer takes 1.4 µs a record, which is 42 s at that size, so we expect 60 to 70 s in all.
+If that is so, the next step is to write parcels to RocksDB from several threads. A backup now reads six stretches at once in place of four, which was not timed either.
