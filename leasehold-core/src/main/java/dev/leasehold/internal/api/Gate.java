@@ -260,7 +260,8 @@ public final class Gate {
         new CallFuture<>(calls, call, startNanos, startNanos + timeoutNanos, decode, executor);
 
     // A getAll waits for each of its rounds, and the line that would refuse it may be its own.
-    boolean refusable = !call.keys().isEmpty() && !(inBulk && call.stamp() == null);
+    boolean refusable =
+        call.isRefused() || (!call.keys().isEmpty() && !(inBulk && call.stamp() == null));
     Admission.Pass pass =
         refusable ? passFor(call, startNanos) : Admission.Pass.unrefusable(priority);
     if (pass == null) {
@@ -290,9 +291,20 @@ public final class Gate {
     return future;
   }
 
+  /**
+   * Whether a write is sure to be refused, so that it need not be encoded. One under the library's
+   * id may repeat a write whose outcome is unknown, and must then be told so.
+   */
+  boolean refusesAtOnce(List<Key> keys, @Nullable RequestId id) {
+    Admission admission = entrance.admission();
+    return admission != null
+        && (id == null || !id.generated())
+        && admission.refusesKeys(keys, priority);
+  }
+
   private Admission.@Nullable Pass passFor(PreparedCall<?, ?> call, long nowNanos) {
     Admission admission = entrance.admission();
-    if (admission == null) {
+    if (admission == null || call.isRefused()) {
       return null;
     }
     return call.stamp() != null

@@ -31,6 +31,28 @@ record PreparedCall<A, T>(
     @Nullable Stamp stamp,
     List<Key> keys)
     implements Function<A, T> {
+  @SuppressWarnings("UnnecessaryLambda") // A marker, known by its identity.
+  private static final BiFunction<Router, ?, PendingCall> NEVER_MADE =
+      (router, done) -> {
+        throw new IllegalStateException("A refused write has reached the engine");
+      };
+
+  /** Returns a write that is {@linkplain Gate#refusesAtOnce refused} before it has been encoded. */
+  @SuppressWarnings("unchecked") // It uses neither of its arguments.
+  static <A, T> PreparedCall<A, T> refused(String name, String procedure, List<Key> keys) {
+    var pending = (BiFunction<Router, Completion<A>, PendingCall>) NEVER_MADE;
+    Function<A, T> decode =
+        answer -> {
+          throw new IllegalStateException("A refused write has an answer");
+        };
+    return new PreparedCall<>(keys.get(0).table(), name, procedure, pending, decode, 0, null, keys);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  boolean isRefused() {
+    return (Object) pending == NEVER_MADE;
+  }
+
   /** A call that neither writes a key nor reads one's value. */
   PreparedCall(
       String table,

@@ -154,6 +154,10 @@ final class TableCalls<V> {
   PreparedCall<Value, Void> put(String name, V value, @Nullable RequestId id) {
     Key key = key(name);
     Objects.requireNonNull(value, "A value must not be null; delete removes a key");
+    List<Key> keys = List.of(key);
+    if (gate.refusesAtOnce(keys, id)) {
+      return PreparedCall.refused("put", "", keys);
+    }
     WriteRequest put = request(id, () -> setting(key, Value.encode(codec, value), id));
     return write("put", "", put, unused -> null);
   }
@@ -292,6 +296,9 @@ final class TableCalls<V> {
       A argument,
       @Nullable RequestId id) {
     Text.check("A procedure's name", procedure.name(), Limits.MAX_NAME_BYTES);
+    if (gate.refusesAtOnce(keys, id)) {
+      return PreparedCall.refused(call, procedure.name(), keys);
+    }
     WriteRequest request = request(id, () -> calling(procedure, keys, tables, lives, argument, id));
     return write(
         call,

@@ -98,6 +98,16 @@ public final class Admission {
     return pass;
   }
 
+  /** Whether a write would be refused since one of its keys is overloaded. */
+  public boolean refusesKeys(List<Key> keys, Priority priority) {
+    boolean refuses =
+        busyKeys.hasLimits() && busyKeys.judge(keys, priority) == BusyKeys.Load.OVERLOADED;
+    if (refuses) {
+      flow.contest.refusedWrite();
+    }
+    return refuses;
+  }
+
   private boolean takesRoomForWrite(Pass pass, List<Key> keys) {
     Priority priority = pass.priority;
     BusyKeys.Load load = busyKeys.judge(keys, priority);

@@ -109,6 +109,11 @@ final class BusyKeys extends Timer {
     }
   }
 
+  /** Whether any key's writes queue. Any thread may ask. */
+  boolean hasLimits() {
+    return !limits.isEmpty();
+  }
+
   private @Nullable KeyLimit limitOf(Key key) {
     return limits.isEmpty() ? null : limits.get(key);
   }

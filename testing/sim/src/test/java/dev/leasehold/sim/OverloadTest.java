@@ -7,10 +7,15 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.AsyncTable;
+import dev.leasehold.Codec;
+import dev.leasehold.Codecs;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.world.Cores;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -84,6 +89,39 @@ class OverloadTest extends SlowMembers {
     world.runFor(3 * SECOND);
 
     expectedToFail("quiet keys stay quick", quiet.failed() == 0 && quiet.millis(99) < 250);
+  }
+
+  @Test
+  void aWriteThatItsKeyRefusesIsNotEncoded() {
+    Set<Long> encoded = new HashSet<>();
+    Codec<Long> noting =
+        new Codec<>() {
+          @Override
+          public byte[] encode(Long value) {
+            encoded.add(value);
+            return Codecs.int64().encode(value);
+          }
+
+          @Override
+          public Long decode(byte[] bytes) {
+            return Codecs.int64().decode(bytes);
+          }
+        };
+    List<AsyncTable<Long>> tables =
+        cluster.services.stream()
+            .map(each -> each.leasehold().table("noted", noting).async())
+            .toList();
+    long[] made = {0};
+    Supplier<CompletableFuture<?>> put = () -> tables.get(anyMember()).put("bank", ++made[0]);
+    offer(20_000, 4, put);
+    encoded.clear();
+
+    Offered lasting = offer(20_000, 1, put);
+    world.runFor(3 * SECOND);
+
+    assertThat(lasting.failed()).isGreaterThan(10_000);
+    assertThat(lasting.failures).allMatch(NotAppliedException.class::isInstance);
+    assertThat(encoded).hasSizeLessThan(10_000);
   }
 
   @Test
