@@ -49,3 +49,39 @@ In the simulation's `PriorityTest`, the load rises to ten times capacity at once
 
 The shards' row is not like for like. With twice the favoured reads, which with the quiet writes take about three quarters of those shards, no variant of the ramp got under 146 failures of 2,500. The brake was not run there.
 `NORMAL` calls beside a sudden flood of `LOW` ones are safe at the shards, but 163 to 652 of 2,500 were refused at the owner.
+
+| Each part taken out alone, in the simulation | Without it | With it |
+|---|---|---|
+| `Brake`: favoured reads that failed at the shards, of 1,250 | 205 and 221 | None. The owner's and the key's tests pass without it |
+| `Floods`: calls of a quiet thread that were answered beside a flood, of 300 | 73 | 300 |
+| `Contest`: reads that failed where turns are costly and no write is refused, of 60,000 | 4,226 | None, and their median fell from 347 to 115 ms |
+
+### Real processes
+
+Four workloads ran side by side on a 32-core machine, as in [the gate's entry](gate.md#measurements), with steps of 0.75, 1, 3, 0.5, 10 and 0.4 times the rate. [priority-steps.patch](../attempts/priority-steps.patch) has the script and the switches.
+**Other tenants took 17 to 29% of that machine, and less in the later runs, so no workload reached its usual rate and the rates say nothing.** Each column is one run, in this order, and the histories were not checked.
+
+| Quiet calls that failed | No brake, floods or contest | All | No brake | No contest | No floods | No floods, and quiet calls are `HIGH` |
+|---|---|---|---|---|---|---|
+| `unsticky` at 3 times, of 2,800 | 1,009 | 639 | 239 | 282 | 488 | **0** |
+| `unsticky` at 10 times, of 2,400 | 400 | 143 | 110 | 110 | 369 | **0** |
+| `trades` at 3 times | 346 | 136 | 94 | 108 | 275 | **0** |
+| `trades` at 10 times | 248 | 113 | 44 | 45 | 91 | **0** |
+| CPU taken by others | 25% | 29% | 27% | 21% | 18% | 17% |
+
+No quiet call failed on `hotkey` or `market` in any column. In the last one no favoured call failed in any step of the four workloads, of about 43,000, with a write p99 of at most 590 ms. Its logs have 12 refused quiet writes that no step counted; when they came is not known.
+`Floods` about halves the quiet failures, and does not end them. Why the rest are refused was not found. **The brake showed no gain here, and may have a cost:** with about as much CPU taken, the run without it answered more writes on all four workloads.
+That wants a quiet machine, as does `unsticky`'s best rate of reads.
+
+### A cheaper refusal
+
+A refused command with a `long` for its argument took about 1.1 µs of its thread, of which some 45% was encoding and stamping it ([RefusalCost.java](../programs/RefusalCost.java)). A JSON value is also read back, which costs more.
+Its exception has no stack trace, and is a small part. So a `put`, a command or a transaction is now refused before it is encoded, if one of its keys is over its limit. A refusal for a full line still comes afterwards. What that gains in goodput was not measured.
+
+## What still stands in the way
+
+- **Goodput at ten times is not shown to have risen.** In the runs above `hotkey` kept 44 to 66% of its best step with the new parts. The load's own threads then take half of the cores.
+- Favoured calls succeed but are slow, since servers answer in order. A fleet of hundreds of small members was not tried: each sends for 25 ms and two round trips before its brake holds.
+- `rpc/Window` narrows for a queue of a second whatever the calls' priorities.
+- **The gate's parts were not merged, and it has grown by about 400 lines.** `Window` hears answers that come after their callers have left, and `Convoy` was measured only with 1,000 members, so neither could be taken out on the evidence at hand.
+  `Brake`, and `Lane.goSlowlyFrom` with its two callers, now both act before a window narrows. That is the merge to try first.

@@ -22,6 +22,23 @@ An owner did give its busy shared keys away for lack of CPU (`Slowness`), but no
 
 The memory is also what stops a group from flapping when every replica is slow as a leader: the lead goes round once, and then no peer looks quicker.
 
+## Measurements
+
+`SlowServerKeepsLead` has six servers and one member on four cores of a busy machine, at 500 writes a second. The leaders of the shard and of the leases turn slow for 25 s. Each figure is one run, and no write failed in any.
+The usual write took 1.0 to 1.2 ms, with a p99 of 2 to 8 ms. The program starts two JVMs for `status` on the same cores during the later seconds, which the usual figures lack.
+
+| Writes from 10 s on: median, p99 | Before | Now | The first 10 s now |
+|---|---|---|---|
+| It runs for 10 ms in every 100 | 44, 95 ms | 1.1, 8.7 ms | 8.2, 134 ms |
+| All that it sends is 200 ms late | 494, 880 ms | 1.0, 6.7 ms | 417, 952 ms |
+| Each sync takes 300 ms | 1.1, 6.5 ms | 1.1, 5.0 ms | 1.3, 225 ms |
+
+So the median is back to the usual. The p99 is two to four times that run's usual 2.1 ms, where the aim was twice, but this machine is too busy to tell.
+**A slow disk cost nothing before,** since the two followers commit without their leader until it is 2,048 entries behind. The hand-over itself costs one slow sync. It is there for a disk that falls further behind, and for the leader's reads of cold rows. Neither was measured.
+
+With all three of a shard's servers slow for 30 s, in each of the three ways, the lead never moved. Nor did it move for slowness in 24 runs that overloaded servers and members on shared cores, by up to ten times.
+In the simulation, an owner whose link adds 60 ms has given its busy key away within 8 s, and before that it kept it.
+
 ## Options that lost
 
 None of these was built.
