@@ -19,6 +19,8 @@ let current = 0;
 /** Sends one request, unchanged, to one member after another until its answer is final. */
 async function call(path, request = {}) {
   const giveUpAt = Date.now() + 60_000;
+  const key = request.headers?.['Idempotency-Key'];
+  let mayHaveRun = false;
   for (;;) {
     const member = current;
     let answer;
@@ -32,10 +34,14 @@ async function call(path, request = {}) {
       if (response.ok) return answer;
     } catch (noAnswer) {
       // The write may have been applied. Only a retry under the same key can tell.
-      answer = { retry: true, title: 'No answer', detail: (noAnswer.cause ?? noAnswer).message };
+      answer = { title: 'No answer', detail: (noAnswer.cause ?? noAnswer).message };
     }
-    if (answer.retry === false) throw new Error(`${answer.title}: ${answer.detail}`);
-    if (Date.now() > giveUpAt) throw new Error('No final answer, so the outcome is unknown');
+    // 'not-run' speaks only of this try, and 'refused' of all of them.
+    if (answer.outcome !== 'not-run') mayHaveRun = answer.outcome !== 'refused';
+    if (answer.retry === false || Date.now() > giveUpAt) {
+      const doubt = key && mayHaveRun ? `The outcome of ${key} is unknown. ` : '';
+      throw new Error(`${doubt}${answer.title}: ${answer.detail}`);
+    }
     console.log(`retrying after ${members[member]}: ${answer.title}`);
     if (current === member) current = (member + 1) % members.length;
     await sleep(500 + Math.random() * 1000);
@@ -46,28 +52,35 @@ async function buy() {
   // The key and the body are made once, before the first try. A shop that must survive its own
   // crash stores them with the order.
   const order = randomUUID();
+  const item = `${kind}:${order}`;
   const { result } = await call('/v1/procedures/buy/1', {
     method: 'POST',
     headers: { 'Idempotency-Key': `${order}@${new Date().toISOString()}` },
     body: JSON.stringify({
       keys: [{ table: 'player', key: player }],
-      argument: { kind, item: `${kind}:${order}` },
+      argument: { kind, item },
     }),
   });
-  console.log(`bought ${result.item} for ${result.price}`);
+  // During a deploy, a member may know that the purchase was made but be unable to read its result.
+  console.log(`bought ${item} for ${result?.price ?? 'a price that this member cannot tell'}`);
 }
 
 let left = Number(count);
 async function shopper() {
-  while (left-- > 0) await buy();
+  // Each failure is reported, since several purchases may be in doubt at once.
+  while (left-- > 0 && !process.exitCode) await buy().catch(report);
 }
 
-try {
-  await Promise.all(Array.from({ length: 8 }, shopper));
-  // A Java long comes as a string, since a JavaScript number could round it.
-  const { gold } = await call(`/v1/tables/player/keys/${encodeURIComponent(player)}`);
-  console.log(`${player} has ${BigInt(gold)} gold`);
-} catch (failure) {
+function report(failure) {
   console.error(failure.message);
   process.exitCode = 1;
 }
+
+async function showGold() {
+  // A Java long comes as a string, since a JavaScript number could round it.
+  const { gold } = await call(`/v1/tables/player/keys/${encodeURIComponent(player)}`);
+  console.log(`${player} has ${BigInt(gold)} gold`);
+}
+
+await Promise.all(Array.from({ length: 8 }, shopper));
+if (!process.exitCode) await showGold().catch(report);

@@ -135,7 +135,7 @@ final class ValueForm<V> {
     try {
       reading = OwnCodecs.read(shown, bytes);
     } catch (RuntimeException e) {
-      throw Fault.BAD_VALUE.because(e instanceof CodecException ? "" + e.getMessage() : "" + e);
+      throw BadValues.of(e);
     }
     UnknownFields unknown = reading.unknown();
     if (unknown != null) {

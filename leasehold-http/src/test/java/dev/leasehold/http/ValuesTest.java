@@ -108,6 +108,31 @@ class ValuesTest {
   }
 
   @Test
+  void aBadValueIsExplainedWithNoAdviceToChangeTheClass() {
+    assertThat(whyRefused("player/ada", "{'Gold':5}"))
+        .isEqualTo("dev.leasehold.http.Game$Player has no field 'Gold'");
+    assertThat(whyRefused("player/ada", "{'items':[{'Kind':'axe'}]}"))
+        .endsWith("Game$Item has no field 'Kind'");
+    assertThat(whyRefused("player/ada", "{'gold':null}"))
+        .endsWith("Game$Player.gold cannot be stored as it was sent: null would read as 0");
+    assertThat(whyRefused("hoard/h", "{'rank':1}")).contains("rank").doesNotContain("@");
+    assertThat(whyRefused("player/ada", "{'level':1.5}"))
+        .contains("level", "1.5")
+        .doesNotContain("Source", "CoercionConfig");
+  }
+
+  private String whyRefused(String key, String body) {
+    return admin.put(key, body).is(400, "bad-value").json().get("detail").asText();
+  }
+
+  @Test
+  void anInstantMustBeInUtc() {
+    admin.put("hoard/h", "{'seen':'2027-01-05T12:00:00.1234560+00:00'}").is(204);
+    admin.put("hoard/h", "{'seen':'2027-01-05T12:00:00.000Z'}").is(204);
+    assertThat(whyRefused("hoard/h", "{'seen':'2027-01-05T12:00:00+02:00'}")).contains("UTC");
+  }
+
+  @Test
   void aClientDropsAFieldThatItLacksOnlyIfItSaysSo() {
     String old = "{'gold':2,'level':1,'items':[{'kind':'axe','serial':1}]}";
     game.players.put("ada", new Player(1, 1, List.of(new Item("axe", 1, null))));

@@ -1,0 +1,28 @@
+package dev.leasehold.http;
+
+import dev.leasehold.CodecException;
+
+/**
+ * Tells a client why a codec cannot read its value. A codec takes all bytes for stored ones, and so
+ * advises changing the class, even in ways that lose data. Here it is the body that must change.
+ */
+final class BadValues {
+  private BadValues() {}
+
+  static Problem of(RuntimeException failure) {
+    if (!(failure instanceof CodecException)) {
+      return Fault.BAD_VALUE.because(failure.toString());
+    }
+    return Fault.BAD_VALUE.because(
+        String.valueOf(failure.getMessage())
+            .replaceFirst("^.*? cannot be read from these bytes: ", "")
+            .replaceFirst(
+                "(?s)A stored (\\S+) has the unknown field ('.*?') and lacks .*",
+                "$1 has no field $2")
+            .replaceFirst(
+                "(?s)this build would change what is stored in (\\S+): (.*?)\\. If that is meant.*",
+                "$1 cannot be stored as it was sent: $2")
+            // Jackson adds one of its settings, and a place in bytes that the client has not sent.
+            .replaceFirst("(?s)( \\(but could if coercion|\\n at \\[Source).*", ""));
+  }
+}
