@@ -81,6 +81,30 @@ The command has none of the user's classes. It scans, sends batches to running m
 
 So a killed command stops the sweep until someone runs it again. `clear` shares the pacing, and makes one pass.
 
+## Measured
+
+`testing/faults/run GoldMovesIntoWallets 1000000 3000 all`, once, on a quiet machine with 32 cores. It has one shard of three replicas, and three game processes with 3,000 calls a second each, of which 40% write. History, changes, a consumer and timers are in use.
+Times are the command's, from the start of its JVM to its end. Latencies are those of one game process, whose calls all succeeded.
+
+| Step | Time | The game's p50, p99 and worst |
+|---|---|---|
+| No migration | | 1, 9 and 34 ms |
+| Up | 29.2 s | 3, 42 and 142 ms |
+| Down | 29.2 s | 2, 27 and 99 ms |
+| Up, with the command, a game process and the shard's leader killed | 41.1 s | 2, 341 and 1,983 ms |
+| Down, likewise | 42.1 s | 2, 378 and 1,792 ms |
+| `clear`, with the game stopped | 39.6 s | |
+
+The gold was exact: 999,891,213 in players and 108,787 in 15,541 timers. The goal was 30 s, so one run meets it with no margin. The 73 s by hand were on three busy cores, and do not compare.
+
+By the progress lines, the converting pass takes about 17 s, and reaches 65,000 to 80,000 values a second once its JVM is warm. The pass that finds nothing takes about 7 s, since it reads one page of 256 KiB after another. The rest is the start, the switch and the timers.
+Reading several ranges of keys at once is the next gain. `clear` was slower than a conversion, against my guess. It has not been profiled, but it reads no page ahead, and each of its pages is held back for 52 ms.
+
+**Two further runs did not finish.** They shared that machine, with 16 cores each, while its host withheld a quarter of the CPU time. The game's own p50 was 25 ms and its p99 214 and 352 ms before any migration. Neither migration had ended after 100 s, when the runs' limit came.
+Their progress was not kept. The likely cause is the pacing: where writes take over 40 ms without the sweep, it stays at its floor of 32 writes under way, or about a thousand a second. That yields as it should, but judging by the game's usual latency, and not by the best write seen, would yield less. It has not been tried.
+
+Nothing has been timed on PostgreSQL, or with large values.
+
 ## What it ends, and what could go
 
 For a class that declares a version with each change, these known issues end:
