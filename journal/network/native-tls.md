@@ -29,6 +29,8 @@ It delegates no tasks, so each end's turn of a handshake, from the bytes that ca
 
 On a busy machine 19% of the calls failed before, and 16% with it, in one run each. That second run also had the new warm-up and the shorter lease. **The aim of 5% is missed.** Sixteen members have few peers, and what fails them is [the compilers](../speed/survivors-compilers.md).
 
+Among 400 members, handshakes took 2 cores after the loss of a zone, where they had taken 5. The killed members' return then failed 146,000 calls, against 406,000. Those are single runs, with other changes between them.
+
 ## What it costs
 
 - A dependency of 7 MB with native code. A process that cannot load it logs one line, and uses the JDK's. That was tried without the jar, but not on musl or Windows. Java 24 and later warn of native access unless a flag allows it.

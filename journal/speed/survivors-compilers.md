@@ -63,8 +63,23 @@ The long warm-up gains more, since the ordinary path is then optimized before th
 
 With 400 members on separate machines, hosts without traps were no quicker than the others, and the quick compiler alone took the median host from 11.4 s to 6.6.
 
+## With 400 members
+
+Each row is one run on separate machines, with TLS. The later two have all of the changes between 6eb7d3fb and fa70a790, and not only these. [Where the time goes](where-time-goes.md) has the method.
+
+| A zone is killed | Half of the members; 90%; the last, s | Calls that failed; on other keys | Cores of the optimizing compilers; of the engines |
+|---|---|---|---|
+| Before, after 50 s of full load | 11.4; 16.5; 25.0 | 1,015,000; 158,000 | 38; 29 |
+| After, the same | 8.1; 13.1; 42.5 | 602,000; 75,000 | 45; 30 |
+| After, with 310 s of full load | 7.2; 11.0; 21.4 | 362,000; 20,000 | 33; 32 |
+| The aim | 90% in 5, and all in 7 | 150,000; 6,000 | |
+
+In the second row other tenants took 31% of the last member's machine.
+
 ## Wrong guesses
 
+- **That a fleet which has run for long would be spared.** After 310 s the optimizing compilers had fallen to 4 cores, and the failure took them back to 33. So the small fleet's finding about the ordinary path holds only for a JVM's first minutes.
+  What an old JVM compiles was not logged. Read that log next.
 - **That thrown-away code was the cause.** It is a third of the work, and no traps at all gained about a second.
 - **That less optimizing would be enough.** The directive took two thirds of that compiler's CPU away and gained nothing. We infer that what hurts as much is the code that profiles itself, in which a method runs until its 5,000th call whether or not it may then be optimized.
   Only the JVM option skips that tier. A library could add such a directive at run time, so this was the hope for a cure without a flag.
@@ -73,7 +88,6 @@ With 400 members on separate machines, hosts without traps were no quicker than 
 ## What stands in the way
 
 No means that a library has will keep the JVM from profiling and compiling when a burst makes code hot. On these cores even the quick compiler alone needs 4.4 s.
-A fleet that has run for ten minutes has the ordinary path behind it, so the lab's one minute overstates the problem for it. By how much was not measured here.
 
 The servers have the same trouble, and we do choose their options. A follower that becomes the leader has never run a leader's code, and its compilers take more than its serving threads. Nothing was tried for that.
 A warm-up that goes on in the background while cores are free would get the long warm-up's gain without its start. It was not built.
