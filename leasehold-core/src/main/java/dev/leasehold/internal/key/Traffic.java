@@ -33,6 +33,7 @@ public final class Traffic {
 
   private static final int BUSY_COMPANY = 1000;
   private static final int FREQUENT_CALLS = 8;
+  private static final int MOST_TRANSACTIONS = 3;
 
   private long candidate;
   private int lead;
@@ -73,6 +74,9 @@ public final class Traffic {
   /** The most that any key had which it met there, halved likewise. */
   private int company;
 
+  /** Transactions that have asked for it, as their lead or for a loan, halved each second. */
+  private byte transactions;
+
   /** The vote on moving to keys elsewhere: for it if positive. */
   private int drawn;
 
@@ -94,7 +98,7 @@ public final class Traffic {
     out.writeBoolean(shared).writeByte(quickWrites).writeByte(overtime);
     Wire.putNumber(out, meetings);
     Wire.putNumber(out, company);
-    out.writeByte(drawn).writeBoolean(callers != null);
+    out.writeByte(transactions).writeByte(drawn).writeBoolean(callers != null);
     for (int i = 0; callers != null && i < callers.length; i++) {
       Wire.putNumber(out, callers[i]);
     }
@@ -118,6 +122,7 @@ public final class Traffic {
     traffic.overtime = in.readByte();
     traffic.meetings = (int) Wire.getNumber(in);
     traffic.company = (int) Wire.getNumber(in);
+    traffic.transactions = in.readByte();
     traffic.drawn = in.readByte();
     if (in.readBoolean()) {
       traffic.callers = new long[2 * TRACKED_CALLERS];
@@ -176,6 +181,15 @@ public final class Traffic {
     return company >= BUSY_COMPANY;
   }
 
+  public void askedByTransaction() {
+    transactions = (byte) Math.min(MOST_TRANSACTIONS, transactions + 1);
+  }
+
+  /** Whether a transaction has asked for it in the last second or two. */
+  public boolean hasTransactions() {
+    return transactions > 0;
+  }
+
   /** Whether others call for it, or transactions use it, several times a second. */
   boolean isFrequent(long nowNanos) {
     fade(nowNanos);
@@ -200,6 +214,7 @@ public final class Traffic {
       int halvings = (int) Math.min(seconds, Integer.SIZE - 1);
       recentCalls >>= halvings;
       meetings >>= halvings;
+      transactions = (byte) (transactions >> halvings);
       company >>= halvings;
       bar = MOVE_COST + ((bar - MOVE_COST) >> halvings);
       halvedNanos = nowNanos;

@@ -430,6 +430,9 @@ public final class Host implements Directory.Listener {
     inspector.called(forward.key(), local);
     if (entry.traffic != null && (ask instanceof Ask.Write || ask.borrows())) {
       entry.traffic.written(context.settings.readsBeforeCopies(), nowNanos);
+      if (ask.borrows() || (ask instanceof Ask.Run run && run.keys().size() > 1)) {
+        entry.traffic.askedByTransaction();
+      }
     }
     if (!local) {
       context.count(Counters.Counter.SERVED);

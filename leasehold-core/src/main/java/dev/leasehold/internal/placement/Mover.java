@@ -257,7 +257,7 @@ public final class Mover {
       return canServe(forward) && entry.loaded() ? Reason.LOAD : null;
     }
     return switch (context.settings.movePolicy()) {
-      case ALWAYS_MOVE -> isInMarket(entry, traffic, forward, nowNanos) ? null : Reason.ALWAYS_MOVE;
+      case ALWAYS_MOVE -> isInMarket(traffic, nowNanos) ? null : Reason.ALWAYS_MOVE;
       case NEVER_MOVE -> null;
       case ADAPTIVE -> {
         if (entry.loaded() && isTooSlowFor(traffic, forward)) {
@@ -283,16 +283,9 @@ public final class Mover {
    * Whether transactions keep a key busy. Each move would send all that wait for it round again,
    * and part it from their other keys, so hardly any would end.
    */
-  private static boolean isInMarket(
-      Entry entry, Traffic traffic, PeerMessage.Forward forward, long nowNanos) {
-    KeyState state = entry.state();
+  private static boolean isInMarket(Traffic traffic, long nowNanos) {
     return traffic.recentCalls() >= BUSY_KEY_CALLS
-        && (traffic.isTied(nowNanos)
-            || (forward.ask() instanceof Ask.Run run && run.keys().size() > 1)
-            || (state != null
-                && (state.lent() != null
-                    || state.queue.borrowers() > 0
-                    || state.queue.backlog() > state.queue.size())));
+        && (traffic.isTied(nowNanos) || traffic.hasTransactions());
   }
 
   /**
