@@ -16,7 +16,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [The member's engine, rebuilt](calls/engine.md)
 - [Reading a key while a transaction commits on it](calls/loan-promises.md)
 - [Transfers among several busy keys](calls/market.md)
-- [A caller's name is checked inside its commit (not released)](calls/names-in-the-commit.md)
+- [A caller's name is checked inside its commit](calls/names-in-the-commit.md)
 - [An update under an id says what it does](calls/named-updates.md)
 - [The exception retries its own write](calls/retry-from-the-exception.md)
 - [Outcomes: never telling a caller what is not so](calls/outcomes.md)
@@ -31,6 +31,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 
 - [What no rule on clocks can mend](ownership/clocks-that-cannot-tell.md)
 - [The first touch of a key](ownership/first-touch.md)
+- [A market's host takes every key](ownership/markets.md)
 - [Forward or move](ownership/forward-or-move.md)
 - [Leases, and what fences an old owner](ownership/lease-fencing.md)
 - [Copies of keys that everyone reads](ownership/read-copies.md)
@@ -201,6 +202,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [A new JVM's first second](speed/rehearsal.md)
 - [Hundreds of members on separate machines](speed/scale-out.md)
 - [A short common path](speed/short-path.md)
+- [One member's own writes](speed/one-member.md)
 - [Fewer wake-ups](speed/wake-ups.md)
 
 ## How the project is tested

@@ -26,6 +26,13 @@ and it fails without any one of its 11 rules. It found a rule that the first ske
 | The simulation's scenarios | 19 of 379 failed |
 
 Four of those are in `LoanPromiseTest` and `VacantLoansTest`, which delay or count the relay's messages by their classes. One is the patch's own count of a first write, which takes four round trips there for a reason that was not found.
-Fourteen are on a slow store, where transfers ended as unknown or too few were answered. Seven such cases failed without the patch too. The cause of the others was not found, and is the first thing to look at.
+Fourteen are on a slow store, where transfers ended as unknown or too few were answered. Seven such cases failed without the patch too, and [are explained](names-in-the-commit.md#why-the-first-attempt-failed-on-a-slow-store).
+The others come from the 100 ms after which the member stops counting votes. On a slower store it hands every attempt over, and waits for a second slow answer, which does not fit in the timeout from 1.8 s on.
+With 10 s in its place, all 13 cases of `callsOnManyKeys` and of the sudden slowness pass, of which 9 had failed. The limit should follow the store's recent times.
 
 Nothing was measured on real processes. By counting hops, a chain of commits on the same keys gains nothing, since each waits for the last one's outcome to reach the other shards.
+
+## Why it is still not in
+
+The check of names no longer needs it, and brings such a transfer from five round trips to four. This would save one more, on transfers that span shards and do not share their keys. It costs a thousand lines of protocol, and a message more for the member for each shard.
+It was not brought up to date, and so still has not been measured. To see the most that it could gain, compare `trades --round-trip-ms 2` on one shard and on two.

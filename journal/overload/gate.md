@@ -118,7 +118,7 @@ The baseline's histories had no violation. The script cut that line from most of
 | All three | **70, 70** | 22, 21 | 6, 10 |
 
 So `KeyLimit` is both what costs `market` its peak and what holds it up at 3 times: it refuses calls at a rate that the owner could serve. My guess had been the shorter queue, which matters little.
-None of the three explains `market-flat`, whose limit is placement. Bisect that next, beginning with the changes to `Traffic` and `Mover` (2a45d6f4, 6c5a0413), the lanes and the timing of calls.
+None of the three explains `market-flat`, whose limit is placement. Bisect that next, beginning with the changes to `Traffic` and `Mover` (2a45d6f4, 6c5a0413), the lanes and the timing of calls. It was not bisected, since [a market's host now takes every key](../ownership/markets.md).
 
 In a third round other tenants took up to 28% of the machine's CPU, and `market` fell to between 0 and 29,000. The baseline met no such round. The [lambdas' relay](../calls/lambda-relay.md) saw the like, so compare both under an even lack of CPU.
 
