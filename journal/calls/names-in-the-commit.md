@@ -71,6 +71,6 @@ The ranges overlap. Only the quiet pair shows a clear gain.
 
 ## What stands in the way
 
-**The target, within 20% of the rate without ids, is missed on `market`,** which did about 55,000 without them on such cores. `tidewater` at 1,500,000 was not run.
+**The target, within 20% of the rate without ids, is missed on `market`,** which [did 50,000 to 53,000](../overload/gate.md) on such cores with an id on one call in twenty. `tidewater` at 1,500,000 was not run.
 Each transfer still files a receipt on both keys, in three replicas, and probes both names at the leader. The owner keeps each in two maps for a while, and then in a filter. A probe cost the store about 12 µs at 12,000 a second, most of it in waking its thread.
 One receipt for both keys, or a filter of recent names in the leader's memory, would be the next to try.

@@ -35,7 +35,7 @@ The simulation, with 9,600 keys, Zipf 1.1 and 1,500 transfers a second from each
 | Transfers | 24,000 | 24,000 | 6,000 |
 | Before | 3,791 | 2,982 | 1,712 |
 | A first invitation counts as two uses | 1,465 | 166 | 268 |
-| **As three,** which outweighs the call that took the key | 603 | Not run | 209 |
+| **As three,** which outweighs the call that took the key | 603 | Ended in the first second, by refusals | 209 |
 
 **The first second was slow too.** The ten busiest keys took up to 650 ms to meet, and the gate refused calls meanwhile. Each call that a key led voted for it to stay, even one that had to borrow from a third member.
 For the second busiest key those votes about equalled its invitations. Eight seeds, with 4 to 16 members:
