@@ -147,3 +147,7 @@ The steady cores are not comparable either: these runs measured 90 to 150 s afte
 - **The next limit is the engines,** at about 600 µs of CPU for each orphan with the quick compiler's code.
 - **The last hosts were mostly the slow ones.** The silent run's last had lost over half of its CPU to other tenants, and the next to last finished after 22.5 s.
 - **A returning zone is a second outage,** since its new JVMs get their full load at once.
+
+## 400 members, with a lease of 2 s, a warm-up that loses an owner, and native TLS
+
+The questions, written before the run: what do these gain in a killed and a silent zone at full size, does the shorter lease end any member falsely on machines that lose CPU, and how far is steady load from the floor on the same machines?
