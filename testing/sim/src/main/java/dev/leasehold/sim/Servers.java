@@ -191,7 +191,10 @@ final class Servers implements AutoCloseable {
     other.groups().forEach(group -> group.mount(true));
   }
 
-  /** Starts and stops partitions as the coordinators' processes do when the map changes. */
+  /**
+   * Starts and stops partitions as the coordinators' processes do when the map changes. They run a
+   * new one on the lease group's present servers, since the logged list may name a replaced one.
+   */
   private void host(Coordinator own, RangeMap map) {
     if (map.version() <= own.hostedVersion || !own.equals(coordinator)) {
       return;
@@ -206,7 +209,7 @@ final class Servers implements AutoCloseable {
             partition,
             this.<Runnable>add(
                 coordinatorMachines,
-                map.replicas(partition),
+                layout.listedPartition(partition),
                 (env, log, first) ->
                     new DirectoryRole(
                             env,
