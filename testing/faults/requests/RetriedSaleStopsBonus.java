@@ -65,12 +65,13 @@ public class RetriedSaleStopsBonus {
                   .start();
           Desk.need("ready".equals(owner.inputReader().readLine()), "the owner");
           Leasehold shop = desk.member(BUY, BONUS).timeout(Duration.ofSeconds(2)).start();
+          Leasehold hasty = shop.withTimeout(Duration.ofSeconds(1)); // ends before the lease can
           Table<Long> gold = shop.table("gold", Codecs.int64());
           Desk.need(gold.get("buyer") + gold.get("seller") == 1000, "the purses");
 
           if (!desk.control) Rig.sh("kill -STOP " + owner.pid());
           try {
-            shop.transact(BUY, gold.key("buyer"), gold.key("seller"), 100L);
+            hasty.transact(BUY, gold.key("buyer"), gold.key("seller"), 100L);
             Desk.need(desk.control, "an unknown outcome");
           } catch (OutcomeUnknownException unknown) {
             Rig.say("the sale: " + unknown);
