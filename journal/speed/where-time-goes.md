@@ -151,3 +151,35 @@ The steady cores are not comparable either: these runs measured 90 to 150 s afte
 ## 400 members, with a lease of 2 s, a warm-up that loses an owner, and native TLS
 
 The questions, written before the run: what do these gain in a killed and a silent zone at full size, does the shorter lease end any member falsely on machines that lose CPU, and how far is steady load from the floor on the same machines?
+
+The set-up and the seed were the same again, on other machines, with fa70a790 as shipped. Each column is one run, and all four took turns on the same machines. Other tenants took 11 to 24% of the members' machines, more with each run.
+Leasehold's 240 million operations had no violation, with 8 to 17 ms allowed for the clocks. **No lease ended falsely.** One more start failed by a mistake in the time of the kill.
+
+| | Killed after 50 s at the full rate | Killed after 310 s | Silent after 120 s | The floor |
+|---|---|---|---|---|
+| A typical steady read; the slowest 1%, ms | 0.24; 41 | 0.26; 62 | 0.32; 66 | 0.25; 46 |
+| A typical steady write; the slowest 1%, ms | 10; 120 | 12; 170 | 13; 206 | 9.9; 116 |
+| Members' cores while steady; of those, compilers | 76; 17 | 61; 4.5 | 71; 11 | 30; 3.8 |
+| Steady calls that failed, in a million | 3 | 4 | 3 | 0 |
+| Half of the members had finished after, s | 8.1 | **7.2** | 10.3 | The limit is about 3.5, with the shorter lease |
+| 90% | 13.1 | **11.0** | 14.9 | |
+| The last | 42.5 | 21.4 | 20.4 | |
+| Calls that failed in the 30 s, with the reconnecting players' | 602,000 | **362,000** | 533,000 | |
+| Of the 6.1 million on other keys | 1.2% | 0.33% | 0.84% | |
+| Calls that failed when the zone's members came back | 146,000 | 127,000 | 6,400 | |
+
+Some hosts of the first run were late for their step. Its kill came about as soon as that of 6eb7d3fb's run above, which took 11.4, 16.5 and 25.0 s, and failed 1,015,000 calls. The silent run came a minute later than the earlier one, so the two do not compare as well.
+
+| Until 90% had finished | Killed after 50 s | Killed after 310 s |
+|---|---|---|
+| Survivors' machines: computing; kernel and network; stolen; idle | 54; 21; 8; 17% | 53; 24; 11; 12% |
+| Cores of the optimising compiler; of the quick one | 45; 8 | 33; 6 |
+| Engines | 30 | 32 |
+| The lab's load, and callbacks | 14 | 17 |
+| Handshakes | 1.8 | 1.0 |
+
+- **The recovery is better, and still about three times the limit at 90%.** The aims were 5 s for 90%, 7 s for all, and under 0.1% of the calls on other keys.
+- **The compilers are still the largest user, also in a fleet that has long been warm.** After five minutes they had fallen to 4.5 cores, and the loss took them back to 39. So it is not mainly the ordinary write path that they compile.
+  The run with only the quick compiler, above, is still the best one, and it had neither the shorter lease nor native TLS.
+- **The last tenth were on slower machines** in all three runs: they had lost 29 to 34% of their CPU, where the median had lost 7%. Their orphans are asked for by their own players, so no other member can do that work.
+- **Warm, steady load takes twice the floor's cores,** and its p99s are 1.3 and 1.5 times the floor's.
