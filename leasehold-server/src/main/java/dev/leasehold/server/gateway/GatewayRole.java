@@ -1,5 +1,6 @@
 package dev.leasehold.server.gateway;
 
+import dev.leasehold.internal.shard.IndexMessages.ReadIndex;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
@@ -174,7 +175,7 @@ public final class GatewayRole implements Actor {
       }
       return;
     }
-    boolean isRead = body instanceof ReadKey;
+    boolean isRead = body instanceof ReadKey || body instanceof ReadIndex;
     long size = REQUEST_BYTES + (body instanceof CommitWrites commit ? commit.commit().bytes() : 0);
     if (!waiting.isEmpty() && (bytes + size > maxBytes || isBehind(isRead))) {
       refuse(caller);

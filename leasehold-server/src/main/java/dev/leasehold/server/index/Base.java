@@ -9,16 +9,16 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** An index's entries as of its last merge, in order. Only each block's first is in memory. */
+/** An index's entries as of its last merge, in order. Only the blocks' borders are in memory. */
 final class Base {
   private static final int MOST_REACH = 64;
 
   final Run entries;
 
-  /** The first entry of each block. */
+  /** For each block, as much of its first entry as sets that above the block before. */
   final Run directory;
 
-  private final List<byte[]> firsts = new ArrayList<>();
+  private final List<byte[]> borders = new ArrayList<>();
 
   /**
    * The blocks in which a query has found every entry hidden. Sold lots gather at the cheap end of
@@ -29,24 +29,33 @@ final class Base {
   /** How many more blocks a page may read. It grows while queries are finding spent ones. */
   private int reach;
 
+  // Where the entry is that was appended last.
+  private byte[] last = {};
+  private int lastStart;
+  private int lastEnd;
+
   Base(Run entries, Run directory) {
     this.entries = entries;
     this.directory = directory;
   }
 
-  /** Adds an entry, which is above all so far. */
+  /** Adds an entry, which is above all so far. Its array must not change. */
   void append(byte[] from, int start, int length, int keyLength, long expiresMillis) {
     if (entries.isAtBorder()) {
-      firsts.add(Arrays.copyOfRange(from, start, start + length));
-      directory.append(from, start, length, keyLength, 0);
+      int shared = Arrays.mismatch(from, start, start + length, last, lastStart, lastEnd);
+      borders.add(Arrays.copyOfRange(from, start, start + shared + 1));
+      directory.append(from, start, shared + 1, 0, 0);
     }
+    last = from;
+    lastStart = start;
+    lastEnd = start + length;
     entries.append(from, start, length, keyLength, expiresMillis);
   }
 
   /** Takes up a block of the directory. */
   void replay(Block block) {
     while (block.next()) {
-      firsts.add(block.entry());
+      borders.add(block.entry());
     }
   }
 
@@ -62,7 +71,7 @@ final class Base {
     int most = 2 + query.limit() / 100 + reach;
     int found =
         Collections.binarySearch(
-            firsts, query.backwards() ? query.to() : query.from(), Arrays::compareUnsigned);
+            borders, query.backwards() ? query.to() : query.from(), Arrays::compareUnsigned);
     int first =
         query.backwards()
             ? (found < 0 ? -found - 2 : found - 1)
@@ -83,12 +92,12 @@ final class Base {
   private int unspent(int block, IndexQuery query) {
     if (query.backwards()) {
       int at = spent.previousClearBit(block);
-      return at < 0 || at + 1 == firsts.size() || isBelow(query.from(), firsts.get(at + 1))
+      return at < 0 || at + 1 == borders.size() || isBelow(query.from(), borders.get(at + 1))
           ? at
           : -1;
     }
     int at = spent.nextClearBit(block);
-    return at < firsts.size() && isBelow(firsts.get(at), query.to()) ? at : -1;
+    return at < borders.size() && isBelow(borders.get(at), query.to()) ? at : -1;
   }
 
   private static boolean isBelow(byte[] one, byte[] other) {
@@ -107,7 +116,7 @@ final class Base {
     List<IndexQuery.Entry> found = new ArrayList<>();
     int earlierReach = reach;
     reach /= 2;
-    byte[] last = null;
+    byte[] reached = null;
     for (int number : blocks) {
       Block block = entries.read(number);
       List<Integer> covered = new ArrayList<>();
@@ -127,10 +136,10 @@ final class Base {
         spent.set(number);
         reach = Math.min(MOST_REACH, 2 * earlierReach + 2);
       }
-      last = covered.isEmpty() ? last : block.entry();
+      reached = covered.isEmpty() ? reached : block.entry();
     }
     boolean hasMore = !blocks.isEmpty() && following(blocks.get(blocks.size() - 1), query) >= 0;
-    return page(found, hasMore ? last : null);
+    return page(found, hasMore ? reached : null);
   }
 
   /** Adds the positions of a block's entries that a query covers, and says if that is all. */

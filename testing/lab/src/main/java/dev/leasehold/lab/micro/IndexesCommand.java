@@ -152,6 +152,11 @@ public final class IndexesCommand implements Callable<Integer> {
     Latencies times = Pace.run(1, queries, seconds, Long.MAX_VALUE, pages).join();
     System.out.printf(
         "queries %s; writes %s%n", OtherCalls.show(times), OtherCalls.show(writes.join()));
+    writes = Pace.run(memberCount, rate / 2, WARM_SECONDS / 2.0, Long.MAX_VALUE, skewed(writer));
+    times = Pace.run(2, Pace.FLAT_OUT, WARM_SECONDS / 2.0, Long.MAX_VALUE, pages).join();
+    System.out.printf(
+        "a flood of %,d queries a second: writes %s%n",
+        times.answered() * 2 / WARM_SECONDS, OtherCalls.show(writes.join()));
     return keys > 1_000_000 || new IndexAudit(byPrice).run().isEmpty();
   }
 
