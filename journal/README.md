@@ -155,6 +155,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Which clock ends a key](features/expiry-clock.md)
 - [Expiry](features/expiry.md)
 - [Indexes: the store makes the entries](features/indexes.md)
+- [Rank lives in a member's heap, on a mirror](features/ranking.md)
 - [The feed: the members' half](features/feed.md)
 - [Bounds on a feed's reads, and a cursor within a page](features/feed-bounds.md)
 - [How a shard keeps feeds and timers](features/feeds-and-timers-in-the-shard.md)

@@ -38,3 +38,42 @@ A page of keys is not held back. For values, the member reads each key as `get` 
 The same read removes a key whose time is up, which P10 requires before it is left out.
 
 The first version of the simulation's check failed 4 of 88 seeds. It counted a commit from when it landed, but an owner rightly shows the value before for up to 50 ms more, until it has acknowledged. The check was wrong, and now allows that for values only.
+One seed with expiry later failed for the same reason, in a page of keys, since a key whose time is up is read too. The allowance now also covers values that have a time to live.
+
+## Planted mistakes
+
+| Mistake | Caught by |
+|---|---|
+| A query waits for no prepared write | The simulation's seed 2; and the lab, with 30,832 wrong findings in 50,156 searches. Without it, the lab found none in 51,280 under mixed faults |
+| Rows that a move brings are not indexed | Seed 2 |
+| Keys that a move has left behind are shown | Seed 8 |
+| The overlay that is being merged hides nothing | `LayeredIndexTest`. 100 seeds did not, since their merges end at once |
+| A build overwrites a newer entry | The store's contract. 100 seeds did not, for the same reason |
+
+## Figures
+
+These are single runs of `lab indexes search --shards 4 --seconds 10` on a quiet 32-core machine, with 12 shard processes and five members in one JVM. Values have about 200 B. Each write changes both indexes.
+
+| | 10 million keys | 1 million | Target |
+|---|---|---|---|
+| CPU for a write at 100,000 a second, without and then with two indexes | 147 and 140 µs | 171 and 137 µs | Under 25% more |
+| Of that, the shards | 73 and 78 µs | 95 and 76 µs | |
+| Those writes' p99 | 30 and **565 ms** | 112 and 44 ms | |
+| Building both while it serves | 28 s | 4.9 s | |
+| 10,000 pages of 50 keys a second, beside 50,000 writes | p50 7.4, **p99 52 ms** | p50 1.1, **p99 45 ms** | p99 of 5 ms |
+| Queries flat out, and the writes' p99 beside them | 6,900 a second, 346 ms | 24,300, 7.7 ms | |
+
+**The comparison of CPU is spoilt.** The run without indexes comes first, and still pays for compiling and for grants: the coordinator's share falls from 19 to 10 µs. It shows only that the cost is not large.
+Alone, on a busy machine with 2.5 million keys, a replica takes 0.8 µs to parse, 3.9 µs for two overlays and 1.1 µs for merges. On three replicas that is 17 µs, or about 13% of such a write. A write in a fuller batch is cheaper, and the share is then higher.
+Touching a leaf's cache lines before its search gained nothing (4.4 µs against 4.2).
+
+**Queries miss their target.** At 10 million keys one thread fetched a batch's 96 blocks in a row. Each took 33 µs from a period's file (ZSTD, 16 KB), which explains the limit of 7,000 a second.
+Since then a batch is fetched in twelve parts side by side, from files with LZ4 and 4 KB blocks (20 µs alone). **Neither change has been measured at full size.**
+
+## What stands in the way
+
+- **The writes' p99 of 565 ms at 10 million keys is unexplained.** A guess: a merge puts about 100 MB through the write buffer at once, and `Backlog` then holds commits back. If so, pace `LayeredIndex.work`, unless the overlay is half full.
+- The queries' p99 of 45 ms at a million keys is unexplained too. Those need no disk, and the load shares a JVM with the members.
+- A merge rewrites the whole base, so a build's work grows with the square of the entries. A second level of runs would mend that.
+- A new shard learns the definitions with its first keys, and queries fail while it builds. The definitions could come with the move's first page.
+- Nothing was timed on PostgreSQL.

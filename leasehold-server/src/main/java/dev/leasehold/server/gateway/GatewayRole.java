@@ -1,6 +1,5 @@
 package dev.leasehold.server.gateway;
 
-import dev.leasehold.internal.shard.IndexMessages.ReadIndex;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
@@ -22,6 +21,7 @@ import dev.leasehold.internal.rpc.Question;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.IndexMessages.ReadIndex;
 import dev.leasehold.internal.shard.ScanMessages.KeysScanned;
 import dev.leasehold.internal.shard.ScanMessages.ScanKeys;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;

@@ -52,6 +52,7 @@ final class DatabaseOptions implements AutoCloseable {
 
   private final ColumnFamilyOptions readInRanges;
   private final ColumnFamilyOptions lookedUp;
+  private final ColumnFamilyOptions readAtRandom;
 
   /**
    * Makes the options of a database that is given about {@code bufferBytes} between flushes.
@@ -80,12 +81,20 @@ final class DatabaseOptions implements AutoCloseable {
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setTableFormatConfig(tables().setFilterPolicy(filter));
     readInRanges = period(bufferBytes, tables());
+    // A query reads one or two records of an index, each as large as a block of the default size.
+    readAtRandom =
+        family(bufferBytes)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setTableFormatConfig(tables());
     // These may outgrow the cache, so they are read in small pieces, as all indexes are.
     lookedUp = period(bufferBytes, tables().setFilterPolicy(filter).setPartitionFilters(true));
   }
 
   /** Returns the options of a period's family. */
   ColumnFamilyOptions of(byte[] period) {
+    if (period[0] == IndexLayout.FIRST_BYTE) {
+      return readAtRandom;
+    }
     return Kinds.isLookedUp(period) ? lookedUp : readInRanges;
   }
 

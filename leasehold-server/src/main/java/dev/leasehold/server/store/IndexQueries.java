@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class IndexQueries {
   private static final int MOST_IN_BATCH = 48;
 
+  /** One thread reads a fetch's blocks in a row, so a batch is fetched in parts, side by side. */
+  private static final int IN_ONE_FETCH = 4;
+
   private record Asked(Caller caller, ReadIndex read) {}
 
   private final ShardState state;
@@ -45,15 +48,19 @@ final class IndexQueries {
   }
 
   private CompletableFuture<List<Runnable>> read(List<Asked> batch) {
-    List<Shelf.Place> blocks =
-        batch.stream().flatMap(asked -> needs(asked.read.query()).stream()).distinct().toList();
     CompletableFuture<List<Runnable>> done = new CompletableFuture<>();
-    shelf.fetch(
-        blocks,
-        () -> {
-          batch.forEach(this::answer);
-          done.complete(List.of());
-        });
+    int[] parts = {(batch.size() + IN_ONE_FETCH - 1) / IN_ONE_FETCH};
+    for (int from = 0; from < batch.size(); from += IN_ONE_FETCH) {
+      List<Asked> part = batch.subList(from, Math.min(batch.size(), from + IN_ONE_FETCH));
+      shelf.fetch(
+          part.stream().flatMap(asked -> needs(asked.read.query()).stream()).distinct().toList(),
+          () -> {
+            part.forEach(this::answer);
+            if (--parts[0] == 0) {
+              done.complete(List.of());
+            }
+          });
+    }
     return done;
   }
 

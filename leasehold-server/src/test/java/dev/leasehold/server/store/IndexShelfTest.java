@@ -31,10 +31,13 @@ class IndexShelfTest {
   private final Random random = new Random(1);
 
   @Test
-  void anotherReplicaTakesAnIndexUpFromASnapshotThatIsTakenAmidAMerge(@TempDir Path folder) throws Exception {
+  void anotherReplicaTakesAnIndexUpFromASnapshotThatIsTakenAmidAMerge(@TempDir Path folder)
+      throws Exception {
     Path snapshot = Files.createDirectory(folder.resolve("snapshot"));
-    try (RocksStorage first = new RocksStorage(folder.resolve("first"), BUFFER_BYTES, BUFFER_BYTES);
-        RocksStorage second = new RocksStorage(folder.resolve("second"), BUFFER_BYTES, BUFFER_BYTES)) {
+    try (RocksStorage first =
+            new RocksStorage(folder.resolve("first"), BUFFER_BYTES, BUFFER_BYTES);
+        RocksStorage second =
+            new RocksStorage(folder.resolve("second"), BUFFER_BYTES, BUFFER_BYTES)) {
       IndexShelf shelf = new IndexShelf(first, role::add);
       LayeredIndex index = new LayeredIndex(Definition.of("t", "v"), shelf, 1);
       index.unbuiltFrom = null;

@@ -4,6 +4,7 @@ import dev.leasehold.NotAppliedException;
 import dev.leasehold.Page;
 import dev.leasehold.Query;
 import dev.leasehold.internal.index.Definition;
+import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.sim.check.Durable;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
@@ -63,9 +64,13 @@ final class Searcher {
   }
 
   private int[] commitsSoFar() {
-    return IntStream.range(0, cluster.mix.keys())
-        .map(wantsValues ? durable::commitsShown : durable::commits)
-        .toArray();
+    return IntStream.range(0, cluster.mix.keys()).map(this::commitsThatMustShow).toArray();
+  }
+
+  /** A key that is read, for its value or since its time is up, shows what its owner does. */
+  private int commitsThatMustShow(int key) {
+    boolean mayBeRead = wantsValues || durable.expiresMillis(key) != ExpiryHeader.NEVER;
+    return mayBeRead ? durable.commitsShown(key) : durable.commits(key);
   }
 
   void readPage(Service member, @Nullable String after) {
