@@ -24,6 +24,8 @@ It delegates no tasks, so each end's turn of a handshake, from the bytes that ca
 
 ## What it gains
 
+A new JVM that greets 1,000 peers used 3.0 CPU-seconds for that, against 10.9 before. Each is one run on four cores, in which all peers showed the same certificate.
+
     taskset -c 0-3 ./leasehold lab run tidewater --members 16 --keys 80000 --rate 12000 --cold --seconds 40 --tls --values json \
       --shards 1 --directories 1 --server-jvm=-Xmx768m --server-jvm=-Xms768m
 

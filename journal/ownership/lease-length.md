@@ -23,6 +23,7 @@ Three fleets of 12 members lost a zone with each length, side by side on a quiet
 
 So it gains its second, and no more, where the cores are full. Nor did three cold fleets with TLS lose a lease, on cores where calls took seconds.
 Two runs of 400 members on separate machines had no false expiry either, with a zone killed and other tenants taking up to 31% of a machine. Runs with 3 s had none. A zone that goes silent was not run at that size with 2 s.
+In the fleet of 12 its keys were writable after 6.4 s, and 16,700 calls failed. That is one run, which was stopped before its check, and has none beside it.
 
 ## What it costs
 
