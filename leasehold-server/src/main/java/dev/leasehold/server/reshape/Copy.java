@@ -28,6 +28,7 @@ final class Copy {
 
   final Outbox outbox = new Outbox();
   final Trail trail;
+  private final Cargo cargo;
   private final Cargo.Scan scan;
   private final Restraint restraint;
 
@@ -47,6 +48,7 @@ final class Copy {
   /** Starts at the step that begins a round, from where the trail says. */
   Copy(Trail trail, Cargo cargo, long now) {
     this.trail = trail;
+    this.cargo = cargo;
     this.reached = trail.reached();
     this.scan = cargo.scan(trail.moving, reached.rest());
     this.restraint = new Restraint(now);
@@ -73,7 +75,10 @@ final class Copy {
       outbox.add(
           changes.stream().filter(item -> item.isGone() || !scan.willRead(item.key())).toList());
       round = trail.number();
-      unconfirmed.add(new Ended(round - 1, outbox.added(), scan.rest()));
+      // The next leader may have tidied sooner, and needs the rounds in which it did.
+      if (!cargo.isTidying(trail.moving)) {
+        unconfirmed.add(new Ended(round - 1, outbox.added(), scan.rest()));
+      }
     }
     roundNanos = now;
     hasRead = false;

@@ -152,6 +152,9 @@ final class Export {
     }
     if (call == null && now < resumeNanos) {
       return resumeNanos;
+    } else if (call == null && resumed != null && cargo.isTidying(resumed.moving)) {
+      // It would send records that the next leader has deleted in rounds which are forgotten.
+      return Long.MAX_VALUE;
     } else if (call == null) {
       generation = memory.generation();
       if (resumed != null) {

@@ -10,7 +10,10 @@ import dev.leasehold.server.store.TestShards.Packet;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
+import dev.leasehold.store.Timer;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +22,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,8 +34,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A copy that takes many rounds, while its keys change and its leaders do. */
 class LongMoveTest {
   private static final int VALUE_BYTES = 60_000;
+  private static final long SWEEP_MILLIS = 3000;
 
-  private final TestShards cluster = new TestShards(2);
+  /** Reads of timers from this storage end only once {@link #slowReads} does. */
+  private Storage slow;
+
+  private final CompletableFuture<Void> slowReads = new CompletableFuture<>();
+  private final TestShards cluster = new TestShards(2, 0, this::maybeSlow);
   private final RangeMap before = cluster.map();
   private final Move move = Move.of(before, 0, 1, before.share(0));
   private final List<Key> keys =
@@ -41,9 +50,12 @@ class LongMoveTest {
   private SplittableRandom random = new SplittableRandom(1);
 
   @BeforeEach
-  void startMove() {
+  void fill() {
     keys.forEach(key -> put(key, new byte[VALUE_BYTES]));
     keys.forEach(this::patch);
+  }
+
+  private void startMove() {
     cluster.delivered.clear();
     cluster.stop(body -> isA("Shipment", body));
     cluster.order(move).join();
@@ -58,6 +70,7 @@ class LongMoveTest {
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void aNewLeaderGoesOnAndTheTargetEndsWithTheSameRecords(int seed) {
     random = new SplittableRandom(seed);
+    startMove();
     ship(6);
     for (int changes = 0; changes < 3; changes++) {
       cluster.shards.get(random.nextInt(3) / 2).changeLeader(random.nextBoolean());
@@ -72,6 +85,7 @@ class LongMoveTest {
 
   @Test
   void aNewLeaderSendsLittleAgain() {
+    startMove();
     ship(10);
     long shipments = count("Shipment");
     changeLeader();
@@ -82,6 +96,7 @@ class LongMoveTest {
 
   @Test
   void aLeaderThatHasMissedChangesStartsAgain(@TempDir Path folder) throws IOException {
+    startMove();
     ship(6);
     cluster.shards.get(0).changeLeaderBySnapshot(folder);
     finish();
@@ -90,6 +105,7 @@ class LongMoveTest {
 
   @Test
   void soDoesOneWhoseShardMayHaveLostWrites() {
+    startMove();
     ship(6);
     cluster.shards.get(0).trustDisk(5);
     cluster.call(0, new Resume(5, 0, TestShards.START_MILLIS, List.of())).join();
@@ -99,11 +115,80 @@ class LongMoveTest {
 
   @Test
   void aTargetThatHasLostItsPagesGetsThemAgain() {
+    startMove();
     ship(6);
     cluster.shards.get(1).loseAllDisks();
     changeLeader();
     finish();
     assertThat(count("Reopen")).isPositive();
+  }
+
+  @Test
+  void erasedTimersStayGoneThoughOnlyTheNextLeaderHadSweptThem() {
+    // With so many, the copy reads them early.
+    Key key = keyWithTimers(20_000);
+    startMove();
+    ship(3);
+    assertThat(timersAtTarget()).isPositive();
+    eraseWithSlowSweep(key, 0);
+    ship(6);
+    changeLeader();
+    endSweepAndFinish();
+    assertThat(timersAtTarget()).isZero();
+  }
+
+  @Test
+  void erasedTimersStayGoneThoughALeaderInBetweenHadNotSweptThem() {
+    Key key = keyWithTimers(100);
+    startMove();
+    eraseWithSlowSweep(key, 1);
+    ship(6);
+    assertThat(timersAtTarget()).isZero();
+    changeLeader();
+    cluster.resume();
+    cluster.pass(1000);
+    cluster.stop(body -> isA("Shipment", body));
+    changeLeader();
+    endSweepAndFinish();
+    assertThat(timersAtTarget()).isZero();
+  }
+
+  private void endSweepAndFinish() {
+    slowReads.complete(null);
+    cluster.pass(SWEEP_MILLIS);
+    finish();
+  }
+
+  private Key keyWithTimers(int count) {
+    Key key = cluster.claimed(0, "timed");
+    Timer[] timers =
+        IntStream.range(0, count)
+            .mapToObj(i -> ShardTimersTest.timer(key, "t" + i, 1000))
+            .toArray(Timer[]::new);
+    commit(ShardTimersTest.putting(key, 1, timers));
+    return key;
+  }
+
+  private void eraseWithSlowSweep(Key key, int replica) {
+    slow = cluster.shards.get(0).storages.get(replica);
+    commit(ShardTimersTest.commit(key, 2, true));
+    cluster.pass(SWEEP_MILLIS);
+  }
+
+  private int timersAtTarget() {
+    return cluster.shards.get(1).count(TimerLayout.NAMES, TimerLayout.END);
+  }
+
+  private Storage maybeSlow(Storage inner) {
+    InvocationHandler handler =
+        (self, method, arguments) -> {
+          Object result = method.invoke(inner, arguments);
+          return slow == (Storage) self && method.getName().equals("readSorted")
+              ? slowReads.thenCompose(ended -> (CompletableFuture<?>) result)
+              : result;
+        };
+    return (Storage)
+        Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Storage.class}, handler);
   }
 
   private void changeLeader() {
