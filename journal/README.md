@@ -217,6 +217,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Running the checks side by side](testing/parallel-ci.md)
 - [The seeded simulation](testing/simulation.md)
 - [How the simulation's checker missed an order](bugs/search-missed-an-order.md)
+- [A resumed move brought erased timers back](bugs/resumed-move-revives-timers.md)
 - [Scenarios on other seeds](testing/scenario-seeds.md)
 
 ## Checks and figures of releases
