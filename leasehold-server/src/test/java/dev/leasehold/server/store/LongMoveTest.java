@@ -188,7 +188,8 @@ class LongMoveTest {
               : result;
         };
     return (Storage)
-        Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Storage.class}, handler);
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {Storage.class}, handler);
   }
 
   private void changeLeader() {
