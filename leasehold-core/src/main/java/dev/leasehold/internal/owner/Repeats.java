@@ -185,8 +185,11 @@ final class Repeats {
         && lookUp(job, asFiled(job, given, drafts, wallMillis), drafts, state, wallMillis);
   }
 
+  /** A rejected commit ends its keys' epochs, and only the coordinator grants new ones. */
   private boolean mayLeaveToCommit(Stamp stamp, List<Draft> drafts, long wallMillis) {
-    if (stamp.id().generated() || !context.store().checksNames()) {
+    if (stamp.id().generated()
+        || !context.store().checksNames()
+        || !context.hearsCoordinator(context.recentNanos())) {
       return false;
     }
     for (int i = 0; i < drafts.size(); i++) {

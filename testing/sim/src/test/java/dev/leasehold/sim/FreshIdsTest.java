@@ -1,8 +1,10 @@
 package dev.leasehold.sim;
 
+import static dev.leasehold.sim.KnownIssuesTest.expectedToFail;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestIdReusedException;
@@ -107,5 +109,36 @@ class FreshIdsTest {
               failure -> assertThat(failure).hasCauseInstanceOf(RequestIdReusedException.class));
       world.runFor(15 * SECOND);
     }
+  }
+
+  /** A rejected commit costs its keys their epochs, and only the coordinator grants new ones. */
+  @Test
+  void aUsedNameStopsNoTransferWhileTheCoordinatorIsAway() {
+    CompletableFuture<?> again = reuseANameInAnOutageThatHasLasted(3 * SECOND);
+
+    call(caller, Kind.TRANSFER, null, mine, theirs);
+    assertThatThrownBy(again::join).hasCauseInstanceOf(RequestIdReusedException.class);
+  }
+
+  /** Both keys then stand in for want of a grant, and such a key is not lent. */
+  @Test
+  void aUsedNameJustAfterTheCoordinatorHasGone() {
+    var unused = reuseANameInAnOutageThatHasLasted(100 * MILLISECOND);
+
+    Request next = cluster.request(Kind.TRANSFER, Temper.WILLING, mine, theirs);
+    expectedToFail(
+        "owners go on committing", cluster.await(caller, next, null).outcome() == Outcome.APPLIED);
+  }
+
+  private CompletableFuture<?> reuseANameInAnOutageThatHasLasted(long nanos) {
+    cluster.network.separate(
+        cluster.memberMachines(), cluster.servers.coordinatorMachines, 30 * SECOND);
+    world.runFor(nanos);
+    call(caller, Kind.TRANSFER, null, mine, theirs);
+
+    Request request = cluster.request(Kind.TRANSFER, Temper.WILLING, mine, theirs);
+    CompletableFuture<?> again = request.call(caller.leasehold(), fresh("theirs"));
+    assertThat(world.runUntil(again::isDone, 4 * SECOND)).isTrue();
+    return again;
   }
 }
