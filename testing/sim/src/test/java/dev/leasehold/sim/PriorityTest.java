@@ -1,5 +1,6 @@
 package dev.leasehold.sim;
 
+import static dev.leasehold.sim.KnownIssuesTest.expectedToFail;
 import static dev.leasehold.sim.world.World.FOREVER;
 import static dev.leasehold.sim.world.World.MICROSECOND;
 import static dev.leasehold.sim.world.World.MILLISECOND;
@@ -71,6 +72,22 @@ class PriorityTest extends SlowMembers {
   @ParameterizedTest
   @CsvSource({"NORMAL, HIGH", "LOW, NORMAL"})
   void atAShardThatOtherMembersFill(Priority lower, Priority higher) {
+    Offered others = floodTheShardsWithOneIn(40, lower, higher);
+
+    assertThat(favoured.failed()).isZero();
+    assertThat(others.answered()).isPositive().isLessThan(others.failed());
+  }
+
+  /** Without the flood, the shards answer all of these reads, and also 800 a second. */
+  @ParameterizedTest
+  @CsvSource({"NORMAL, HIGH", "LOW, NORMAL"})
+  void atAShardThatTheFavouredCallsHalfFill(Priority lower, Priority higher) {
+    floodTheShardsWithOneIn(20, lower, higher);
+
+    expectedToFail("no favoured call fails", favoured.failed() == 0);
+  }
+
+  private Offered floodTheShardsWithOneIn(int share, Priority lower, Priority higher) {
     Cores core = new Cores(world, 1, 0, 500 * MICROSECOND);
     cluster.servers.storeMachines.forEach(machine -> machine.runOn(core, FOREVER));
     BiFunction<Boolean, Priority, CompletableFuture<?>> get =
@@ -78,10 +95,7 @@ class PriorityTest extends SlowMembers {
             gold(isFavoured ? 0 : 1 + world.random().nextInt(3), priority).get("cold" + calls++);
     offer(300, 2, () -> get.apply(false, lower));
 
-    Offered others = offerWithOneIn(40, 10_000, 5, lower, higher, get);
-
-    assertThat(favoured.failed()).isZero();
-    assertThat(others.answered()).isPositive().isLessThan(others.failed());
+    return offerWithOneIn(share, 10_000, 5, lower, higher, get);
   }
 
   @Test
