@@ -16,9 +16,9 @@ public enum Priority {
   /** The priority of all calls unless a view says otherwise. */
   NORMAL,
   /**
-   * For the few calls that must go through, such as a purchase. They are held back and refused only
-   * if they alone are too many. Under overload they still wait in the servers' queues, for about a
-   * second at first, so do not give them a short timeout.
+   * For the few calls that must go through, such as a purchase. They are held back and refused
+   * last, though a sudden flood at a shard can fail some. Under overload they still wait in the
+   * servers' queues, for about a second at first, so do not give them a short timeout.
    */
   HIGH
 }
