@@ -204,7 +204,7 @@ class DeclaredVersionsTest {
     Consumer<ObjectNode> lazy = player -> player.set("gold", player.get("wallet").get("gold"));
     try (Leasehold member = member()) {
       Table<Player> players = member.table("player", with(DeclaredVersionsTest::up, lazy));
-      assertThatThrownBy(() -> players.put("ada", ADA)).hasMessageContainingAll("Mend", "wallet");
+      assertThatThrownBy(() -> players.put("ada", ADA)).hasMessageContainingAll("Mend that function", "wallet");
     }
 
     member().table("player", NEW);
@@ -213,7 +213,73 @@ class DeclaredVersionsTest {
     Table<Famous> famous =
         member().table("player", Codecs.versioned(Codecs.json(Famous.class), idle));
     assertThatThrownBy(() -> famous.put("ada", new Famous("Ada", ADA.wallet, 0)))
-        .hasMessageContainingAll("Mend", "$.fame");
+        .hasMessageContainingAll("Mend that function", "$.fame");
+  }
+
+  private static Migration idle(int version) {
+    return Migration.json(version, json -> {}, json -> {});
+  }
+
+  /** The classes of one version. */
+  interface First {
+    enum Rank { LOW }
+
+    sealed interface Item permits Sword {}
+
+    record Sword(int edge) implements Item {}
+
+    record Hero(Rank rank, Map<Rank, Long> wins, List<Item> items, int xp, float luck) {}
+  }
+
+  /** Those of the next, each of which can hold more. */
+  interface Second {
+    enum Rank { LOW, HIGH }
+
+    sealed interface Item permits Sword, Bow {}
+
+    record Sword(long edge) implements Item {}
+
+    record Bow(int range) implements Item {}
+
+    record Hero(Rank rank, Map<Rank, Long> wins, List<Item> items, long xp, double luck) {}
+  }
+
+  @Test
+  void aNewConstantSubtypeOrWiderNumberIsNotStoredAsTheEarlierVersion() {
+    Codec<Second.Hero> next = Codecs.versioned(Codecs.json(Second.Hero.class), idle(2));
+    Table<First.Hero> old = member().table("hero", Codecs.versioned(Codecs.json(First.Hero.class), 1));
+    Table<Second.Hero> fresh = member().table("hero", next);
+    Second.Rank low = Second.Rank.LOW;
+    fresh.put("ada", new Second.Hero(low, Map.of(low, 1L), List.of(new Second.Sword(2)), 3, 0.5));
+
+    Map.of(
+            "HIGH in $.rank", new Second.Hero(Second.Rank.HIGH, Map.of(), List.of(), 0, 0),
+            "HIGH in $.wins", new Second.Hero(low, Map.of(Second.Rank.HIGH, 1L), List.of(), 0, 0),
+            "Bow in $.items[]", new Second.Hero(low, Map.of(), List.of(new Second.Bow(1)), 0, 0),
+            "<Sword>.edge", new Second.Hero(low, Map.of(), List.of(new Second.Sword(1L << 40)), 0, 0),
+            "$.xp", new Second.Hero(low, Map.of(), List.of(), 1L << 40, 0),
+            "$.luck", new Second.Hero(low, Map.of(), List.of(), 0, 0.123456789012))
+        .forEach(
+            (place, hero) ->
+                assertThatThrownBy(() -> fresh.put("ada", hero))
+                    .hasMessageContainingAll(place, "leasehold migrate hero --to 2"));
+
+    assertThat(old.get("ada").xp()).isEqualTo(3);
+  }
+
+  @Test
+  void aRollbackAfterAFinishedMigrationIsHeldToTheEarlierVersionsFields() {
+    try (Leasehold first = member()) {
+      first.table("player", DROPPED).put("ada", ADA);
+    }
+    Table<Famous> famous = member().table("player", Codecs.versioned(Codecs.json(Famous.class), idle(2)));
+    cluster.migrate("player", 2);
+    famous.put("ada", new Famous("Ada", ADA.wallet, 7));
+
+    assertThatThrownBy(() -> cluster.migrate("player", 1)).hasMessageContainingAll("ada", "$.fame");
+
+    assertThat(famous.get("ada").fame).isEqualTo(7);
+    assertThatThrownBy(() -> member().table("player", DROPPED)).isInstanceOf(CodecException.class);
   }
 
   @Test

@@ -1,11 +1,13 @@
 package dev.leasehold.internal.version;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.Codec;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
+import dev.leasehold.internal.codec.json.Takes;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -27,6 +29,12 @@ public record Layout(SortedMap<String, String> kinds) {
 
   /** Starts the word of a path whose class is listed under another. */
   private static final String LIKE = "like ";
+
+  /** Comes before a number's word of {@link Takes}. */
+  private static final String NUMBER = "number ";
+
+  /** Comes before the field that names the subtype, if all subtypes are listed. */
+  private static final String CHOICE_BY = "one-of by ";
 
   private static final int MOST_NAMED = 10;
 
@@ -71,9 +79,7 @@ public record Layout(SortedMap<String, String> kinds) {
       kinds.put(path, LIKE + first);
       return;
     }
-    boolean takesOthers =
-        outline.isPartial() || outline.further() != null || !outline.tolerated().isEmpty();
-    kinds.put(path, kind.equals(OBJECT) && takesOthers ? "open object" : kind);
+    kinds.put(path, wordOf(kind, outline));
     outline.constants().forEach(each -> kinds.put(path + "=" + each.text(), each.name()));
     for (Outline.Member member :
         outline.members().stream().sorted(Comparator.comparing(Outline.Member::name)).toList()) {
@@ -85,6 +91,21 @@ public record Layout(SortedMap<String, String> kinds) {
       // Whether two lists or numbers share an outline is the codec's affair, and may change.
       met.remove(outline);
     }
+  }
+
+  private static String wordOf(String kind, Outline outline) {
+    return switch (kind) {
+      case OBJECT ->
+          outline.isPartial() || outline.further() != null || !outline.tolerated().isEmpty()
+              ? "open object"
+              : kind;
+      case "number", "float" -> NUMBER + outline.takes();
+      case "one-of" ->
+          outline.typeProperty() != null && !outline.isPartial() && !outline.members().isEmpty()
+              ? CHOICE_BY + outline.typeProperty()
+              : kind;
+      default -> kind;
+    };
   }
 
   long digest() {
@@ -102,27 +123,62 @@ public record Layout(SortedMap<String, String> kinds) {
     return paths.isEmpty() ? null : paths;
   }
 
-  /** Returns the path of a field in some JSON that this version lacks, or null. */
+  /** Names a part of some JSON that this version cannot hold, or returns null. */
   public @Nullable String strangerIn(byte[] json) {
     return strangerIn("$", JsonTrees.read(json));
   }
 
-  /** It does not look into a subtype, whose id can be stored in many ways. */
+  /** In doubt a part passes, as does a subtype whose id is not one of its fields. */
   private @Nullable String strangerIn(String asked, JsonNode json) {
-    String word = kinds.getOrDefault(asked, "");
-    String path = word.startsWith(LIKE) ? word.substring(LIKE.length()) : asked;
+    String first = kinds.getOrDefault(asked, "");
+    String path = first.startsWith(LIKE) ? first.substring(LIKE.length()) : asked;
+    String word = kinds.getOrDefault(path, "");
+    if (word.equals(OBJECT)) {
+      return strangerInFields(path, json);
+    } else if (word.startsWith(CHOICE_BY) && json instanceof ObjectNode object) {
+      JsonNode id = object.remove(word.substring(CHOICE_BY.length()));
+      if (id == null) {
+        return null;
+      }
+      String subtype = path + "<" + id.asText() + ">";
+      return kinds.containsKey(subtype)
+          ? strangerIn(subtype, json)
+          : "the subtype " + id.asText() + " in " + path;
+    } else if (json.isNumber() && word.startsWith(NUMBER)) {
+      return Takes.reads(word.substring(NUMBER.length()), json.toString())
+          ? null
+          : "the number " + json + " in " + path;
+    } else if (json.isTextual() && word.equals("text")) {
+      return strangeConstant(path, json.asText());
+    }
+    return kinds.containsKey(path + "[]") ? strangerInElements(path, json) : null;
+  }
+
+  private @Nullable String strangerInFields(String path, JsonNode json) {
     String stranger = null;
-    if (OBJECT.equals(kinds.get(path))) {
-      for (Iterator<String> names = json.fieldNames(); stranger == null && names.hasNext(); ) {
-        String name = names.next();
-        String field = path + "." + name;
-        stranger = kinds.containsKey(field) ? strangerIn(field, json.path(name)) : field;
-      }
-    } else if (kinds.containsKey(path + "[]")) {
-      for (Iterator<JsonNode> parts = json.elements(); stranger == null && parts.hasNext(); ) {
-        stranger = strangerIn(path + "[]", parts.next());
-      }
+    for (Iterator<String> names = json.fieldNames(); stranger == null && names.hasNext(); ) {
+      String name = names.next();
+      String field = path + "." + name;
+      stranger = kinds.containsKey(field) ? strangerIn(field, json.path(name)) : "the field " + field;
     }
     return stranger;
+  }
+
+  private @Nullable String strangerInElements(String path, JsonNode json) {
+    String stranger = null;
+    for (Iterator<String> keys = json.fieldNames(); stranger == null && keys.hasNext(); ) {
+      stranger = strangeConstant(path, keys.next());
+    }
+    for (Iterator<JsonNode> parts = json.elements(); stranger == null && parts.hasNext(); ) {
+      stranger = strangerIn(path + "[]", parts.next());
+    }
+    return stranger;
+  }
+
+  private @Nullable String strangeConstant(String path, String text) {
+    boolean isEnum = !kinds.subMap(path + '=', path + (char) ('=' + 1)).isEmpty();
+    return isEnum && !kinds.containsKey(path + '=' + text)
+        ? "the constant " + text + " in " + path
+        : null;
   }
 }

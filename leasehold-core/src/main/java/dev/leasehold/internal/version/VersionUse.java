@@ -114,8 +114,9 @@ public final class VersionUse {
       }
     } catch (CodecException e) {
       throw new CodecException(
-          "Mend the migrations, which have made something other than version %d: %s"
-              .formatted(version, e.getMessage()),
+          ("What the function down has made is not version %d: %s. Mend that function, unless"
+                  + " only a later version can hold this value: it can then be stored after %s")
+              .formatted(version, e.getMessage(), subject.command(codec.range.newest())),
           e);
     }
   }

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Versions(
     int written, int target, int oldest, int newest, long changes, Map<Integer, Layout> layouts) {
+  private static final int EARLIER_LAYOUTS = 3;
+
   /** Those of a subject that no versioned codec has used. */
   public static final Versions NONE = new Versions(0, 0, 0, 0, 0, Map.of());
 
@@ -49,10 +51,10 @@ public record Versions(
 
   /**
    * Returns them once all is in the written version. A later version keeps its layout, since
-   * history may hold values of it.
+   * history may hold values of it, and so do the last few earlier ones, for a rollback.
    */
   public Versions sweptClean() {
-    SortedMap<Integer, Layout> kept = new TreeMap<>(layouts).tailMap(written);
+    SortedMap<Integer, Layout> kept = new TreeMap<>(layouts).tailMap(written - EARLIER_LAYOUTS);
     return new Versions(written, written, written, written, changes + 1, kept);
   }
 

@@ -69,7 +69,7 @@ class VersionedCodecTest {
     byte[] sample =
         json(
             "{'format':1,'versions':{'written':2,'target':2,'oldest':2,'newest':2,'changes':2,"
-                + "'layouts':{'2':{'$':'one-of','$<Branch>':'object','$<Branch>.children':'map',"
+                + "'layouts':{'2':{'$':'one-of by @type','$<Branch>':'object','$<Branch>.children':'map',"
                 + "'$<Branch>.children[]':'like $','$<Branch>.first':'object',"
                 + "'$<Branch>.first.kind':'text','$<Branch>.second':'like $<Branch>.first',"
                 + "'$<Leaf>':'object','$<Leaf>.rank':'text','$<Leaf>.rank=HIGH':'HIGH',"
