@@ -529,6 +529,21 @@ class DeclaredVersionsTest {
   }
 
   @Test
+  void knownIssueAnEventOfVersion0CanHoldAFieldThatTheFunctionDownHasLeft() {
+    Consumer<ObjectNode> lazy = player -> player.set("gold", player.get("wallet").get("gold"));
+    member().events(new Topic<>("news", OLD));
+    Leasehold emitter = member();
+
+    assertThatCode(() -> emit(emitter, with(DeclaredVersionsTest::up, lazy), ADA))
+        .as("This is now refused, so take it off the known issues")
+        .doesNotThrowAnyException();
+
+    List<String> stored = new ArrayList<>();
+    emitter.events(new Topic<>("news", Codecs.string())).forEach(event -> stored.add(event.value()));
+    assertThat(stored).singleElement().asString().contains("wallet").doesNotContain("leasehold.v");
+  }
+
+  @Test
   void aRollbackConvertsTheWaitingTimers() {
     Leasehold fresh = member(deliver(NEW));
     announce(fresh.table("player", NEW), NEW, "ada", ADA);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,7 @@ public final class Migrator {
       int version,
       boolean isDryRun,
       boolean isOneWay,
-      @Nullable Consumer<List<Item>> saver,
+      @Nullable BiConsumer<Subject, List<Item>> saver,
       Duration settling,
       boolean waits,
       Consumer<String> progress) {}

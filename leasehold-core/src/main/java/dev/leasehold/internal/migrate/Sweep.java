@@ -162,7 +162,7 @@ final class Sweep {
       }
     }
     if (!losing.isEmpty()) {
-      Objects.requireNonNull(order.saver()).accept(losing);
+      Objects.requireNonNull(order.saver()).accept(subject, losing);
     }
     if (!order.isDryRun()) {
       due.forEach(writes::add);

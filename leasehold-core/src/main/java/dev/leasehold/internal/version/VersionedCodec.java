@@ -96,14 +96,22 @@ public final class VersionedCodec<V> implements Codec<V> {
   /** Decodes bytes. They are {@code checked} if an earlier reading has taken them. */
   public V read(byte[] stored, boolean checked) {
     VersionMark.Split split = readable(stored);
+    return read(split, split.version(), checked);
+  }
+
+  /** {@code origin} is the version from which the functions up have made these bytes. */
+  private V read(VersionMark.Split split, int origin, boolean checked) {
     byte[] body = raised(split.body(), split.version(), range.newest(), !checked);
     try {
       return StrictReads.read(plain, body, checked);
     } catch (CodecException e) {
-      throw new CodecException(
-          "A value of version %d cannot be read as version %d. %s"
-              .formatted(split.version(), range.newest(), e.getMessage()),
-          e);
+      String problem =
+          origin == range.newest()
+              ? "It does not fit its version, which is %d.".formatted(origin)
+              : ("It is of version %d, and the function up has not made version %d of it. Mend that"
+                      + " function, or the value, rather than the class.")
+                  .formatted(origin, range.newest());
+      throw new CodecException(problem + " " + e.getMessage(), e);
     }
   }
 
@@ -164,9 +172,9 @@ public final class VersionedCodec<V> implements Codec<V> {
   Converted convert(byte[] stored, @Nullable Object decoded, int to) {
     VersionMark.Split split = readable(stored);
     if (to >= split.version()) {
-      byte[] raised = mark.add(to, raised(split.body(), split.version(), to, true));
-      var unused = read(raised, false);
-      return new Converted(raised, null);
+      byte[] raised = raised(split.body(), split.version(), to, true);
+      var unused = read(new VersionMark.Split(to, raised), split.version(), false);
+      return new Converted(mark.add(to, raised), null);
     }
     byte[] body = split.body();
     for (int version = split.version(); version > to; version--) {

@@ -143,7 +143,15 @@ class VersionedCodecTest {
   }
 
   @Test
-  void soIsAFieldThatTheClassWouldIgnore() {
+  void aConversionThatTheClassCannotReadNamesTheStoredVersionAndTheFunction() {
+    VersionedCodec<Player> codec = (VersionedCodec<Player>) players(RENAME);
+
+    assertThatThrownBy(() -> codec.convert(json("{'items':[]}"), null, 1))
+        .hasMessageContainingAll("It is of version 0", "function up", "coins");
+  }
+
+  @Test
+  void aFieldThatTheClassWouldIgnoreIsRefused() {
     @JsonIgnoreProperties(ignoreUnknown = true)
     record Lax(long coins) {}
     Codec<Lax> codec = Codecs.versioned(Codecs.json(Lax.class), RENAME);

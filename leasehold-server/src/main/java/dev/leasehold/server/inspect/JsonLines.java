@@ -72,7 +72,18 @@ final class JsonLines {
 
   static void write(OutputStream out, String key, byte[] value, @Nullable Instant expires)
       throws IOException {
-    writeString(out, "{\"key\":", key);
+    writeLine(out, "{\"key\":", key, value, expires);
+  }
+
+  /** Writes a timer's argument, as a line that {@link #read} refuses: it is no key's value. */
+  static void writeTimer(OutputStream out, String timer, byte[] argument) throws IOException {
+    writeLine(out, "{\"timer\":", timer, argument, null);
+  }
+
+  private static void writeLine(
+      OutputStream out, String opening, String name, byte[] value, @Nullable Instant expires)
+      throws IOException {
+    writeString(out, opening, name);
     out.write(',');
     writeValue(out, value, expires);
     out.write('}');

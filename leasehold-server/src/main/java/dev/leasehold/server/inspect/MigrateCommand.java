@@ -116,7 +116,7 @@ public final class MigrateCommand extends MemberCommand {
 
     private String stateOf(Part part) {
       if (part.complete) {
-        return "All are of version %d, and no other version is left.".formatted(version);
+        return "All these %s are of version %d, and no other version is left.".formatted(part.items, version);
       } else if (dryRun) {
         return part.found.entrySet().stream()
             .map(each -> each.getValue() + " of version " + each.getKey())
@@ -158,7 +158,7 @@ public final class MigrateCommand extends MemberCommand {
               version,
               dryRun,
               isOneWay,
-              saved == null ? null : items -> save(items, saved),
+              saved == null ? null : (of, items) -> save(of, items, saved),
               SETTLING,
               true,
               this::say);
@@ -210,11 +210,15 @@ public final class MigrateCommand extends MemberCommand {
         outcome.isComplete());
   }
 
-  private synchronized void save(List<Item> items, FileChannel saved) {
+  private synchronized void save(Subject subject, List<Item> items, FileChannel saved) {
     try {
       ByteArrayOutputStream lines = new ByteArrayOutputStream();
       for (Item item : items) {
-        JsonLines.write(lines, item.name(), item.bytes(), item.expires());
+        if (subject.kind() == Subject.Kind.TIMERS) {
+          JsonLines.writeTimer(lines, item.name(), item.bytes());
+        } else {
+          JsonLines.write(lines, item.name(), item.bytes(), item.expires());
+        }
       }
       lines.writeTo(Channels.newOutputStream(saved));
       saved.force(false);

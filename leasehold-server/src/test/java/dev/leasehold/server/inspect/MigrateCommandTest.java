@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
+import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Migration;
 import dev.leasehold.Table;
@@ -45,6 +46,8 @@ class MigrateCommandTest {
           Codecs.json(Purse.class),
           Migration.json(1, MigrateCommandTest::up, MigrateCommandTest::down));
   private static final Codec<Purse> DROPPED = Codecs.versioned(Codecs.json(Purse.class), 1);
+  private static final Command<Purse, Purse, Void> DELIVER =
+      new Command<>("deliver", 1, NEW, Codecs.none(), (cell, purse) -> null);
 
   private static TestCluster cluster;
 
@@ -144,6 +147,33 @@ class MigrateCommandTest {
     assertThat(member().table("debts", OLD).get("bo").gold).isEqualTo(5);
     assertThat(Files.readString(saved)).contains("\"key\":\"bo\"", "\"gems\":2");
     assertThat(cluster.run("import", "debts", saved.toString()).err()).contains("would lose");
+  }
+
+  @Test
+  void aTimerThatARollbackHasSavedIsNotImportedAsAKey(@TempDir Path folder) throws IOException {
+    Command<Purse, Purse, Void> gift =
+        new Command<>(
+            "gift",
+            1,
+            NEW,
+            Codecs.none(),
+            (cell, purse) -> {
+              cell.set(purse);
+              cell.schedule("later", cell.now().plus(Duration.ofDays(1)), DELIVER, purse);
+              return null;
+            });
+    Table<Purse> purses = cluster.member(builder -> builder.register(DELIVER).timeout(Duration.ofSeconds(30))).table("gifts", NEW);
+    purses.apply("ada", gift, new Purse(5, 2));
+    Path saved = folder.resolve("gems.jsonl");
+    cluster.run("migrate", "gifts", "--to", "0", "--lose-and-save", saved.toString());
+    assertThat(Files.readAllLines(saved)).hasSize(2).allMatch(line -> line.contains("\"gems\":2"));
+    assertThat(cluster.run("migrate", "gifts", "--to", "1").status()).isZero();
+
+    Outcome imported = cluster.run("import", "gifts", saved.toString());
+
+    assertThat(purses.keys("", null, 10).items()).containsExactly("ada");
+    assertThat(purses.get("ada").gems).isEqualTo(2);
+    assertThat(imported.err()).contains("timer");
   }
 
   @Test
