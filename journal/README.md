@@ -258,3 +258,4 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [What a test of 0.12.0's moves, hand-overs, lease and TLS found](releases/testers-0.12.0-servers.md)
 - [Testing 0.12.0's batches, fresh ids and priorities](releases/testers-0.12.0-batches.md)
 - [What a test of 0.12.0's HTTP module found](releases/testers-0.12.0-http.md)
+- [What a test of 0.12.0's migrations found](releases/testers-0.12.0-migrations.md)
