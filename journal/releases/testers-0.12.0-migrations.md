@@ -13,7 +13,7 @@ The aim was to lose a field by following the manual and the error messages. It u
 | An export of version 1 is refused by a table that no build has opened | In the manual |
 
 **What held.** Fifteen careless changes of type, constructor or annotation under functions that do nothing were all refused on reading. Gems were refused before the switch in `put`, `putAll`, `putIfAbsent`, a transaction, a timer and an event.
-A rollback left values and timers with gems, and `restore-key` refused such a state. After a backup's restore, a build without the migration was refused until `migrate` had run, and `import` then refused the old export.
+A rollback left values and timers with gems, and `restore-key` refused such a state. After a backup's restore, a build without the migration was refused until `migrate` had run, and `import` refused the old export while no member had the migration.
 `clear` deleted a value that does not decode, and nothing without an answer. A class with 31 fields of unusual types passed the stricter check.
 
 **Not tried.** Faults or load during a sweep, PostgreSQL, Protocol Buffers, `Migration.of`, `--one-way`, consumers of changes, `Build` and `Samples`.

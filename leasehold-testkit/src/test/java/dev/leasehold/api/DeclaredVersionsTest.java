@@ -204,7 +204,8 @@ class DeclaredVersionsTest {
     Consumer<ObjectNode> lazy = player -> player.set("gold", player.get("wallet").get("gold"));
     try (Leasehold member = member()) {
       Table<Player> players = member.table("player", with(DeclaredVersionsTest::up, lazy));
-      assertThatThrownBy(() -> players.put("ada", ADA)).hasMessageContainingAll("Mend that function", "wallet");
+      assertThatThrownBy(() -> players.put("ada", ADA))
+          .hasMessageContainingAll("Mend that function", "wallet");
     }
 
     member().table("player", NEW);
@@ -221,8 +222,11 @@ class DeclaredVersionsTest {
   }
 
   /** The classes of one version. */
+  @SuppressWarnings("SameNameButDifferent") // Two builds have the same names.
   interface First {
-    enum Rank { LOW }
+    enum Rank {
+      LOW
+    }
 
     sealed interface Item permits Sword {}
 
@@ -232,8 +236,12 @@ class DeclaredVersionsTest {
   }
 
   /** Those of the next, each of which can hold more. */
+  @SuppressWarnings("SameNameButDifferent")
   interface Second {
-    enum Rank { LOW, HIGH }
+    enum Rank {
+      LOW,
+      HIGH
+    }
 
     sealed interface Item permits Sword, Bow {}
 
@@ -247,7 +255,8 @@ class DeclaredVersionsTest {
   @Test
   void aNewConstantSubtypeOrWiderNumberIsNotStoredAsTheEarlierVersion() {
     Codec<Second.Hero> next = Codecs.versioned(Codecs.json(Second.Hero.class), idle(2));
-    Table<First.Hero> old = member().table("hero", Codecs.versioned(Codecs.json(First.Hero.class), 1));
+    Table<First.Hero> old =
+        member().table("hero", Codecs.versioned(Codecs.json(First.Hero.class), 1));
     Table<Second.Hero> fresh = member().table("hero", next);
     Second.Rank low = Second.Rank.LOW;
     fresh.put("ada", new Second.Hero(low, Map.of(low, 1L), List.of(new Second.Sword(2)), 3, 0.5));
@@ -256,7 +265,8 @@ class DeclaredVersionsTest {
             "HIGH in $.rank", new Second.Hero(Second.Rank.HIGH, Map.of(), List.of(), 0, 0),
             "HIGH in $.wins", new Second.Hero(low, Map.of(Second.Rank.HIGH, 1L), List.of(), 0, 0),
             "Bow in $.items[]", new Second.Hero(low, Map.of(), List.of(new Second.Bow(1)), 0, 0),
-            "<Sword>.edge", new Second.Hero(low, Map.of(), List.of(new Second.Sword(1L << 40)), 0, 0),
+            "<Sword>.edge",
+                new Second.Hero(low, Map.of(), List.of(new Second.Sword(1L << 40)), 0, 0),
             "$.xp", new Second.Hero(low, Map.of(), List.of(), 1L << 40, 0),
             "$.luck", new Second.Hero(low, Map.of(), List.of(), 0, 0.123456789012))
         .forEach(
@@ -272,7 +282,8 @@ class DeclaredVersionsTest {
     try (Leasehold first = member()) {
       first.table("player", DROPPED).put("ada", ADA);
     }
-    Table<Famous> famous = member().table("player", Codecs.versioned(Codecs.json(Famous.class), idle(2)));
+    Table<Famous> famous =
+        member().table("player", Codecs.versioned(Codecs.json(Famous.class), idle(2)));
     cluster.migrate("player", 2);
     famous.put("ada", new Famous("Ada", ADA.wallet, 7));
 
@@ -539,7 +550,9 @@ class DeclaredVersionsTest {
         .doesNotThrowAnyException();
 
     List<String> stored = new ArrayList<>();
-    emitter.events(new Topic<>("news", Codecs.string())).forEach(event -> stored.add(event.value()));
+    emitter
+        .events(new Topic<>("news", Codecs.string()))
+        .forEach(event -> stored.add(event.value()));
     assertThat(stored).singleElement().asString().contains("wallet").doesNotContain("leasehold.v");
   }
 

@@ -70,8 +70,7 @@ public final class ValueCheck {
       String stranger = layout == null ? null : layout.strangerIn(value);
       if (stranger != null) {
         throw new CodecException(
-            "the value has %s, which version %d cannot hold"
-                .formatted(stranger, split.version()),
+            "the value has %s, which version %d cannot hold".formatted(stranger, split.version()),
             null);
       } else if (split.version() == 0 && entry.hasFields()) {
         requireReadable(table, value);

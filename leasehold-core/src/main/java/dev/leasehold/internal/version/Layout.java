@@ -159,7 +159,8 @@ public record Layout(SortedMap<String, String> kinds) {
     for (Iterator<String> names = json.fieldNames(); stranger == null && names.hasNext(); ) {
       String name = names.next();
       String field = path + "." + name;
-      stranger = kinds.containsKey(field) ? strangerIn(field, json.path(name)) : "the field " + field;
+      stranger =
+          kinds.containsKey(field) ? strangerIn(field, json.path(name)) : "the field " + field;
     }
     return stranger;
   }

@@ -116,7 +116,8 @@ public final class MigrateCommand extends MemberCommand {
 
     private String stateOf(Part part) {
       if (part.complete) {
-        return "All these %s are of version %d, and no other version is left.".formatted(part.items, version);
+        return "All these %s are of version %d, and no other version is left."
+            .formatted(part.items, version);
       } else if (dryRun) {
         return part.found.entrySet().stream()
             .map(each -> each.getValue() + " of version " + each.getKey())

@@ -162,7 +162,10 @@ class MigrateCommandTest {
               cell.schedule("later", cell.now().plus(Duration.ofDays(1)), DELIVER, purse);
               return null;
             });
-    Table<Purse> purses = cluster.member(builder -> builder.register(DELIVER).timeout(Duration.ofSeconds(30))).table("gifts", NEW);
+    Table<Purse> purses =
+        cluster
+            .member(builder -> builder.register(DELIVER).timeout(Duration.ofSeconds(30)))
+            .table("gifts", NEW);
     purses.apply("ada", gift, new Purse(5, 2));
     Path saved = folder.resolve("gems.jsonl");
     cluster.run("migrate", "gifts", "--to", "0", "--lose-and-save", saved.toString());
