@@ -259,3 +259,4 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Testing 0.12.0's batches, fresh ids and priorities](releases/testers-0.12.0-batches.md)
 - [What a test of 0.12.0's HTTP module found](releases/testers-0.12.0-http.md)
 - [What a test of 0.12.0's migrations found](releases/testers-0.12.0-migrations.md)
+- [What a test of 0.12.0's indexes, mirrors and rankings found](releases/testers-0.12.0-indexes.md)

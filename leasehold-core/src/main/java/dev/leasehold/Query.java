@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
  * calls returns a new one.
  *
  * <p>A value may be a number, a text, a boolean, an enum constant, a UUID, or a date or time. Each
- * call throws {@link IllegalArgumentException} for any other, and if the index has no field left.
+ * call throws {@link IllegalArgumentException} for any other, and if the index has no field left. A
+ * constant, a UUID or a time of the field's own type stands for what the table's codec stores for
+ * it. A time that is stored in a pattern of your own is refused as a bound.
  */
 public interface Query<V> {
   /** Keeps the keys whose next fields have these values, in the order of the index's fields. */

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.Codecs;
 import dev.leasehold.Index;
 import dev.leasehold.Limits;
@@ -169,9 +172,74 @@ class IndexTest {
                 assertThat(table.index(field).create().where(wanted).keys(null, 5).items())
                     .as(field)
                     .containsExactly("k"));
+    assertFinds(table.index("offset").atLeast(value.offset()));
+    assertFinds(table.index("local").atLeast(value.local()));
+    assertFinds(table.index("date").atLeast(value.date()));
     assertThatIllegalStateException()
         .isThrownBy(() -> table.index("at", "id").create())
         .withMessageContaining(Limits.MAX_INDEXES + " indexes already");
+  }
+
+  enum Metal {
+    @JsonProperty("iron")
+    IRON,
+    @JsonProperty("gold")
+    GOLD
+  }
+
+  record Part(Optional<Metal> metal) {}
+
+  record Annotated(
+      Metal metal,
+      Map<String, Part> parts,
+      Map<String, Metal> trims,
+      @JsonFormat(shape = JsonFormat.Shape.NUMBER) Type type,
+      @JsonFormat(shape = JsonFormat.Shape.NUMBER) Instant at,
+      @JsonFormat(pattern = "dd.MM.yyyy") LocalDate day) {}
+
+  @Test
+  void aValueIsAskedForAsItsAnnotationsStoreIt() {
+    Table<Annotated> table =
+        cluster.member().table("annotated", Codecs.versioned(Codecs.json(Annotated.class), 1));
+    Instant at = Instant.parse("2027-01-01T10:00:00.120Z");
+    LocalDate day = LocalDate.of(2027, 1, 2);
+    Map<String, Part> parts = Map.of("hilt", new Part(Optional.of(Metal.GOLD)));
+    table.put(
+        "k", new Annotated(Metal.IRON, parts, Map.of("tip", Metal.GOLD), Type.SWORD, at, day));
+    assertFinds(table.index("ore|metal").create().where(Metal.IRON));
+    assertFinds(table.index("ore|metal").where("iron"));
+    assertFinds(table.index("parts.hilt.metal").create().where(Metal.GOLD));
+    assertFinds(table.index("trims.tip").create().where(Metal.GOLD));
+    assertFinds(table.index("type", "at").create().where(Type.SWORD, at));
+    assertFinds(table.index("type", "at").where(Type.SWORD).below(at.plusMillis(1)));
+    assertFinds(table.index("day").create().where(day));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> table.index("day").atLeast(day))
+        .withMessageContaining("'02.01.2027'");
+  }
+
+  record Timed(Instant at, Optional<Instant> seen, Date date, LocalDate day) {}
+
+  @Test
+  void aTimeIsAskedForAsTheServicesMapperStoresIt() {
+    Table<Timed> table =
+        cluster
+            .member()
+            .table("timed", Codecs.json(new ObjectMapper().findAndRegisterModules(), Timed.class));
+    Instant at = Instant.parse("2027-01-01T10:00:00.120Z");
+    LocalDate day = LocalDate.of(2027, 1, 2);
+    table.put("k", new Timed(at, Optional.of(at), Date.from(at), day));
+    assertFinds(table.index("at").create().atMost(at));
+    assertThat(table.index("at").below(at).keys(null, 5).items()).isEmpty();
+    assertFinds(table.index("seen").create().where(at));
+    assertFinds(table.index("date").create().atLeast(Date.from(at)));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> table.index("day").create().where(day))
+        .withMessageContaining("not stored as a number or a text");
+  }
+
+  private static void assertFinds(Query<?> query) {
+    assertThat(query.keys(null, 5).items()).containsExactly("k");
   }
 
   @Test

@@ -222,6 +222,16 @@ class MirrorTest {
   }
 
   @Test
+  void aScoreThatIsNoNumberIsRefusedInAClassWithVersionsToo() {
+    Table<Score> versioned =
+        cluster.member().table("versioned", Codecs.versioned(Codecs.json(Score.class), 1));
+    versioned.changes().keepFor(Duration.ofMinutes(1));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> versioned.ranking("name"))
+        .withMessageContaining("must be a number");
+  }
+
+  @Test
   void whatCannotWorkIsRefused() {
     assertThatIllegalStateException()
         .isThrownBy(() -> scores.ranking("points"))

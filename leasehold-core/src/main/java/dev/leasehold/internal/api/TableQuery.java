@@ -30,29 +30,34 @@ class TableQuery<V> implements Query<V> {
   public Query<V> where(Object... values) {
     Selection narrowed = selection;
     for (Object value : values) {
-      narrowed = narrowed.where(value);
+      narrowed = narrowed.where(narrowed.stored(calls.codec, value, false));
     }
     return of(narrowed);
   }
 
   @Override
   public Query<V> atLeast(Object value) {
-    return of(selection.bounded(value, true, true));
+    return bounded(value, true, true);
   }
 
   @Override
   public Query<V> above(Object value) {
-    return of(selection.bounded(value, true, false));
+    return bounded(value, true, false);
   }
 
   @Override
   public Query<V> atMost(Object value) {
-    return of(selection.bounded(value, false, true));
+    return bounded(value, false, true);
   }
 
   @Override
   public Query<V> below(Object value) {
-    return of(selection.bounded(value, false, false));
+    return bounded(value, false, false);
+  }
+
+  private Query<V> bounded(Object value, boolean isLowerBound, boolean isIncluded) {
+    Object stored = selection.stored(calls.codec, value, true);
+    return of(selection.bounded(stored, isLowerBound, isIncluded));
   }
 
   @Override

@@ -25,7 +25,7 @@ public final class FieldCheck {
   public static void requireScore(Definition ranking, Codec<?> codec) {
     require(ranking, codec);
     Definition.Field score = ranking.fields().get(0);
-    if (codec instanceof JsonCodec<?> json
+    if (VersionedCodec.plainOf(codec) instanceof JsonCodec<?> json
         && score.paths().stream()
             .noneMatch(path -> mayHold(json.outline(), path, NUMBERS::contains))) {
       throw new IllegalArgumentException(

@@ -1,6 +1,10 @@
 package dev.leasehold.internal.index;
 
+import dev.leasehold.Codec;
 import dev.leasehold.Limits;
+import dev.leasehold.internal.codec.json.FieldValues;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.version.VersionedCodec;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Text;
 import dev.leasehold.store.IndexQuery;
@@ -16,6 +20,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Date;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +83,34 @@ public record Selection(
     return new Selection(index, leading, fixed, type, from, to, true);
   }
 
+  /**
+   * Returns what a codec stores in the next field for an enum's constant, a UUID or a time. A
+   * number, a text or a boolean is taken to be what the JSON holds.
+   *
+   * @param isBound whether it must also sort as the value does
+   */
+  public Object stored(Codec<?> codec, @Nullable Object value, boolean isBound) {
+    if (value instanceof Number || value instanceof CharSequence || value instanceof Boolean) {
+      return value;
+    }
+    byte[] usual = encode(value);
+    Object given = Objects.requireNonNull(value);
+    Object stored =
+        VersionedCodec.plainOf(codec) instanceof JsonCodec<?> json
+            ? FieldValues.stored(json, next().paths(), given)
+            : null;
+    if (isBound
+        && stored instanceof String text
+        && !(given instanceof Enum)
+        && !Arrays.equals(usual, encode(text))) {
+      throw new IllegalArgumentException(
+          ("The field %s stores %s as '%s', and sorts as that text. If that is the order you want,"
+                  + " give the bound as a text")
+              .formatted(next(), given, text));
+    }
+    return stored == null ? given : stored;
+  }
+
   private Selection ofTypeOf(byte[] field) {
     int wanted = field[0] & SortKeys.TYPE_MASK;
     if (type != 0 && type != wanted) {
@@ -120,7 +153,7 @@ public record Selection(
     return EntryMaker.join(fields, new byte[] {HIGHEST});
   }
 
-  /** Encodes a value as it would be if a JSON codec had stored it. */
+  /** Encodes a value as the library's own mapper would have stored it. */
   private static byte[] encode(@Nullable Object value) {
     Buffer out = new Buffer(Long.BYTES);
     if (value instanceof Boolean flag) {

@@ -87,6 +87,10 @@ final class ScalarShape extends Shape {
     texts.putIfAbsent(constant, text);
   }
 
+  boolean holds(Object value) {
+    return type.isInstance(value);
+  }
+
   boolean canBeKey() {
     return switch (sort) {
       case STRING, LONG, INT, UUID, INSTANT, ENUM -> true;
