@@ -165,6 +165,18 @@ public final class Router {
     call.ended();
   }
 
+  /** Whether any of the keys is known to have another owner than this one. */
+  boolean hasAnyApartFrom(Member owner, List<Key> keys) {
+    for (int i = 0; i < keys.size(); i++) {
+      Key key = keys.get(i);
+      Member known = host.keys.get(key) != null ? context.self() : hints.peek(key);
+      if (known != null && !known.equals(owner)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void route(PendingCall call) {
     route(call, null, false);
   }

@@ -30,10 +30,11 @@ final class WriteOrder implements Lines.Line {
   private static final int MOST_OUT_IN_A_LANE = 1024;
 
   /**
-   * Each transaction on other keys than the last keeps one more lent. If many queue at one owner,
-   * their threads' next ones find those keys away, and every such wait stops its whole lane.
+   * Each transaction that borrows other keys than the last keeps one more lent. If many queue at
+   * one owner, their threads' next ones find those keys away, and every such wait stops its whole
+   * lane.
    */
-  private static final int MOST_OUT_BEFORE_A_TRANSACTION = 256;
+  private static final int MOST_OUT_BEFORE_A_LOAN = 256;
 
   /** What the places of a lane share, once it has had more than one. */
   private static final class Lane {
@@ -299,7 +300,7 @@ final class WriteOrder implements Lines.Line {
         write.await(Step.BLOCKED);
         return WAIT;
       }
-      if (place.lane != null && !place.counted && isFull(place.lane, write, earlier)) {
+      if (place.lane != null && !place.counted && isFull(place.lane, write, earlier, owner)) {
         place.lane.waitingForRoom = place;
         write.await(Step.BLOCKED);
         return WAIT;
@@ -315,9 +316,11 @@ final class WriteOrder implements Lines.Line {
     return after;
   }
 
-  private static boolean isFull(Lane lane, WriteCall write, WriteCall earlier) {
+  private static boolean isFull(Lane lane, WriteCall write, WriteCall earlier, Member owner) {
     return lane.out >= MOST_OUT_IN_A_LANE
-        || (lane.out >= MOST_OUT_BEFORE_A_TRANSACTION && !earlier.keys.containsAll(write.keys));
+        || (lane.out >= MOST_OUT_BEFORE_A_LOAN
+            && !earlier.keys.containsAll(write.keys)
+            && write.router.hasAnyApartFrom(owner, write.keys));
   }
 
   void sent(WriteCall write) {

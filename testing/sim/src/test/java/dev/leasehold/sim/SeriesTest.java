@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.PeerMessage.Response;
+import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Answer.Outcome;
@@ -56,6 +58,12 @@ class SeriesTest extends Stage {
     for (int i = 0; i < CALLS; i++) {
       transfer(Temper.WILLING);
     }
+  }
+
+  /** Until then only a few calls of a procedure are sent at a time. */
+  private void theSizeOfResultsIsKnown() {
+    transfer(Temper.WILLING);
+    world.runFor(SECOND);
   }
 
   private long inSeries() {
@@ -135,6 +143,42 @@ class SeriesTest extends Stage {
   }
 
   @Test
+  void eachCallOfASeriesWithNoVerdictHearsThatItMayHaveRun() {
+    theSizeOfResultsIsKnown();
+    holdBackVerdicts(300 * MILLISECOND);
+    transfers();
+    world.runFor(50 * MILLISECOND);
+    List<Result> told = new ArrayList<>();
+    cluster.network.watch(
+        packet -> {
+          if (packet.from().equals(a.machine()) && packet.body() instanceof Response response) {
+            told.add(response.result());
+          }
+        },
+        SECOND);
+    recall(a, 0);
+    world.runFor(900 * MILLISECOND);
+
+    assertThat(told).hasSizeGreaterThanOrEqualTo(CALLS);
+    assertThat(told.subList(0, CALLS)).allMatch(result -> result.leavesDoubt(true));
+  }
+
+  @Test
+  void aCallThatComesAfterItsTimeDoesNotRunWithThoseThatAreInTime() {
+    theSizeOfResultsIsKnown();
+    delay(b, PeerMessage.class, 500 * MILLISECOND, 10 * MILLISECOND);
+    transfers();
+    var hasty =
+        cluster
+            .request(Kind.TRANSFER, Temper.WILLING, 0, 1)
+            .call(b.leasehold().withTimeout(Duration.ofMillis(200)), null);
+    world.runFor(2 * SECOND);
+
+    assertThat(hasty).isCompletedExceptionally();
+    eachHasItsOwnOutcome();
+  }
+
+  @Test
   void aRepeatInTheSeriesOfItsFirstTryDoesNotRun() {
     transfers();
     RequestId id = RequestId.of("order", Instant.ofEpochMilli(b.machine().wallMillis()));
@@ -196,6 +240,20 @@ class SeriesTest extends Stage {
 
     assertThat(failure).isInstanceOf(NotAppliedException.class);
     eachHasItsOwnOutcome();
+  }
+
+  @Test
+  void aThreadsTransfersAmongOneOwnersKeysDoNotWaitAtTheirCaller() {
+    theSizeOfResultsIsKnown();
+    cluster.await(a, cluster.request(Kind.PREFER, Temper.WILLING, 2), null);
+    cluster.await(b, cluster.request(Kind.COMMAND, Temper.WILLING, 2), null);
+    cluster.slowStore(200 * MILLISECOND, 10 * SECOND);
+    for (int i = 0; i < 1000; i++) {
+      call(cluster.request(Kind.TRANSFER, Temper.REFUSING, 0, 1 + i % 2), null);
+    }
+    world.runFor(700 * MILLISECOND);
+
+    assertThat(answers).allMatch(answer -> answer.size() == 1);
   }
 
   @Test
