@@ -26,6 +26,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [One thread's writes keep their order](calls/write-order.md)
 - [A write's waits have names](calls/named-states.md)
 - [Lambdas on a hot key pass the value on](calls/lambda-relay.md)
+- [The library batches by itself](calls/batches.md)
 
 ## Leases, owners and the directory
 
