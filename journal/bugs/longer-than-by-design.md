@@ -1,6 +1,6 @@
 # Faults that hold calls for longer than the times by design
 
-**Found by** model-run checks of [availability](../releases/independent-check.md#availability-on-cbcf3ec), and runs of [large fleets](../../docs/scale.md). Each was tried again after 0.7.1, on one busy machine.
+**Found by** model-run checks of [availability](../releases/independent-check.md#availability-on-cbcf3ec), and runs of [large fleets](../releases/figures-from-the-manual.md). Each was tried again after 0.7.1, on one busy machine.
 
 | Fault | Now | Shown by |
 |---|---|---|

@@ -6,4 +6,4 @@
 
 **Fix.** Each run is a new order with a new name, and its retry uses the same id.
 
-**Test.** `ReadmeTest` now runs the program twice on one cluster. It failed with `RequestIdReusedException` before the fix.
+**Test.** `ManualTest` now runs the program twice on one cluster. It failed with `RequestIdReusedException` before the fix.

@@ -109,7 +109,7 @@ On PostgreSQL, with an owner and the gateways killed and an outage of the databa
 
 ## Speed
 
-[The docs](../../docs/feed.md#cost) have the runs of [FeedLoad.java](../programs/FeedLoad.java), in which every change was checked. **100,000 changes a second within 1 s is shown only on 200 keys,** whose writes share commits.
+[The docs](../releases/figures-from-the-manual.md#feeds) have the runs of [FeedLoad.java](../programs/FeedLoad.java), in which every change was checked. **100,000 changes a second within 1 s is shown only on 200 keys,** whose writes share commits.
 On 20,000 keys the four cores were full at 33,000 to 35,000 writes a second, and the consumer kept up with those. No larger machine was tried, nor PostgreSQL's rate. Nothing was profiled or tuned.
 
 The first run on cold JVMs was worse each time: on 200 keys 13,593 calls failed and the changes' p99 was 563 ms; at 25,000 a second 24,207 failed, and it was 1,005 ms.

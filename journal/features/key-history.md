@@ -85,7 +85,7 @@ Splitting each argument into one share for each key would have made that atomic,
 
 ## What it costs
 
-[The docs](../../docs/history.md#cost) have the runs, which were made before most of those fixes. Writes' p99 stayed within 25 ms at 1.6 million calls a second in three runs of three without history, and at 2 million in one.
+[The docs](../releases/figures-from-the-manual.md#history) have the runs, which were made before most of those fixes. Writes' p99 stayed within 25 ms at 1.6 million calls a second in three runs of three without history, and at 2 million in one.
 With history it did at 1.6 million in one run of three, and never at 2 million. So **80% of the sustained rate is not shown**: 1.6 million with history looks like 2 million without (p99 24 to 43 against 21 to 40), which is just at the line, and the steps are coarse and short.
 The highest step with no failed call was 2.0, 2.0 and 2.5 million against 2.5, 3.0 and 3.0. The first run without history had a noisy host. Nothing was tuned. Each run's 11 million records agreed with its callers.
 

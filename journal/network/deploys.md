@@ -45,7 +45,7 @@ These are single runs in this order, on the same 25 machines for members, with t
 | And busy keys avoid slow members, and silence counts the caller's own turns | 0 | 1,220, 2,133 ms | 70,000 |
 | And a wait for the compilers; one machine had become very slow | 31, all on that one | 1,449, 3,167 ms | 145,000 |
 
-The last row's longest calls were the starved lambdas, which were mended afterwards. [Large fleets](../../docs/scale.md) has three runs of the final build, on other machines:
+The last row's longest calls were the starved lambdas, which were mended afterwards. [Large fleets](../releases/figures-from-the-manual.md) has three runs of the final build, on other machines:
 no error, and longest writes of 1.6 to 1.9 s, which misses the 500 ms. They were not traced. The lambdas' mend was measured alone only in the simulation, and the two changes of the third row only together.
 The price of the longer warm-up is a later start on a slow machine: up to five of the 25 fell behind the lab's steps of 7 s, by 10 to 40 s over the sixteen steps.
 

@@ -68,7 +68,7 @@ We had expected the kind of key to matter. Nothing that a library can choose doe
 | Conscrypt in every process | At 400, on the same machines as the JDK's TLS: 90% after 19 s against 46, and 99% after 37 s against about 68, counted from the last member's joining. A warm-up failed 14 calls against 322,000. But the takeover took 5.6 s against 4.0, probably since it shakes hands on the engine's thread |
 
 The goal of 30 s is missed by all. A member with half a core has 15 s of CPU in that time. Its steady load takes half of that, and it needs about 16 s for compiling and 5 s for 430 handshakes.
-Conscrypt is [documented](../../docs/security.md#what-tls-costs) and not shipped. In the fleet it was the first provider. A test then showed that this breaks the JDK's own TLS in that JVM, so the manual puts it fourth, which cost the same in the small benchmark.
+Conscrypt is [documented](../releases/figures-from-the-manual.md#tls) and not shipped. In the fleet it was the first provider. A test then showed that this breaks the JDK's own TLS in that JVM, so the manual puts it fourth, which cost the same in the small benchmark.
 
 ## The servers' restart
 

@@ -112,7 +112,7 @@ Stalls of 120 ms every second or so were the lab's again: it made log files for 
 
 ## End to end
 
-[The manual](../../docs/postgres.md#figures) has the figures. With 4 members on 8 cores, gateways held 0.25 to 1.0 times the rate of PostgreSQL alone. Both sides then use about 6 cores, and four clients rarely wait for
+[The manual](gateway-figures.md) has the figures. With 4 members on 8 cores, gateways held 0.25 to 1.0 times the rate of PostgreSQL alone. Both sides then use about 6 cores, and four clients rarely wait for
 each other's rows. A sweep also stays below the first rate that fails, which through gateways is often a rate at which keys are still cold. On another machine one held 222,000 a second, against 233,000 on a second one.
 Six fixed rates in rising order did not change the picture: on two machines, `tidewater` through gateways had a write p99 of 25 to 38 ms at most rates from 60,000 to 210,000.
 
@@ -122,7 +122,7 @@ One overload is not mended. Apart, from cold at 450,000 a second and more, reads
 
 ## The fleet shape on 32 cores
 
-Three alternating pairs on a quiet machine (eb85ca0), as ratios to PostgreSQL alone with the same standby. [The manual](../../docs/postgres.md#figures) has the figures.
+Three alternating pairs on a quiet machine (eb85ca0), as ratios to PostgreSQL alone with the same standby. [The manual](gateway-figures.md) has the figures.
 
 | | Aim | Measured |
 |---|---|---|

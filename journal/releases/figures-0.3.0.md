@@ -6,7 +6,7 @@ describes what a user got. [The baseline](../speed/baseline.md) has 0.3.0 as shi
 ## Performance
 
 On `tidewater`, by machine and by hour, Leasehold held **1,050,000 to 1,500,000 operations a second at the tight limits** (read p99 2 ms, write p99 10 ms), and
-**1,950,000 to 2,500,000 at the loose limits** (25 ms for both). For 400 and 1,000 members, see [large fleets](../../docs/scale.md).
+**1,950,000 to 2,500,000 at the loose limits** (25 ms for both). For 400 and 1,000 members, see [large fleets](figures-from-the-manual.md).
 
 | Against the best peer, side by side | Measured | Target | Goal |
 |---|---|---|---|
@@ -19,7 +19,7 @@ On `tidewater`, by machine and by hour, Leasehold held **1,050,000 to 1,500,000 
 - Two 32-core AMD EPYC virtual machines, A and B, each with 125 GiB, one virtual disk and OpenJDK 17. Members, servers and load share
   the machine, and all six store replicas its disk. The peers were PostgreSQL 18 and Valkey 9.1.
 - 16 members and 2 million keys unless stated; 2 shards of 3 replicas, with every write synced on a majority.
-  [The lab](../../docs/lab.md) defines the workloads, the figures and the JVMs' options, and [the journal](../speed/peers.md) the peers' set-ups.
+  [The lab](../../docs/internals/lab.md) defines the workloads, the figures and the JVMs' options, and [the journal](../speed/peers.md) the peers' set-ups.
 - Every rate is a step of 30 s, chosen and not searched. The checker found no violation in any run. Times are p99s in milliseconds, for reads / writes.
 - The runs are of 0.3.0, most of them a few commits before its last, which changed eviction and `getAll`.
 - **The hosts have other tenants.** The same work can take 1.7 times the CPU an hour later, so only neighbouring runs compare.
@@ -129,11 +129,11 @@ other calls, the asynchronous forms and plain bytes. Its writes store the same v
 On a quiet host the writes of 512 B took 0.55 ms at the owner. While an owner rewrote 4 MiB of JSON without a pause, small forwarded reads had a p99 of 1.7 ms,
 and small writes 5.3 ms. A large change holds up its shard's log for longer, and small writes with it.
 
-For the memory that a key takes, see [large fleets](../../docs/scale.md).
+For the memory that a key takes, see [large fleets](figures-from-the-manual.md).
 
 ## Large fleets
 
-Unless a section says otherwise, these are single runs of 0.3.0 with [`lab host` and `lab merge`](../../docs/lab.md) on 8-core virtual machines
+Unless a section says otherwise, these are single runs of 0.3.0 with [`lab host` and `lab merge`](../../docs/internals/lab.md) on 8-core virtual machines
 (AMD EPYC, 32 GiB, JDK 17), with three replicas of each shard and plaintext. Servers ran on Shenandoah with 2 GiB of pre-touched heap.
 
 The machines' speeds differed by up to two times, and changed within the hour. The network is **tunnelled**: an idle round trip takes 1 to 3 ms, and each
@@ -276,7 +276,7 @@ Give each member a share of a core, not a thirtieth, or bring a whole fleet back
 
     ./leasehold lab sweep pingpong --members 4 --keys 500000 --warm-up 60 --limits loose --rate 250000 --policy never-move
 
-Sustained thousands of operations a second at [the loose limits](../../docs/lab.md), on 0.3.0. The policies took turns on each of two 8-core virtual machines,
+Sustained thousands of operations a second at [the loose limits](../../docs/internals/lab.md), on 0.3.0. The policies took turns on each of two 8-core virtual machines,
 with `/dev/shm` large enough for the records (28 GiB at that rate). `unsticky` and `always-move` started lower. A dash held no rate, and counts as the lowest.
 
 | Workload | `adaptive` | `never-move` | `always-move` | Ratio of medians; goal 90% |

@@ -38,7 +38,7 @@ a rebuild amid `add-shard` can end members, fast clocks can stop writes after a 
 - Timers no longer stop for good in a small fleet after a restart or an election, when 16 or more kinds are due that no member can yet run.
 - No call of a handler begins after `missed` if its parts have gone to others meanwhile. If a part is asked for or the subscription closes during `missed`, that gap is told again.
 - One key's backlog of events no longer keeps a subscription's other parts waiting, unless it follows a gap.
-- After an election, calls on keys that a dead shard has locked no longer keep a member's other calls from the healthy shard at once. A stream of them [still can](../../docs/known-issues.md#for-those-who-run-the-servers).
+- After an election, calls on keys that a dead shard has locked no longer keep a member's other calls from the healthy shard at once. A stream of them [still can](../../docs/known-issues.md).
 - Under `ALWAYS_MOVE`, two members' updates with request ids no longer pass their key back and forth until they time out.
 
 ## 0.11.0
@@ -61,7 +61,7 @@ and a group cannot go back once all of its servers have run it.** [Known issues]
 - A timer, result or event is refused after a change from `int64` to `sint64`, between `String` and `byte[]`, from `List` to `HashSet`, or from a Java class to a Kotlin value class. So is a timer or a result whose class was renamed along with a change of form, or whose subtype's id has gone to another class. They read in the new sense.
 - An old build no longer drops a boxed 0 or false that a new one has set in an argument, a result or an event. The census of a returned field counts members that arrive meanwhile.
 - Decoding fills no constant that a factory picks by identity. A Kotlin `object` with other stored `var`s reads as a copy.
-- These are no longer refused, with [a few exceptions](../../docs/known-issues.md#for-those-who-write-a-service): a default that differs between processes, a format with `parseDefaulting`, a set whose elements have gained a field, and a number that a getter formatted in another locale.
+- These are no longer refused, with [a few exceptions](../../docs/known-issues.md): a default that differs between processes, a format with `parseDefaulting`, a set whose elements have gained a field, and a number that a getter formatted in another locale.
 - A stale `compareAndSet` fails beside a cipher, but for one rare case, and if a stored `transient` field of an `ArrayList`'s or a `HashMap`'s subclass has changed. One of an equal value succeeds after an added map, and with a `transient` cache under your own codec.
 - Spelt-out defaults and retired places strand no timer. Legends no longer cost history an argument or a text event its end, stop a member, or make a commit outgrow a message.
 - `schema --retire --save` also saves timers' fields. A run that finds no key has looked after the hold.
@@ -247,7 +247,7 @@ and a new field can be set only once the old build has left.** [Known issues](..
 - [Timers](../../docs/timers.md), on both stores: `Cell.schedule`, `cancel`, `send`, `key`, `table` and `now`, `Leasehold.timers()`, the command `timers`, the meters `timers.*` and the alert `LeaseholdTimersFailing`. The test kit has `advanceToNextTimer` and `awaitTimers`, and PostgreSQL the view `leasehold.timers`.
 - `Store` has optional calls for feeds and timers, and `StoreContract` has cases for them.
 - `RefusedException` may have a `code()`, which `leasehold request` shows. `OutcomeUnknownException.isTooOld()`.
-- [`grow`](../../docs/zones.md) takes the coordinator or a shard from three or five servers to six while it serves. The manifests run six in three zones, and the archive has a systemd unit.
+- [`grow`](../../docs/servers.md#zones) takes the coordinator or a shard from three or five servers to six while it serves. The manifests run six in three zones, and the archive has a systemd unit.
 - `Leasehold.problems()`. `status` shows detours, stalled stores and members that are not live.
 - An added JSON field is [held](../../docs/schemas.md#add-a-field) while a running member lacks it. `schema --allow` ends that.
 - `PostgresStore.from(primary, standby)`. A look-up by key in `leasehold.entries` uses an index.
@@ -299,9 +299,9 @@ the order matters, processes older than 0.7.2 are refused, and some classes need
 
 - [A field is added in one deploy](../../docs/schemas.md), and rolled back. The cluster knows each JSON table's fields, and refuses an incompatible build at `table(...)`.
 - `leasehold schema`, `@Stored`, and `Leasehold.unwritable()` with its metric and alert. `put` and `import` refuse a field that no build has.
-- [Groups of six, and zones](../../docs/zones.md). `init` and `status` say what a layout survives.
-- The command [`begin`](../../docs/replication.md#the-ticket), and `leasehold.adopt` on PostgreSQL.
-- Servers check [invariants](../../docs/coordinator.md#invariants), and a replica that breaks one stops before it answers.
+- [Groups of six, and zones](../../docs/servers.md#zones). `init` and `status` say what a layout survives.
+- The command [`begin`](../../docs/servers.md#the-ticket), and `leasehold.adopt` on PostgreSQL.
+- Servers check [invariants](../../docs/internals/coordinator.md#invariants), and a replica that breaks one stops before it answers.
 - `testing/check` runs all tests side by side, and `leasehold sim --recovery` simulates disks that come back old or empty.
 
 ### Fixed
@@ -608,8 +608,8 @@ On PostgreSQL, the first 0.6.0 process replaces the procedures, so its user must
 
 **Changed**
 
-- [Large fleets with TLS](../../docs/scale.md) get over the loss of many owners in half the time, shards move sooner, and a server that replays its log is no longer called stuck. Idle connections stay open for 3 minutes.
-- A shard of the bundled store takes [about half again as many commits a second](../../docs/store.md#speed).
+- [Large fleets with TLS](figures-from-the-manual.md) get over the loss of many owners in half the time, shards move sooner, and a server that replays its log is no longer called stuck. Idle connections stay open for 3 minutes.
+- A shard of the bundled store takes [about half again as many commits a second](figures-from-the-manual.md#a-shard).
 - A member whose engine is over half busy polls for messages instead of sleeping, if it has four processors or more. Its slowest reads are quicker, for up to half a core.
 - A busy gateway makes fewer calls, which saves its database about a third of the CPU. A write takes about 1.5 ms longer.
 

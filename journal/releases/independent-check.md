@@ -119,7 +119,7 @@ Six other faults on that workload gave no wrong answer. After a shard's outage i
 |---|---|
 | Folders, a backup and a PostgreSQL database that 9ee0334 (0.3.0) wrote before it was killed | Each opened with all 4,000 keys right, and 1,200 retried transfers got their first results |
 | `--accept-loss` on one of three shards that died under transfers. Two of its disks were empty, or all were old, or all empty; half of the time the other shards crashed too | In 14 rounds on three builds, nothing among the other two shards was lost or torn, nothing ran twice, and every key took a transfer afterwards. With one good disk, no answered transfer lost a part on those shards |
-| The same, with no good disk | Up to 5 answered transfers a round lost their part on a healthy shard too, as [the manual](../../docs/replication.md#when-a-group-has-lost-most-of-its-disks) allows |
+| The same, with no good disk | Up to 5 answered transfers a round lost their part on a healthy shard too, as [the manual](../../docs/recovery.md#when-a-group-has-lost-most-of-its-disks) allows |
 | Backups while shards were added and removed, under transfers | Of 28 on four builds, one failed, said why and left no file. Each of the others was restored whole, with its 60,000 other keys, and 200 or more retries changed nothing |
 
 ### Availability on ce20556

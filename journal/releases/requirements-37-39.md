@@ -25,7 +25,7 @@ A model that wrote none of 0.8.0 or 0.9.0 went through both issues. All runs wer
 | The two programs that no design can fix | Met | Both arguments hold: each has two runs that no process can tell apart, of which one must be served. The promises state both, with advice |
 | 0.7.2 rolls under load and faults | Met | On the bundled store, [earlier](final-check-0.9.0.md). On PostgreSQL, `audit --shards 0 --members 3 --rate 300 --seconds 180 --seed 3701 --upgrade-from` had no violation in 111,836 answers at f52d586c. Direct members were not rolled |
 | Every release's data opens whole | Met from 0.4.0 | [Earlier](release-check-0.9.0.md). Before 0.4.0, only stored samples |
-| The runbook | Met | [Symptom, command and loss](../../docs/replication.md#when-a-group-has-lost-most-of-its-disks) |
+| The runbook | Met | [Symptom, command and loss](../../docs/recovery.md#when-a-group-has-lost-most-of-its-disks) |
 
 On PostgreSQL's rules: `BusyCheckpointerSkipsStandby`, `CrashKeepsServersName`, `RebuiltCoordinatorTakesOldCopy`, `CopyAtCutOffIsServed`, `IsolatedMemberReturnsToOriginal`, `ThirdServerIsTakenForStandby2`,
 `LastMomentsOfPostgresAreLost2`, `NamesakeArchiverAcknowledges`, `PassingSenderAcknowledges`, `CascadedReplicaVouchesForStandby2`, `CrashAndMoveIsCalledACopy`, `ClosedMemberBlocksFailover` and `StartWaitsForLostConnection`.

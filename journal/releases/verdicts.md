@@ -38,7 +38,7 @@ A model's reading of the code, the manual and this journal listed 95 suspects, J
 | J35, J84 | Scenarios pass by their seeds | One hid a bug, which is fixed: `StaleFollowerTest`. [The others](../testing/scenario-seeds.md) miss their set-up, or fail for speed only |
 | J36 | The simulation excuses more | Two excuses are [narrower](second-reading-0.11.0.md). Late calls beside a hung function or on shared cores are still excused, as documented limits. `MovesTest` stays |
 | J37 | Two programs have no test as strict | Open, and no bug showed: [both pass](second-reading-0.11.0.md), but they judge by time, so CI cannot run them. Most programs that 0.9.0 deleted were still not compared with their successors |
-| J38 | A stale swap succeeds | Fixed, but for [a narrow case](../../docs/known-issues.md#lost-data-and-wrong-answers): `StaleSwapLosesItem`. `KnownValueIssuesTest` shows that case |
+| J38 | A stale swap succeeds | Fixed, but for [a narrow case](../../docs/known-issues.md): `StaleSwapLosesItem`. `KnownValueIssuesTest` shows that case |
 | J39 | A returned field is dropped | Fixed, unless members of 0.10.0 or 0.9.1 take part: `ReturnedFieldIsDropped`. `ReturnedFieldTest` shows the loss with 0.9.1 |
 | J40 | An asynchronous replica vouches for the standby | No loss: `CascadedReplicaVouchesForStandby2`. The runbook is corrected |
 | J41 | An old build's start shortens a retention | Fixed for builds on 0.10.0: `OldBuildsStartCutsHistory` |

@@ -6,7 +6,7 @@ The member's engine checked 18 invariants, and the servers none. A replica whose
 
 ## What is checked, and what is not
 
-A replica already fell silent when its role threw, and its server exited. So an invariant only has to throw, before the write or the answer. [The coordinator's page](../../docs/coordinator.md#invariants) lists them.
+A replica already fell silent when its role threw, and its server exited. So an invariant only has to throw, before the write or the answer. [The coordinator's page](../../docs/internals/coordinator.md#invariants) lists them.
 
 Every replica applies the same log. A check that some entry can break therefore stops the whole group, at every start. That ruled out three candidates:
 

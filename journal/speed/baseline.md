@@ -189,7 +189,7 @@ The first version, PostgreSQL, the fleet shape and 400 or 1,000 members were not
 
 ## 0.9.0 against the first version
 
-6efbdbb and 86b53978 ran in turn, three times, each under its own lab, with [the manual's command](../../docs/performance.md#against-the-first-version). The first lab has no other mode than today's `--tuned`, so 0.9.0 had that.
+6efbdbb and 86b53978 ran in turn, three times, each under its own lab, with [the manual's command](../releases/figures-from-the-manual.md#against-the-first-version). The first lab has no other mode than today's `--tuned`, so 0.9.0 had that.
 Its arrivals are even, and today's are Poisson. Columns are in the order of the runs, and times are in ms.
 
 | | First | 0.9.0 | First | 0.9.0 | First | 0.9.0 |
@@ -208,7 +208,7 @@ At 500,000 the servers' CPU has halved, but the members use 2 to 3 cores more. N
 
 ## 0.9.0 with many members on one machine
 
-c6fe5092 and e9b740b7 ran in turn, three times, each under its own lab, with [the manual's commands](../../docs/scale.md#many-members-on-one-machine). The newer lab costs less when idle, so some of the difference may be the lab's.
+c6fe5092 and e9b740b7 ran in turn, three times, each under its own lab, with [the manual's commands](../releases/figures-from-the-manual.md#many-members-on-one-machine). The newer lab costs less when idle, so some of the difference may be the lab's.
 `mixed` draws its faults as time goes by, so the later ones can differ between runs.
 
 | | 0.7.2 | 0.9.0 | 0.7.2 | 0.9.0 | 0.7.2 | 0.9.0 |
@@ -246,7 +246,7 @@ Offered three times that, it answered 1.8 million, most from the heap. Writes fe
 
 ## 0.9.0 against 0.7.2 again, and PostgreSQL
 
-c6fe5092 and dec45edc ran in turn, each under its own lab, with [the manual's commands](../../docs/performance.md#other-workloads). Their first step is the whole of the earlier comparison, and three more follow at the same rate.
+c6fe5092 and dec45edc ran in turn, each under its own lab, with [the manual's commands](../releases/figures-from-the-manual.md#other-workloads). Their first step is the whole of the earlier comparison, and three more follow at the same rate.
 `tidewater` came last in each column: on PostgreSQL, under the newer lab, in those of 0.7.2. Times are in ms, and "failed" is a percentile among the errors.
 
 | | 0.7.2 | 0.9.0 | 0.7.2 | 0.9.0 | 0.7.2 | 0.9.0 |

@@ -4,7 +4,7 @@
 
 Everything had run on one machine, where a round trip is tens of microseconds and all clocks are one. The goals were
 400 members at 300,000 operations a second and 1,000 at a million, with read p99 10 ms and write p99 25 ms, and recovery
-from 40 failed owners within 3.3 s. [docs/scale.md](../../docs/scale.md) has the machines and the present figures. These are the first runs,
+from 40 failed owners within 3.3 s. [The manual of that time](../releases/figures-from-the-manual.md) has the machines and the present figures. These are the first runs,
 all single, and several missed their goals. [mass-takeover.md](../ownership/mass-takeover.md) and [starved-fleet.md](../overload/starved-fleet.md) go on from here.
 
 ## An operation costs 200 µs when members are many
@@ -101,7 +101,7 @@ Both suspects were [partly wrong](../overload/starved-fleet.md).
 ## TLS, and the whole list of faults
 
 Every earlier fleet had run in plaintext. These are three runs of 6fc9cb0 with TLS, 400 members and 300,000 calls a second, over a round trip of 3 ms.
-[Large fleets](../../docs/scale.md) has the method and the other figures. No answer was wrong, but nearly every goal for speed was missed.
+[Large fleets](../releases/figures-from-the-manual.md) has the method and the other figures. No answer was wrong, but nearly every goal for speed was missed.
 
 | | Goal | Measured | Runs | |
 |---|---|---|---|---|

@@ -72,7 +72,7 @@ These ran one after another on one new set of machines, as shipped. "New" is 0.9
 With three, 0.9.0 failed a third as many calls as the new build. These are single runs on machines whose stolen CPU varied, but the gaps do add up to 320 ms to a first write, so the cost may be real.
 We keep `Convoy`, since it turns an outage with no end into a slow start. It was not measured apart from the other changes. The two middle runs were stopped after the ramp, and not checked.
 
-The last row went on, for 130 s of warm-up, 72 steady seconds and the loss of a zone. [The manual](../../docs/scale.md#1000-members-and-2-million-calls-a-second) has its figures.
+The last row went on, for 130 s of warm-up, 72 steady seconds and the loss of a zone. [The manual](../releases/figures-from-the-manual.md#1000-members-and-2-million-calls-a-second) has its figures.
 
 ### What limits it
 

@@ -112,7 +112,7 @@ was sampled with `jcmd GC.class_histogram` and `/proc`, and each folder with `du
 | A member's live heap; its private resident memory | 88 to 89; 1,307 to 1,314 | 88 to 89; 1,308 to 1,314 |
 | A shard server's folder; the log within it | 645 to 834; 497 to 657 | 754 to 949; 585 to 657 |
 
-The log fills up to its [two stretches](../../docs/replication.md#the-data-folder) and then stays. The rest of the folder ended at 145 to 157 MiB, for about 110 MiB of
+The log fills up to its [two stretches](../../docs/internals/replication.md#the-data-folder) and then stays. The rest of the folder ended at 145 to 157 MiB, for about 110 MiB of
 values, and doubled for a few minutes at a compaction. So a small shard's disk is bounded by those settings, and not by its data.
 
 The shard's servers were sampled only near the end, with live heaps of 77 to 82 MiB. A [run of 0.2.0](#thirty-minutes-showed-no-leak-and-did-not-show-the-disks-plateau)
