@@ -5,6 +5,10 @@ package dev.leasehold;
  *
  * <p>Whatever is encoded for a write is decoded again first. The write fails unless the result has
  * the same contents in all fields that are not {@code transient}. Its {@code equals} is not asked.
+ *
+ * <p>A codec that wraps another passes on {@link #keepsUnknownFields} and {@link
+ * #hasUnknownFields}. Equal arguments are the same request in whatever order you write their sets
+ * and maps.
  */
 public interface Codec<V> {
   /** Returns the value's bytes, in an array that nothing else will change. */

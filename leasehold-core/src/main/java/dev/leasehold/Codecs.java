@@ -62,6 +62,57 @@ public final class Codecs {
    * fails: see {@link Reinterpreted}. A value with stored fields that this class does not have can
    * be read, but not written, so an old build does not damage what a newer one wrote.
    *
+   * <p>These are the exact rules. If a change by the last three is meant, list the field in {@link
+   * Reinterpreted}.
+   *
+   * <ol>
+   *   <li>Every field must read back. Only {@code transient}, {@code @JsonIgnore} on the field,
+   *       {@code @JsonIgnoreProperties} or {@code @JsonIgnoreType} excuses one. In Kotlin, so do
+   *       {@code @get:JsonIgnore} and {@code @delegate:Transient}.
+   *   <li>State never comes from outside the value, as from a clock, a random number or a static
+   *       field that can change. The codec reads your class files to see that.
+   *   <li>Constructors and setters cannot change stored state. A read fails if they change a field
+   *       from which an unstored one is worked out. If they only add elements, or reorder a
+   *       record's list, the value can be read but not written.
+   *   <li>What a serializer or a format converts must encode to what was stored, though another
+   *       spelling of it is read. An {@code Instant} with another offset can be read but not
+   *       written. A text that differs at each write, as a cipher's does, is not checked, so its
+   *       key can be rotated.
+   *   <li>Decoding changes nothing that your program shares. If a factory returns a constant, a
+   *       value reads as that very object while it has the stored state, and otherwise as a copy.
+   *       So compare such objects by id or with {@code equals}. A Kotlin {@code data object} is
+   *       treated alike. A plain {@code object} whose stored constants differ reads as itself and
+   *       cannot be written, and one with mutable parts reads as a copy.
+   * </ol>
+   *
+   * <p>A write is refused if the value has any of these:
+   *
+   * <ul>
+   *   <li>A field with no getter, or state in a Kotlin delegate, that would read back otherwise.
+   *   <li>A subclass in its unsealed parent's place, or a {@code Long}, a {@code Double} or a
+   *       record in a field of the type {@code Object}.
+   *   <li>One object in two places, if it can change or has no {@code equals}, unless it has
+   *       {@code @JsonIdentityInfo}.
+   *   <li>A view of another of its collections. A {@code subList} counts even if it is empty.
+   *   <li>A collection that would lose its class's fields, its sorting, its bound or its defaults.
+   *       Make a {@code TreeMap}, {@code TreeSet}, {@code PriorityQueue}, {@code EnumMap} or {@code
+   *       EnumSet} in the field's initialiser.
+   *   <li>A set whose elements' {@code hashCode} covers a {@code @JsonBackReference}.
+   *   <li>An object whose state Jackson does not store, such as a {@code Random}, or a multimap
+   *       without its module.
+   *   <li>A map keyed by a record, a null {@code Optional}, a class that cannot be constructed, or
+   *       one whose module does not open it to {@code dev.leasehold}.
+   * </ul>
+   *
+   * <p>The codec itself is refused for an abstract type that lists no classes, a class name as a
+   * type id, a date pattern with names or weeks and no locale, or another JSON library's annotation
+   * without Jackson 2's beside it. Your mapper may sort a set or a map, unless it is declared as a
+   * {@code LinkedHashSet} or {@code LinkedHashMap}.
+   *
+   * <p>Kotlin needs no module. Default values fill missing fields, {@code isBanned} is stored as
+   * {@code banned}, and sealed types need JVM target 17. A value class is stored as what it wraps,
+   * but as an object where Kotlin boxes it.
+   *
    * @throws IllegalArgumentException if the type cannot be stored rightly, with the change that
    *     mends it. For example, a stored getter reads a clock (see {@link Stored}), a field that is
    *     not stored is filled from one, or the JSON would not say which subclass it holds

@@ -152,7 +152,11 @@ public interface History<V> {
     /** Returns which call made it. */
     Kind kind();
 
-    /** Returns its caller's request id or the library's own, or nothing for an expiry. */
+    /**
+     * Returns its caller's request id or the library's own, or nothing for an expiry.
+     *
+     * <p>It is the same on all keys of a transaction.
+     */
     Optional<RequestId> request();
 
     /** Returns the procedure's name, which is empty unless the kind is {@link Kind#PROCEDURE}. */

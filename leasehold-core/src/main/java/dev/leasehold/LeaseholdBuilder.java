@@ -105,6 +105,9 @@ public final class LeaseholdBuilder {
 
   /**
    * Caps the memory of owned keys; the least used are given up. The default is a third of the heap.
+   *
+   * <p>It counts names, bytes, decoded values and recent receipts. A key that is in use stays even
+   * past the cap, and read copies may take another eighth on top of it.
    */
   public LeaseholdBuilder maxMemoryBytes(long value) {
     require(value > 0, "maxMemoryBytes must be positive, not " + value);
@@ -116,6 +119,10 @@ public final class LeaseholdBuilder {
    * Caps the calls in flight; one past it fails at once with {@link NotAppliedException}. A call
    * counts once more for each 4 KiB that it carries. Calls on busy keys and on keys without an
    * owner leave up to a sixteenth to the others. The default is 32,768.
+   *
+   * <p>A call counts until its callbacks begin. Together, calls may carry half of {@link
+   * #maxMemoryBytes}, or 32 MiB if that is more. A call that is refused at once returns a future
+   * that has failed already, so its callbacks run on the caller's thread.
    */
   public LeaseholdBuilder maxInFlight(int value) {
     require(

@@ -10,7 +10,12 @@ public final class Limits {
   /** The most UTF-8 bytes in the name of a table, a procedure, a timer or a request id. */
   public static final int MAX_NAME_BYTES = 128;
 
-  /** The most bytes in an encoded value, argument or result, or in a refusal. */
+  /**
+   * The most bytes in an encoded value, argument or result, or in a refusal.
+   *
+   * <p>A value with a time to live may have 20 bytes less. No value may start with the bytes that
+   * mark a time to live or a declared version, which {@code docs/formats.md} lists.
+   */
   public static final int MAX_VALUE_BYTES = 4 << 20;
 
   /** The most keys in one transaction. */

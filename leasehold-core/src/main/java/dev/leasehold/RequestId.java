@@ -21,6 +21,26 @@ import org.jspecify.annotations.Nullable;
  * on that key under it throws {@link IllegalArgumentException}, and does not run. On other keys it
  * is an id like any other. It equals the same id from an {@link OutcomeUnknownException}.
  *
+ * <p>A later call under the id is compared with the first:
+ *
+ * <ul>
+ *   <li>Arguments are compared by value. The order of fields, of a set or of a map does not matter,
+ *       nor does a cipher that writes the same contents differently each time.
+ *   <li>A deploy may change the argument's class between two tries. An added field that is left
+ *       unset makes no difference.
+ *   <li>If the calls differ only where a true retry could, the later one throws {@link
+ *       UnverifiedRetryException}. That covers the time to live, a field that one build lacks or
+ *       fills otherwise, one that a constructor fills from a setting or the clock, a {@code
+ *       transient} field that your codec stores, and a change of codec. Only digests are kept of an
+ *       argument over 1 KiB, so after a deploy any difference in it may end so. If the first
+ *       request was refused or failed, such a call throws {@link UpdateFailedException} instead.
+ *   <li>Any other difference throws {@link RequestIdReusedException}.
+ * </ul>
+ *
+ * <p>A failure of the codec does not use up your id, so retry once the value is repaired or the
+ * deploy is over. A wrong clock can make a write end as unknown. It cannot make one run twice under
+ * the same name and time.
+ *
  * @param name the caller's name for the request; in the library's own ids, empty or that ending
  * @param member the member that made one of the library's ids; otherwise 0
  * @param sequence that member's number for it; otherwise 0

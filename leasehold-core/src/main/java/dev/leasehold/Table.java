@@ -40,6 +40,11 @@ public interface Table<V> {
    * Returns a view of this table whose writes do not wait for the lease of a silent owner to end.
    * They throw {@link NotAppliedException} within milliseconds, or {@link OutcomeUnknownException}
    * if they had been sent to that owner before it was found silent. It is cheap to make.
+   *
+   * <p>An owner counts as silent once its connection has broken, or it has answered nothing for 300
+   * to 800 ms. After a write that ended as unknown, its thread's next write to that key waits up to
+   * 2 s for it. A transaction that a living member is already running still waits for its other
+   * keys.
    */
   Table<V> failFast();
 

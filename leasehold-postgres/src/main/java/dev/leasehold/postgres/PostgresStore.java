@@ -92,6 +92,9 @@ public final class PostgresStore implements Store.Provider {
    * Takes connections from a source for each server, as {@link #at(String)} does from a URL's
    * hosts. It uses whichever leads to the primary, and follows a promotion. If the primary has a
    * synchronous standby, each answer waits until one of the others says that it has the call.
+   *
+   * <p>Give the sources no {@code targetServerType}. A member keeps its connections, so size any
+   * pool for that.
    */
   public static PostgresStore from(DataSource primary, DataSource... standbys) {
     List<Database.Connector> hosts =

@@ -10,6 +10,19 @@ import java.util.List;
  * <p>A message with fields that this build does not know can be read, but not written or used by a
  * function. Once a process has read one, it writes no message that can hold that type. Fields whose
  * numbers are {@code reserved} are dropped.
+ *
+ * <p>These count as unknown too: a 0 in a field that is not {@code optional} in this build, a third
+ * field in a map's entry, and an enum constant that this build lacks. In an open enum such a
+ * constant is kept if its number is {@code reserved}. In a closed one it reads as not set, so keep
+ * it while it is stored. A known field that parsing would change is an error.
+ *
+ * <p>Some types read each other's bytes as other numbers, such as {@code int64} and {@code sint64}.
+ * A table refuses a build that changes a field in that way, makes a text a packed list, or changes
+ * a default, so give the field a new number. If a table gets a wholly new message, delete the key
+ * {@code leasehold.encodings.TABLE} of the table {@code leasehold.schemas}.
+ *
+ * <p>In an {@code Any}, listed types are checked like nested messages, but keep their {@code
+ * reserved} fields. A {@code bytes} field is not checked.
  */
 public final class ProtobufCodec {
   private ProtobufCodec() {}

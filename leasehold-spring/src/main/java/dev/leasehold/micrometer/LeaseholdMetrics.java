@@ -15,6 +15,16 @@ import java.util.function.ToLongFunction;
 /**
  * Shows a member's {@link Stats}, and its calls' latencies and outcomes, as meters named {@code
  * leasehold.*}. It needs no Spring: {@code new LeaseholdMetrics(leasehold).bindTo(registry)}.
+ *
+ * <p>{@code leasehold.calls} is a histogram with the tags {@code table}, {@code call} and {@code
+ * procedure}, which are those of {@link dev.leasehold.CallListener}. Each combination is 23 series
+ * in Prometheus, so those past a member's first 100 count under the table {@code (other)}.
+ *
+ * <p>{@code leasehold.outcomes} counts the same calls, with the further tag {@code outcome}. That
+ * is {@code ok}, {@code refused}, {@code failed}, {@code not_applied}, {@code unknown}, or {@code
+ * repeated} for the three exceptions which say that an id has run. {@code leasehold.slow.seconds}
+ * adds up the time of slow calls by {@code phase}. Each other meter is a component of {@link
+ * Stats}, named with dots, as in {@code leasehold.local.reads}.
  */
 public final class LeaseholdMetrics implements MeterBinder {
   private record Figure(String name, ToLongFunction<Stats> value, String description) {}
