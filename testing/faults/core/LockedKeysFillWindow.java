@@ -9,7 +9,7 @@ import java.util.concurrent.*;
  * while another member is served there.
  *
  * <p>Promise: "While a shard is down, keys that its unfinished commits have locked on other shards
- * wait for it; no other key does" (docs/store.md, and Availability in docs/promises.md).
+ * wait for it; no other key does" (docs/internals/store.md, and Availability in docs/promises.md).
  *
  * <p>Cause: after it follows a new leader, a member has only 64 calls out there (rpc/Window.java,
  * AT_A_NEW_LEADER), and the window grows only with answers. Reads that the leader has parked behind

@@ -8,7 +8,7 @@ import java.util.concurrent.*;
  * its writes on shard 0 fail, on keys that were in no transaction. No leader changes.
  *
  * <p>Promise: "While a shard is down, keys that its unfinished commits have locked on other shards
- * wait for it; no other key does" (docs/store.md, and Availability in docs/promises.md).
+ * wait for it; no other key does" (docs/internals/store.md, and Availability in docs/promises.md).
  *
  * <p>Cause: LockWaits never drops a parked read whose caller has given up, and parks each resend.
  * At MOST_PARKED it refuses, each refusal halves the member's Window, and Window.stalled does not

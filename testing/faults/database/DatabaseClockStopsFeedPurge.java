@@ -10,7 +10,7 @@ import java.util.*;
  * so the feed grows without bound for a year.
  *
  * <p>Promise: "Every process drops old records ... within about 15 s of their time", and "Entries
- * leave with age as records do" (docs/postgres-tables.md).
+ * leave with age as records do" (docs/internals/postgres.md).
  *
  * <p>Cause: file_entries dates an entry by the database's clock, and purge_feed (feeds.sql) stops
  * at each part's first entry that is not yet due. commit_4 (batches.sql) hands such a date on to

@@ -9,7 +9,7 @@ import java.util.*;
  * and another member reads another winner.
  *
  * <p>Promise: P8, and "Your mapper may sort a set or a map, unless it is declared as a
- * LinkedHashSet or LinkedHashMap" (docs/values.md). A refused put would keep it too.
+ * LinkedHashSet or LinkedHashMap" (the Javadoc of Codecs.json). A refused put would keep it too.
  *
  * <p>Cause: Comparison.fields asks declaresOrder only of a field's raw class, so never of an
  * element, a map's value, an Optional's content or the whole value.

@@ -11,7 +11,7 @@ import java.util.*;
  *
  * <p>Promise: a restore that failed or is partial is "refused, even if it was declared a restore",
  * and "history, feeds, their consumers' cursors and timers go back with the values"
- * (docs/postgres-recovery.md).
+ * (docs/internals/postgres.md).
  *
  * <p>Cause: fitness.sql looks at those tables only if the format is 4, and only for being empty. It
  * accepts format 3 with rows in them, and read_timers and read_history do not look at the format.

@@ -7,7 +7,7 @@ import java.util.*;
  * lost session, and is then declared a restore. A gateway is started on it.
  *
  * <p>Promise: "a restore that failed, is not finished or left a table's data out" is "refused, even
- * if it was declared a restore" (docs/postgres-recovery.md), and a trigger on each table refuses a
+ * if it was declared a restore" (docs/internals/postgres.md), and a trigger on each table refuses a
  * deletion by hand (docs/postgres-tables.md).
  *
  * <p>Cause: fitness.sql takes rows_empty for the index that a restore makes last. Since format 4,

@@ -9,7 +9,7 @@ import java.util.*;
  *
  * <p>Promise: "A retry of a request from before the restore whose receipt was lost is answered
  * 'unknown', and does not run again" (docs/postgres-recovery.md). A wrong clock "cannot make one
- * run twice" (docs/guide.md). The library takes ids that are dated up to an hour ahead.
+ * run twice" (the Javadoc of RequestId). The library takes ids that are dated up to an hour ahead.
  *
  * <p>Cause: after_restore (restore.sql) sets the horizon to the database's time of day, which does
  * not cover an id that is dated later. outcomeOf says NOT_SO_FAR, and the retry runs.

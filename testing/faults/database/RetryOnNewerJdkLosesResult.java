@@ -9,7 +9,7 @@ import java.util.*;
  * its id through the second. It throws AlreadyAppliedException, and gets no result.
  *
  * <p>Promise: P6. A call counts as the retry if its classes and fields "have the same names and
- * values" (docs/guide.md).
+ * values" (the Javadoc of RequestId).
  *
  * <p>Cause: JDK 19 changed how many digits of a large float or double are printed. The digest of
  * the argument's state is meant to outlast such a change of the JSON, but Digest.of takes a

@@ -10,8 +10,8 @@ import java.util.*;
  * cancelled at 4.5 s in every try, and hardly any payment lands within the timeout of 40 s.
  *
  * <p>Promise: a cancelled statement "gets twice the time with each further try"
- * (docs/postgres-recovery.md), and "a store that is only slow makes calls slower, and holds none"
- * (docs/guide.md).
+ * (docs/internals/postgres.md), and "a store that is only slow makes calls slower, and holds none"
+ * (docs/internals/member.md).
  *
  * <p>Cause: the patience of cf63f412 is kept in the lane's Request. Committer takes a chain apart
  * that is stuck for 1 s while calls wait, which cancels that request. The same transactions then

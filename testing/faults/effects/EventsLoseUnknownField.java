@@ -9,7 +9,7 @@ import java.util.*;
  * enchantment, and no call fails. In the control the plain sword is not sent, and the library
  * refuses that write.
  *
- * <p>Promise (P8; docs/schemas.md): a build that reads an object in part "writes nothing that could
+ * <p>Promise (P8; the Javadoc of dev.leasehold): a build that reads an object in part "writes nothing that could
  * lose the field", until the field is retired.
  *
  * <p>Cause: FeedItems.EventItem.value notes the read in part under OutdatedTypes.SOME_TABLE, and

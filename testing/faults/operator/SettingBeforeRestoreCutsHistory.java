@@ -7,7 +7,7 @@ import java.time.*;
  * But the history now says that it begins when the new cluster did: `at` and `restore-key --to
  * TIME` refuse every time before the restore, and no setting brings that back.
  *
- * <p>Promise: a backup restores with its history (docs/store.md).
+ * <p>Promise: a backup restores with its history (docs/internals/store.md).
  *
  * <p>Cause: ShardState.load takes a shard with settings for unused, and loadHistory merges them
  * with the backup's. HistorySetting.newer then picks the later sinceMillis.

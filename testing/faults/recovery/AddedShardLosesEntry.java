@@ -7,7 +7,7 @@ import dev.leasehold.store.Key;
  * the control one instance is started between `add-shard` and the loss.
  *
  * <p>Promise: "With several shards, a table's entry has two copies, and outlives the loss of its
- * shard" (docs/schemas.md), and for add-shard "members need no restart".
+ * shard" (docs/internals/schemas.md), and for add-shard "members need no restart".
  *
  * <p>Cause: EntryCopies.keep looks at the number of shards only when EntryWatch reads the entry. A
  * new map does not make it do so.

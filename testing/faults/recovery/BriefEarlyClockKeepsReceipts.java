@@ -8,7 +8,7 @@ import java.time.*;
  * on the shard drops no receipt and no deleted key, for a year, while status says that all is well.
  * In the control nobody runs status meanwhile. With "old" the servers run 0.9.1, which is unharmed.
  *
- * <p>Promises: docs/store.md, "What is removed"; an inspection command changes nothing.
+ * <p>Promises: docs/internals/store.md, "What is removed"; an inspection command changes nothing.
  *
  * <p>Cause: to ShardTime.asked, clocks that are behind look like a horizon in the future, and any
  * look-up from such a clock, also that of status, sets the shard's time and horizon back by the

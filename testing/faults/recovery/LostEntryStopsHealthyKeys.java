@@ -9,7 +9,7 @@ import dev.leasehold.*;
  * shard is lost.
  *
  * <p>Promises: old builds handle every value in which an added field is unset and
- * docs/replication.md, by which trust-disk costs "the writes that no remaining disk holds".
+ * docs/recovery.md, by which trust-disk costs "the writes that no remaining disk holds".
  *
  * <p>Cause: the entry is one key on one shard, and values on all shards depend on it.
  * EntryWatch.join takes a missing entry for a new table's. TrustDiskCommand gives back only

@@ -8,7 +8,7 @@ import java.util.*;
  * do not, and no write can set one. In the control the coordinator restarts on its own folder.
  *
  * <p>Promises: the coordinator admits no older member, and a rebuild loses nothing
- * (docs/replication.md).
+ * (docs/recovery.md).
  */
 public class RebuildAdmitsOldMember {
   static final Command<Long, Void, Void> FINISH =

@@ -6,7 +6,7 @@ import java.util.*;
  * Members that ran throughout, never paused or cut off, end themselves for good and blame a
  * `trust-disk` that never ran.
  *
- * <p>Promise: docs/replication.md, the coordinator "can be rebuilt from nothing while the members
+ * <p>Promise: docs/recovery.md, the coordinator "can be rebuilt from nothing while the members
  * run", and "Members rejoin by themselves". docs/reshaping.md lists a rebuild amid a change.
  *
  * <p>Cause: a member hears of an added shard only with its next renewal, up to 0.5 s after keys may

@@ -7,7 +7,7 @@ import java.util.*;
  * of them runs, since the first stays the runner of all. In the control the coordinator's clock is
  * right, and the healthy instance takes over.
  *
- * <p>Promises (docs/timers.md): it is enough that some member has the command and the table; "A
+ * <p>Promises (docs/internals/member.md): it is enough that some member has the command and the table; "A
  * runner whose clock is behind is replaced". docs/promises.md lets one of three coordinators'
  * clocks cost a second.
  *

@@ -8,7 +8,7 @@ import java.util.*;
  * a transient count as it decodes. A true retry whose set is in another order, as one from another
  * JVM can be, gets UnverifiedRetryException and no result. On 0.10.0 it gets the first result.
  *
- * <p>Promises: P6, and docs/values.md, "Equal arguments are the same request in whatever order you
+ * <p>Promises: P6, and the Javadoc of Codec, "Equal arguments are the same request in whatever order you
  * write their sets and maps". There is no deploy, and the transient field is neither stored nor
  * different.
  *

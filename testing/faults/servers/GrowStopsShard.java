@@ -9,7 +9,7 @@ import java.time.Duration;
  * same copy costs no call.
  *
  * <p>Promise: during grow "the cluster serves meanwhile"; the leader fills the new servers, "and
- * then takes all of them in one step" (docs/zones.md).
+ * then takes all of them in one step" (docs/internals/replication.md).
  *
  * <p>Cause: RaftSetup leaves JRaft's catch-up margin at 1,000 entries, and a shard's entry holds up
  * to 1 MiB. So a new server counts as filled while it lacks up to a gigabyte, here at its first

@@ -11,7 +11,7 @@ import java.nio.file.Files;
  * back.
  *
  * <p>Promise: "No leader, since one of three replicas is dead and another has restarted: Start the
- * dead one, empty if need be. During its replace the edited file will do" (docs/replication.md), at
+ * dead one, empty if need be. During its replace the edited file will do" (docs/recovery.md), at
  * any stage of that replace (since 0.9.1).
  *
  * <p>Cause: an empty coordinator learns of added partitions only from the lease group's log

@@ -7,7 +7,7 @@ import java.nio.file.Files;
  * joins the quorum, so replace does not end and the group stays one fault from a stop. In the
  * control nothing is written meanwhile. 0.9.1 finishes under the same load in under 30 s.
  *
- * <p>Promise: replace works while the cluster serves (docs/replication.md).
+ * <p>Promise: replace works while the cluster serves (docs/servers.md).
  *
  * <p>Cause: CatchUpMargin allows only the entries of the last 250 to 500 ms. Under steady writes, a
  * follower's answer always lacks those of one or two of its syncs, however few bytes they are.

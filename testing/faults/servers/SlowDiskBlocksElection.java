@@ -8,7 +8,7 @@ import dev.leasehold.*;
  * result, though writes succeeded at that speed before. With "control" no disk is slow.
  *
  * <p>Promise: if a leader is killed, its followers elect another after 600 ms of silence
- * (docs/replication.md, and the availability table in docs/promises.md).
+ * (docs/internals/replication.md, and the availability table in docs/promises.md).
  *
  * <p>Cause: a round of votes has a fixed time, which never grows. Election.OPEN_NANOS drops a grant
  * that comes after 500 ms, and RaftTimers.getVoteTimer ends the candidacy after 300 to 500 ms. But

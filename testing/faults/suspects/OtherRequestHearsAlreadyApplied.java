@@ -4,7 +4,7 @@
 // though it never ran. With "upgrade", no class changes, and the library goes from 0.8.0 to this
 // release. With "control", nothing changes, and the id is called reused.
 //
-// Promise: docs/guide.md's table of outcomes: AlreadyAppliedException means "It took effect". The
+// Promise: docs/retries.md's table of outcomes: AlreadyAppliedException means "It took effect". The
 // same
 // page admits this case further down.
 // Cause: Arguments.judge says UNCOMPARED when the form differs, and that has no exception of its

@@ -3,7 +3,7 @@
 // paid nothing. The two names have the same hashCode, and the argument has a @JsonValue. With
 // "control", the second payee is "player-Bb", and the id is called reused.
 //
-// Promise: the assumption on ids, and docs/guide.md: another request under a used id is told so.
+// Promise: the assumption on ids, and docs/retries.md: another request under a used id is told so.
 // Cause: Arguments.callDigest takes String.hashCode of each key, and inSameForm then calls the
 // request a retry because its argument's state is the same.
 public class PayeeWithSameHashPassesAsRetry {

@@ -4,7 +4,7 @@
 // constant's @JsonBackReference: after a read of Bo, the slot of Ada belongs to Bo. With "control",
 // nothing is shared. 0.9.1 has both.
 //
-// Promise: docs/values.md, rule 5: "Decoding changes nothing that your program shares".
+// Promise: the Javadoc of Codecs.json, rule 5: "Decoding changes nothing that your program shares".
 // Cause: Ownership.separate looks only at the merged map itself, not at the values that Jackson
 // merges into. The back reference is set by the holder, after the child's own check.
 import java.util.List;

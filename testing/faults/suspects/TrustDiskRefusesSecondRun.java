@@ -4,7 +4,7 @@
 // folder
 // is given up. With "control", that server restarts before the command.
 //
-// Promise: docs/replication.md: "If it is interrupted, run it again."
+// Promise: docs/recovery.md: "If it is interrupted, run it again."
 // Cause: the order raises a replica's term on disk at once, and LossOrder.settledAnswers refuses
 // two
 // histories, though the later one has no entry.

@@ -6,7 +6,7 @@ import java.nio.file.*;
  * with mode 640, and no server of that host can start. `replace`, `grow`, `add-shard` and
  * `remove-shard` edit it in the same way, where it shows only at the next restart.
  *
- * <p>Promise: N7; docs/replication.md, "commands change only the lines that they must".
+ * <p>Promise: N7; docs/internals/replication.md, "commands change only the lines that they must".
  *
  * <p>Cause: DiskFiles.replace makes a new file, and FileEdit.apply copies neither owner nor mode.
  *

@@ -57,7 +57,7 @@ final class Trial {
   @Option(names = "--seed", description = "Draws the faults and the traffic.")
   long seed = 1;
 
-  @Option(names = "--partitions", description = "Also drops packets. See docs/promises.md.")
+  @Option(names = "--partitions", description = "Also drops packets. See docs/internals/lab.md.")
   boolean partitions;
 
   @Option(

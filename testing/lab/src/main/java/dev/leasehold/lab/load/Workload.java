@@ -2,7 +2,7 @@ package dev.leasehold.lab.load;
 
 import java.util.Locale;
 
-/** The kinds of traffic. docs/lab.md describes each. */
+/** The kinds of traffic. docs/internals/lab.md describes each. */
 public enum Workload {
   TIDEWATER(0.85, 0.2, 0),
   PINGPONG(0.85, 0.6, 0),
