@@ -8,8 +8,8 @@ import java.util.*;
  * through one member, and retried through another that fills the map in the other order, as a JVM
  * does that goes through a Map.of. There is no deploy. The retry throws RequestIdReusedException.
  *
- * <p>Promise: P6, "The order of fields, of a set or of a map does not matter" (the Javadoc of RequestId).
- * "Listed types are checked like nested messages" (the Javadoc of ProtobufCodec).
+ * <p>Promise: P6, "The order of fields, of a set or of a map does not matter" (the Javadoc of
+ * RequestId). "Listed types are checked like nested messages" (the Javadoc of ProtobufCodec).
  *
  * <p>Cause: MessageCodec.write sorts only the outer message's maps, and Value.canonical takes an
  * Any's bytes as they are. Any.pack writes a map in the order in which it was filled.

@@ -8,8 +8,9 @@ import java.util.*;
  * once, with a timeout of 40 s. Those transactions share a commit, which needs over 4.5 s of that
  * database. It is cancelled and sent again until its calls time out, though the work takes 11 s.
  *
- * <p>Promise: "a store that is only slow makes calls slower, and holds none" (docs/internals/member.md), and a
- * large batch has "10 s, plus 1 s for every 2 MiB" (docs/internals/postgres.md).
+ * <p>Promise: "a store that is only slow makes calls slower, and holds none"
+ * (docs/internals/member.md), and a large batch has "10 s, plus 1 s for every 2 MiB"
+ * (docs/internals/postgres.md).
  *
  * <p>Cause: Cancellation ends every statement at 4.5 s, whatever its size, and the same commit is
  * sent again whole. Batch bounds it by bytes, but the index records_partners takes 64 * 63 entries

@@ -9,8 +9,8 @@ import java.util.*;
  * enchantment, and no call fails. In the control the plain sword is not sent, and the library
  * refuses that write.
  *
- * <p>Promise (P8; the Javadoc of dev.leasehold): a build that reads an object in part "writes nothing that could
- * lose the field", until the field is retired.
+ * <p>Promise (P8; the Javadoc of dev.leasehold): a build that reads an object in part "writes
+ * nothing that could lose the field", until the field is retired.
  *
  * <p>Cause: FeedItems.EventItem.value notes the read in part under OutdatedTypes.SOME_TABLE, and
  * leaves it in LAST_READ. The thread's next get of any key takes the last event for its own read

@@ -1,6 +1,6 @@
 /**
- * The coordinator and the only shard lose their disks, and are repaired as docs/recovery.md
- * says. `trust-disk` exits with 1, and the shard serves nothing. The operator runs it again with
+ * The coordinator and the only shard lose their disks, and are repaired as docs/recovery.md says.
+ * `trust-disk` exits with 1, and the shard serves nothing. The operator runs it again with
  * --accept-lost-settings, as told. That prints "has a leader, and needs no override" and ends with
  * "Nothing was changed.", but it has opened the shard, which now takes writes and records none. In
  * the control the option is given in the first run, which ends with "Done.".

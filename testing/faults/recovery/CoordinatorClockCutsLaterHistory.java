@@ -8,8 +8,8 @@ import java.time.Instant;
  * right.
  *
  * <p>Promises: P11 assumes only disks, "the time of day need not be right", and trust-disk gives
- * P11 up only "for the writes that are lost". docs/internals/store.md: an emptied shard's histories "begin at
- * that time".
+ * P11 up only "for the writes that are lost". docs/internals/store.md: an emptied shard's histories
+ * "begin at that time".
  *
  * <p>Cause: ShardFences.nextCall dates the Resume by the leader's own wall clock, and not by the
  * GroupClock or the shard's. ShardHistory.regain keeps that as lostUntil, which never falls.

@@ -8,8 +8,8 @@ import dev.leasehold.*;
  * after a restart. Neither the command nor the manual mentions entries. In the control the other
  * shard is lost.
  *
- * <p>Promises: old builds handle every value in which an added field is unset and
- * docs/recovery.md, by which trust-disk costs "the writes that no remaining disk holds".
+ * <p>Promises: old builds handle every value in which an added field is unset and docs/recovery.md,
+ * by which trust-disk costs "the writes that no remaining disk holds".
  *
  * <p>Cause: the entry is one key on one shard, and values on all shards depend on it.
  * EntryWatch.join takes a missing entry for a new table's. TrustDiskCommand gives back only

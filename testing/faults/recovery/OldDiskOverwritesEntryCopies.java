@@ -4,8 +4,8 @@
  * over the up-to-date copy on the healthy shard. The unchanged build then refuses every write. In
  * the control the disk is empty, which loses more and does less harm.
  *
- * <p>Promises: an entry "outlives the loss of its shard" (docs/internals/schemas.md), and trust-disk costs
- * only "the writes that no remaining disk holds" (docs/recovery.md).
+ * <p>Promises: an entry "outlives the loss of its shard" (docs/internals/schemas.md), and
+ * trust-disk costs only "the writes that no remaining disk holds" (docs/recovery.md).
  *
  * <p>Cause: EntryWatch.found asks for the copies only if the entry is absent, and EntryCopies.keep
  * replaces any copy that differs.

@@ -6,8 +6,8 @@ import java.util.stream.IntStream;
  * `trust-disk --accept-loss` runs. It then goes on, and reads that key as absent. In the control no
  * disk is lost, and it must read its value.
  *
- * <p>Promise: docs/internals/replication.md, such a member "ends itself when it next hears that shard or
- * joins".
+ * <p>Promise: docs/internals/replication.md, such a member "ends itself when it next hears that
+ * shard or joins".
  *
  * <p>Cause: the member compared only the histories of shards that it had met before.
  */

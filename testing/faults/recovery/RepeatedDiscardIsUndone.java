@@ -9,7 +9,8 @@ import java.time.*;
  * coordinator is up during the call.
  *
  * <p>Promises: with the coordinator down "No setting of history or a feed is acknowledged"
- * (docs/promises.md); "The coordinator logs each before it is acknowledged" (docs/internals/replication.md).
+ * (docs/promises.md); "The coordinator logs each before it is acknowledged"
+ * (docs/internals/replication.md).
  *
  * <p>Cause: Retention.change returns if the shards show the wanted setting, and only KeepHistory
  * waits for CopiedSettings. keepFor is saved by its first, empty set(); discard and shortenTo are

@@ -6,9 +6,9 @@ import java.util.*;
  * taken, the other five restart on their own, whole disks. The shard then waits for the dead one.
  *
  * <p>Promise: `status` names a group that lacks data, and the logs give the cause
- * (docs/recovery.md). Here both say that the disks are older than what was committed, and send
- * the operator to a backup or to trust-disk. Nothing names the dead server, which no longer is in
- * the file, and whose start on an empty folder is the cure.
+ * (docs/recovery.md). Here both say that the disks are older than what was committed, and send the
+ * operator to a backup or to trust-disk. Nothing names the dead server, which no longer is in the
+ * file, and whose start on an empty folder is the cure.
  *
  * <p>Cause: LostData.in counts the file's replicas, and not those of their logs. RestartRule.loss
  * says ROLLED_BACK at the new server, since no candidate has asked it for a vote.

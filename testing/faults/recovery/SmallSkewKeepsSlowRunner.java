@@ -7,9 +7,9 @@ import java.util.*;
  * of them runs, since the first stays the runner of all. In the control the coordinator's clock is
  * right, and the healthy instance takes over.
  *
- * <p>Promises (docs/internals/member.md): it is enough that some member has the command and the table; "A
- * runner whose clock is behind is replaced". docs/promises.md lets one of three coordinators'
- * clocks cost a second.
+ * <p>Promises (docs/internals/member.md): it is enough that some member has the command and the
+ * table; "A runner whose clock is behind is replaced". docs/promises.md lets one of three
+ * coordinators' clocks cost a second.
  *
  * <p>Cause: TimerRunner.unfit calls a member unfit for every sector if it is over 50 ms behind the
  * coordinator's time, but GroupClock lets the leader be 1,000 ms ahead. So all members are unfit,

@@ -7,8 +7,8 @@ import java.util.*;
  * write is recorded. The control loses the folder after the upgrade. With the argument "old",
  * everything stays on 0.9.1, whose command says to run keep-history again.
  *
- * <p>Promise: docs/internals/replication.md, the settings "are lost only with the disks of the coordinator
- * and of every shard, and trust-disk then says beforehand what to set again"; P11, P12.
+ * <p>Promise: docs/internals/replication.md, the settings "are lost only with the disks of the
+ * coordinator and of every shard, and trust-disk then says beforehand what to set again"; P11, P12.
  *
  * <p>Cause: a shard of 0.9.1 tells no facts, so FactsCopy is empty. LossOrder warns only if the
  * registry lacks the shard, and 0.9.1 has registered it.

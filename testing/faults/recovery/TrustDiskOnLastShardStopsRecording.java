@@ -5,8 +5,9 @@
  * and `status` exits with 0. In the control the cluster began with one shard: the line comes, and
  * the operator follows it.
  *
- * <p>Promises: docs/internals/replication.md, "If it is the only shard, or another is down, the command tells you
- * to run keep-history"; P11, which trust-disk gives up only "for the writes that are lost".
+ * <p>Promises: docs/internals/replication.md, "If it is the only shard, or another is down, the
+ * command tells you to run keep-history"; P11, which trust-disk gives up only "for the writes that
+ * are lost".
  *
  * <p>Cause: LostData.restoreHistorySettings counts the owners in the cluster file's map, which are
  * the founding shards, and not the live ones. (So it also warns falsely after add-shard.)

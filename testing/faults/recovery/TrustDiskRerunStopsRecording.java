@@ -10,8 +10,8 @@ import java.io.*;
  * finish.
  *
  * <p>Promises: P11 and P12, which trust-disk gives up only "for the writes that are lost". "If it
- * is interrupted, run it again". docs/internals/replication.md: "trust-disk has the other shards give it the
- * settings back".
+ * is interrupted, run it again". docs/internals/replication.md: "trust-disk has the other shards
+ * give it the settings back".
  *
  * <p>Cause: TrustDiskCommand calls LostData.restoreHistorySettings only if this very run gave the
  * order. The second run finds a leader, and does nothing. The shard serves without its settings.

@@ -10,10 +10,10 @@ import java.util.regex.*;
  * the year: it outlasts correcting the clock, restarting every server, and a backup and restore
  * into a new cluster. In the control that server's clock goes wrong only after the first election.
  *
- * <p>Promises: docs/internals/store.md, "A new shard drops nothing until it has run for the retention,
- * whatever its clock says. After that the horizon advances at no more than twice the real rate, so
- * a server's wrong clock does little harm"; docs/promises.md, "The time of day need not be right";
- * P6. The known issue is of a first leader that is behind.
+ * <p>Promises: docs/internals/store.md, "A new shard drops nothing until it has run for the
+ * retention, whatever its clock says. After that the horizon advances at no more than twice the
+ * real rate, so a server's wrong clock does little harm"; docs/promises.md, "The time of day need
+ * not be right"; P6. The known issue is of a first leader that is behind.
  *
  * <p>Cause: the first Tick sets Summary.timeMillis a year ahead. ShardState.forgetWrongStart never
  * takes that back, since it compares with a young shard's horizon, which is only its age.

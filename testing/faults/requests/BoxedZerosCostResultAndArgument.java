@@ -9,9 +9,9 @@ import java.util.concurrent.*;
  * that out as too large, though 64 times it is 2.5 MiB. With 120 KB as its result, the transaction
  * fails as too large, though 64 times that is 7.4 MiB. On 0.10.0 both work.
  *
- * <p>Promises: the Javadoc of History, "An argument is left out if its size times the transaction's number
- * of keys passes 4 MiB"; the guide's 16 MiB for values and results; the changelog's "Legends no
- * longer cost history an argument".
+ * <p>Promises: the Javadoc of History, "An argument is left out if its size times the transaction's
+ * number of keys passes 4 MiB"; the guide's 16 MiB for values and results; the changelog's "Legends
+ * no longer cost history an argument".
  *
  * <p>Cause: since 0.11.0 Meanings adds a fact of about 35 bytes for each boxed 0 or false.
  * Legend.shorten drops only the facts that a field is unset, and Effect.ifItFits excuses only the

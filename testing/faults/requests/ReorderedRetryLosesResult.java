@@ -8,9 +8,9 @@ import java.util.*;
  * a transient count as it decodes. A true retry whose set is in another order, as one from another
  * JVM can be, gets UnverifiedRetryException and no result. On 0.10.0 it gets the first result.
  *
- * <p>Promises: P6, and the Javadoc of Codec, "Equal arguments are the same request in whatever order you
- * write their sets and maps". There is no deploy, and the transient field is neither stored nor
- * different.
+ * <p>Promises: P6, and the Javadoc of Codec, "Equal arguments are the same request in whatever
+ * order you write their sets and maps". There is no deploy, and the transient field is neither
+ * stored nor different.
  *
  * <p>Cause: KeptCall.sorted leaves an own codec's bytes as they are, where 0.10.0's fingerprint had
  * a digest without order. Over 1 KiB no argument is kept, and RetryCheck.byContents distrusts the

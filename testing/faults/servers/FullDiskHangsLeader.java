@@ -11,7 +11,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * the outage at once. With "control" its volume has room.
  *
  * <p>Promise: a server whose disk is full, or whose write fails, exits with status 1; so does a
- * leader whose disk has held up writes for 3 s (docs/internals/replication.md, "When a disk fails").
+ * leader whose disk has held up writes for 3 s (docs/internals/replication.md, "When a disk
+ * fails").
  *
  * <p>Cause: RocksDB takes ENOSPC in a compaction for a soft error. It fails no call, and puts off
  * compactions until there is room. Database has no listener for background errors, so it never

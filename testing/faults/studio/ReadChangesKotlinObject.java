@@ -5,7 +5,8 @@
 // process charges everybody 5, and shows 5 in a value that it wrote with 9. With "control", the
 // player whom it reads has an elixir, whose price is unchanged.
 //
-// Promise: P8, a value reads back as it was written; the Javadoc of Codecs.json, Kotlin classes and sealed
+// Promise: P8, a value reads back as it was written; the Javadoc of Codecs.json, Kotlin classes and
+// sealed
 // types can be stored. No read may change another key's value, or the program's constants.
 // Cause: KotlinClasses.Instantiator returns the singleton, whose fields are then filled from the
 // stored JSON as those of a fresh object would be.

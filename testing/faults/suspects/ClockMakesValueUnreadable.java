@@ -3,7 +3,8 @@
 // is stored and read. Once the buff has run out, no get or update of that player works, at any
 // process. With "control", the buff lasts a day.
 //
-// Promise: P8, and the Javadoc of Codecs.json, rule 2: the codec sees state that comes from a clock. The known
+// Promise: P8, and the Javadoc of Codecs.json, rule 2: the codec sees state that comes from a
+// clock. The known
 // limits except this; the known issues lack it.
 // Cause: only a component that always comes from outside is refused when the codec is made.
 public class ClockMakesValueUnreadable {

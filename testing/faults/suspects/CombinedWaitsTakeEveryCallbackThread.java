@@ -5,7 +5,8 @@
 // it is
 // live. With "control", the callbacks wait for each read by itself.
 //
-// Promise: P4 and docs/internals/member.md, "Threads": a call ends by its deadline. The guide advises an own
+// Promise: P4 and docs/internals/member.md, "Threads": a call ends by its deadline. The guide
+// advises an own
 // executor for callbacks that wait for "anything else" than a call's future or a stage of it.
 // Cause: CallbackPool relieves the queue only from its two ends, with 1,024 threads at most.
 public class CombinedWaitsTakeEveryCallbackThread {

@@ -3,7 +3,8 @@ import java.util.List;
 // A left-out field's default is made from the order of a Set.of, which differs in each JVM. A later
 // process of the same build is refused. With "control", it is made from a list.
 //
-// Promise: the Javadoc of dev.leasehold, "a build that was admitted once can always come back". To admit that
+// Promise: the Javadoc of dev.leasehold, "a build that was admitted once can always come back". To
+// admit that
 // process would have it read a missing field in another sense.
 public class DefaultOfOneProcessRefusesRestart {
   static final String GAME =

@@ -4,7 +4,8 @@
 // written,
 // and the number has grown steadily. With "control", they put 1,000 a second.
 //
-// Promise: docs/internals/member.md: keys that nobody asks for are removed. It names "a few thousand keys a
+// Promise: docs/internals/member.md: keys that nobody asks for are removed. It names "a few
+// thousand keys a
 // second", but not that more members or shards add nothing to that.
 // Cause: one member sweeps a table, with 128 removals at a time, and rests for as long as each
 // took.

@@ -4,7 +4,8 @@
 // and is told that it has a dagger. With "control", the command returns a copy of the value, and
 // the call throws AlreadyAppliedException, as promised.
 //
-// Promise: P8; the Javadoc of dev.leasehold: a build that would read a result in another sense does not read it.
+// Promise: P8; the Javadoc of dev.leasehold: a build that would read a result in another sense does
+// not read it.
 // Cause: ScratchCells.call gives no legend to a result that is a key's very value, even if that
 // key's table has no entry.
 public class KeptResultReadsInNewSense {

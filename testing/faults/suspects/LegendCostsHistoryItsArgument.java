@@ -2,8 +2,10 @@
 // history's rule, well under its 4 MiB. Yet no player's history keeps the argument: it is
 // TOO_LARGE.
 //
-// Promise: the Javadoc of History leaves an argument out only "if its size times the transaction's number
-// of keys passes 4 MiB", and the Javadoc of dev.leasehold says a legend "counts only against a transaction's 16
+// Promise: the Javadoc of History leaves an argument out only "if its size times the transaction's
+// number
+// of keys passes 4 MiB", and the Javadoc of dev.leasehold says a legend "counts only against a
+// transaction's 16
 // MiB".
 // Cause: the recorded argument is measured with its legend. That has some 30 bytes for each field,
 // in each element, that holds a default other than 0 (Meanings adds an UNSET fact for each).

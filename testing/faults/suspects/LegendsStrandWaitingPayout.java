@@ -3,7 +3,8 @@
 // After the upgrade of the library alone, each has a legend of over 400 bytes, the run passes its
 // 4 MiB, and the timer fails for ever. With "control", 0.9.1 runs it.
 //
-// Promise: P13, L3 and U1. the Javadoc of dev.leasehold says that legends count, but CHANGELOG.md does not.
+// Promise: P13, L3 and U1. the Javadoc of dev.leasehold says that legends count, but CHANGELOG.md
+// does not.
 // Cause: a legend takes 25 bytes for each field that is left out, and RunContext.add counts it.
 public class LegendsStrandWaitingPayout {
   static final String GAME =

@@ -1,6 +1,7 @@
 // A new build stores a set of two swords that differ only in an added field. The old build cannot
 // read
-// that value even in part, as the Javadoc of dev.leasehold says it can. With "control", one of them is an axe.
+// that value even in part, as the Javadoc of dev.leasehold says it can. With "control", one of them
+// is an axe.
 public class OldBuildCannotReadGrownSet {
   static final String GAME =
       """

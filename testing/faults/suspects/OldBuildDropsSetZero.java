@@ -5,7 +5,8 @@
 // the command without the field, and the wand arrives with no limit. With "control", 1 use is left:
 // the old instance does not run the command, and the new one does.
 //
-// Promise: P8; the Javadoc of dev.leasehold: a field is unset only "while it holds what a missing one reads as",
+// Promise: P8; the Javadoc of dev.leasehold: a field is unset only "while it holds what a missing
+// one reads as",
 // and a timer "in whose argument the field is set" waits for a build that has the field.
 // Cause: PayloadType.needsNoFact holds for any field whose default is null, so the legend is empty.
 // LegendCheck.isUnset then takes each 0 and false for unset.

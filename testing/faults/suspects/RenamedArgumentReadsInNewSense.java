@@ -4,7 +4,8 @@
 // With "date", the deploy adds a pattern instead, and 4 March becomes 3 April. With "control", the
 // class keeps its name, and the timer waits, as promised.
 //
-// Promise: P8; the Javadoc of dev.leasehold: a build "that would read any other part in another sense does not
+// Promise: P8; the Javadoc of dev.leasehold: a build "that would read any other part in another
+// sense does not
 // read it", and a timer "waits for a build that reads it as it was written".
 // Cause: LegendCheck.meantBy compares a plain form with another only if the digest of the type's
 // name is the same. That exception is meant for a consumer that takes a field as a plain number.

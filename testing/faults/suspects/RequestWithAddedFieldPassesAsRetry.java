@@ -3,7 +3,8 @@
 // command's version. An order with 50 extra potions under the same id returns the first result, and
 // does not run. With "control", both builds have the field, and the id is called reused.
 //
-// Promise: the Javadoc of RequestId: with other arguments the call throws RequestIdReusedException. The guide
+// Promise: the Javadoc of RequestId: with other arguments the call throws RequestIdReusedException.
+// The guide
 // and the assumption on ids admit this case.
 // Cause: Arguments.judge compares only the fields that both forms have, though the added one is
 // set.

@@ -4,7 +4,8 @@
 // keys, until it restarts. New in 0.11.0: on 0.10.0 it goes on writing.
 // With "control" the canary leaves the field unset.
 //
-// Promise: the Javadoc of RequestId, "A deploy may change the argument's class between two tries"; schemas.md
+// Promise: the Javadoc of RequestId, "A deploy may change the argument's class between two tries";
+// schemas.md
 // stops a process only after it has read in part, or if "your program" decodes such bytes.
 // Cause: RetryCheck.compare decodes the receipt's argument with the wrapper, whose format is equal
 // in both builds (ArgumentForm.ofParts gives a protobuf codec 0). OwnCodecs.read catches what the

@@ -4,7 +4,8 @@
 // instance of the second build then adds gold: the fame is gone, and no call has failed. With
 // "control", the third build's field has a new name, and its write is held back.
 //
-// Promise: P1 and P8; the Javadoc of dev.leasehold: an old build "writes nothing that could lose the field".
+// Promise: P1 and P8; the Javadoc of dev.leasehold: an old build "writes nothing that could lose
+// the field".
 // That
 // page's table also describes this loss, but neither the promises nor the known issues do.
 // Cause: the entry takes a field that it has had for a rollback, so it is neither refused nor held.

@@ -3,7 +3,8 @@
 // paid as a dagger. With "field", a removed field's stored name passes to another field. A table
 // refuses each of these builds. With "control", nothing takes the old name, and the timer waits.
 //
-// Promise: P8; docs/internals/schemas.md: a legend has "the constants behind its ordinals and codes, the
+// Promise: P8; docs/internals/schemas.md: a legend has "the constants behind its ordinals and
+// codes, the
 // fields and subtypes behind its names", and a build that would misread them "does not read it".
 // Cause: LegendCheck.requireSameSense objects only if the writer's class or field is still there
 // under another name. And a constant that is stored under its own name gets no fact at all.

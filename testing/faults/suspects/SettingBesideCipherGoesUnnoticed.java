@@ -2,7 +2,8 @@
 // same key is admitted, and reads 30 gold as 3. With "control", the unit stays. With "plain", the
 // converter has no cipher, and the start is refused.
 //
-// Promise: P8; docs/internals/schemas.md: what a serializer reads from its own fields counts, and only
+// Promise: P8; docs/internals/schemas.md: what a serializer reads from its own fields counts, and
+// only
 // "another
 // key for code that uses javax.crypto" passes.
 // Cause: ConversionCode leaves out all settings of code that encrypts.

@@ -3,7 +3,8 @@
 // is admitted, and reads 30 gold as 3. With "atomic", it is an AtomicLong. With "control", the unit
 // stays.
 //
-// Promise: P8. docs/internals/schemas.md counts these as fetched from outside; the known issues lack them.
+// Promise: P8. docs/internals/schemas.md counts these as fetched from outside; the known issues
+// lack them.
 // Cause: HeldSettings takes every concurrent collection and atomic for a cache or a counter.
 import java.util.List;
 

@@ -4,7 +4,8 @@
 // "order", a default list that was left out is reordered, which a table's entry misses too. With
 // "control", the build stays as it is.
 //
-// Promise: P8; the Javadoc of dev.leasehold: a build "that would read any other part in another sense does not
+// Promise: P8; the Javadoc of dev.leasehold: a build "that would read any other part in another
+// sense does not
 // read it".
 // Cause: Meanings has no fact for a subtype's class or a name's field, LegendCheck ignores a
 // default

@@ -8,7 +8,8 @@ import dev.leasehold.*;
  * production's entries without a word. The new build is then admitted and reads a stored SWORD as a
  * DAGGER, and the build that wrote it can no longer start.
  *
- * <p>Promise: P8, S1, and "a build that was admitted once can always come back" (the Javadoc of dev.leasehold).
+ * <p>Promise: P8, S1, and "a build that was admitted once can always come back" (the Javadoc of
+ * dev.leasehold).
  *
  * <p>Cause: FieldCheck.require only checks that an entry parses, and ImportLane.apply replaces the
  * present one, where it should merge them or refuse.

@@ -15,7 +15,9 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A span's figures, under the names that the JSON gives them. docs/internals/lab.md defines each. */
+/**
+ * A span's figures, under the names that the JSON gives them. docs/internals/lab.md defines each.
+ */
 public final class Figures {
   private static final int WINDOW_SECONDS = 5;
   private static final double LOOSE_MILLIS = 25;
