@@ -4,9 +4,10 @@ import java.util.concurrent.*;
 
 /**
  * A game keeps players that hold a sword, and emits the sword of each purchase as an event, which
- * its own instances consume. A canary adds a field to the sword and never sets it, as docs/schemas.md asks. It sells one sword. Once an old instance's handler has read that event,
- * the instance refuses every put and update of every player. That lasts after the canary has left
- * and `schema --retire` has run. Only a restart ends it. The control's canary sells nothing.
+ * its own instances consume. A canary adds a field to the sword and never sets it, as
+ * docs/schemas.md asks. It sells one sword. Once an old instance's handler has read that event, the
+ * instance refuses every put and update of every player. That lasts after the canary has left and
+ * `schema --retire` has run. Only a restart ends it. The control's canary sells nothing.
  *
  * <p>Promise (the Javadoc of dev.leasehold): old builds handle every value in which an added field
  * is unset, "so a canary makes no call of the old builds fail". After `--retire` "no process needs
