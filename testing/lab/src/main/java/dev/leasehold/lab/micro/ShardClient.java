@@ -21,6 +21,7 @@ import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -127,20 +128,27 @@ final class ShardClient {
     }
     RequestId id =
         RequestId.of("order-" + new UUID(random.nextLong(), random.nextLong()), Instant.now());
-    store.findReceipt(
-        key(index),
-        id,
-        found -> {
-          expect(found.receipt() == null);
-          commit(
-              change(index, id),
-              () -> {
-                if (random.nextInt(CHECK_EVERY) == 0) {
-                  checkEarlier(new Used(index, id));
-                }
-                landed.run();
-              });
-        });
+    Runnable send =
+        () ->
+            commit(
+                change(index, id),
+                () -> {
+                  if (random.nextInt(CHECK_EVERY) == 0) {
+                    checkEarlier(new Used(index, id));
+                  }
+                  landed.run();
+                });
+    if (store.checksNames()) {
+      send.run();
+    } else {
+      store.findReceipt(
+          key(index),
+          id,
+          found -> {
+            expect(found.receipt() == null);
+            send.run();
+          });
+    }
   }
 
   private Commit.Write change(int index, @Nullable RequestId id) {
@@ -158,8 +166,13 @@ final class ShardClient {
                     ByteBuffer.allocate(Long.BYTES).putLong(version).array(),
                     0,
                     ByteBuffer.allocate(CALL_BYTES).putLong(random.nextLong()).array()));
-    List<Attachment> attached =
-        hasHistory ? List.of(new Attachment.Records(List.of(record(version, now, id)))) : List.of();
+    List<Attachment> attached = new ArrayList<>(2);
+    if (id != null && store.checksNames()) {
+      attached.add(new Attachment.NewNames(List.of(id)));
+    }
+    if (hasHistory) {
+      attached.add(new Attachment.Records(List.of(record(version, now, id))));
+    }
     return new Commit.Write(
         key(index), EPOCH, row, receipts, ALL_BUT_A_BYTE, false, false, attached);
   }
