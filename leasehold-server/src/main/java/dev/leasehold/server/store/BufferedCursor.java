@@ -14,19 +14,17 @@ import org.jspecify.annotations.Nullable;
 final class BufferedCursor implements Storage.Cursor {
   private final Storage.Cursor database;
 
-  /** The newest buffer that has each key. An empty value there is a deletion. */
-  private final NavigableMap<byte[], RecordTable> buffered = new TreeMap<>(Arrays::compareUnsigned);
+  /** An empty value is a deletion. */
+  private final NavigableMap<byte[], byte[]> buffered;
 
   private byte @Nullable [] key;
 
   /** The value at that key, if it comes from a buffer. */
   private byte @Nullable [] value;
 
-  /** Takes the buffers newest first. */
-  BufferedCursor(Storage.Cursor database, List<RecordTable> buffers, Storage.KeyFilter wanted) {
+  BufferedCursor(Storage.Cursor database, NavigableMap<byte[], byte[]> buffered) {
     this.database = database;
-    buffers.forEach(
-        buffer -> buffer.forEachKey(wanted, found -> buffered.putIfAbsent(found, buffer)));
+    this.buffered = buffered;
   }
 
   @Override
@@ -65,13 +63,13 @@ final class BufferedCursor implements Storage.Cursor {
     takeLeast(buffered.higherEntry(key));
   }
 
-  private void takeLeast(Map.@Nullable Entry<byte[], RecordTable> nextBuffered) {
+  private void takeLeast(Map.@Nullable Entry<byte[], byte[]> nextBuffered) {
     key = database.key();
     value = null;
     if (nextBuffered != null
         && (key == null || Arrays.compareUnsigned(nextBuffered.getKey(), key) <= 0)) {
       key = nextBuffered.getKey();
-      value = nextBuffered.getValue().get(key);
+      value = nextBuffered.getValue();
     }
   }
 }

@@ -1,39 +1,59 @@
 package dev.leasehold.server.store;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
- * Finds the records of one {@link Kind#groupOf} in a write buffer, on the role's thread and with no
- * sorting. It chains their places by a hash of the group, in arrays of numbers.
+ * Finds the records of one {@link Kind#groupOf} in a write buffer, with no sorting. It chains them
+ * by a hash of the group, newest first. Only the role's thread uses it, but any may follow a {@link
+ * Chain}.
  */
 final class BufferedGroups {
-  private static final int CHAINS = 1 << 14;
+  private static final int CHAINS = 1 << 16;
 
   /** A chain is this long only if some group in it has very many records. */
   private static final int MOST_LINKS = 4096;
 
-  private final RecordTable table;
+  /** No record has this place. */
+  private static final int END = -1;
 
-  /** Where each chain's newest link ends, or 0. It is empty until a record comes. */
-  private int[] heads = {};
+  final RecordTable table;
 
-  /** A link is a place, and then where the link before it ends. */
-  private int[] links = new int[2];
+  /** The place of each chain's newest record. It is empty until a record comes. */
+  private int[] newest = {};
 
-  private int used;
+  /** A group's records up to one moment, among those of other groups. */
+  record Chain(RecordTable table, byte[] group, int newest) {
+    /** Passes on the group's places until the answer is false, and says whether all were passed. */
+    boolean forEach(int mostLinks, IntPredicate goOn) {
+      int followed = 0;
+      for (int place = newest; place != END; place = table.linkAt(place)) {
+        if (++followed > mostLinks || (table.startsWith(place, group) && !goOn.test(place))) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
 
   BufferedGroups(RecordTable table) {
     this.table = table;
   }
 
+  /** Adds a record that has been {@linkplain RecordTable#putAnew put anew}. */
   void add(byte[] group, int place) {
-    heads = used == 0 ? new int[CHAINS] : heads;
-    links = used == links.length ? Arrays.copyOf(links, 2 * used) : links;
-    int chain = chainOf(group);
-    links[used++] = place;
-    links[used++] = heads[chain];
-    heads[chain] = used;
+    if (newest.length == 0) {
+      newest = new int[CHAINS];
+      Arrays.fill(newest, END);
+    }
+    int chain = numberOf(group);
+    table.link(place, newest[chain]);
+    newest[chain] = place;
+  }
+
+  Chain chainOf(byte[] group) {
+    return new Chain(table, group, newest.length == 0 ? END : newest[numberOf(group)]);
   }
 
   /**
@@ -41,18 +61,10 @@ final class BufferedGroups {
    * proves too long. Returns whether it came to the end.
    */
   boolean forEach(byte[] group, Predicate<byte[]> goOn) {
-    int followed = 0;
-    for (int end = used == 0 ? 0 : heads[chainOf(group)]; end != 0; end = links[end - 1]) {
-      byte[] key = table.keyAt(links[end - 2]);
-      if (++followed > MOST_LINKS
-          || (Arrays.mismatch(key, group) == group.length && !goOn.test(key))) {
-        return false;
-      }
-    }
-    return true;
+    return chainOf(group).forEach(MOST_LINKS, place -> goOn.test(table.keyAt(place)));
   }
 
-  private int chainOf(byte[] group) {
+  private int numberOf(byte[] group) {
     return table.hash(group) & (CHAINS - 1);
   }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import org.rocksdb.ReadTier;
 import dev.leasehold.server.store.Families.Pin;
 import dev.leasehold.server.store.Storage.Entry;
 import java.io.IOException;
@@ -160,6 +161,29 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** Whether its memory shows that it has none of these records. It does no I/O. */
+  boolean surelyLacks(List<byte[]> keys) {
+    try (Pin now = pin();
+        ReadOptions reading =
+            new ReadOptions().setSnapshot(now.snapshot).setReadTier(ReadTier.BLOCK_CACHE_TIER)) {
+      for (byte[] key : keys) {
+        if (rocks.get(now.map.handleOf(key), reading, key) != null) {
+          return false;
+        }
+      }
+      return true;
+    } catch (RocksDBException e) {
+      if (isIncomplete(e)) {
+        return false;
+      }
+      throw failure(e);
+    }
+  }
+
+  private static boolean isIncomplete(RocksDBException e) {
+    return e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete;
+  }
+
   /** Writes records, of which an empty one is a deletion, and then deletes ranges. */
   void write(Iterator<Entry> entries, List<Range> expired) {
     try {
@@ -231,7 +255,7 @@ final class Database implements AutoCloseable {
       records.status();
       return true;
     } catch (RocksDBException e) {
-      if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
+      if (isIncomplete(e)) {
         return false;
       }
       throw failure(e);

@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import org.jspecify.annotations.Nullable;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.shard.HistoryForm;
 import dev.leasehold.internal.wire.Buffer;
@@ -59,6 +60,20 @@ final class HistoryLayout implements Kind {
     return true;
   }
 
+  /** The groups are those of {@link #filedOf} and {@link #mentionsOf}. */
+  @Override
+  public byte @Nullable [] groupOf(byte[] recordKey) {
+    int period = lengthUpToPeriod(recordKey);
+    if (period == 0 || period >= recordKey.length) {
+      return null;
+    }
+    Buffer in = new Buffer(recordKey).skipBytes(period);
+    if (in.readUnsignedByte() == MENTION) {
+      in.skipBytes(Wire.getCount(in));
+    }
+    return Arrays.copyOf(recordKey, Wire.getCount(in) + in.readerIndex());
+  }
+
   /** Returns the length of what {@link #in} has written, or 0 if the key is too short to tell. */
   static int lengthUpToPeriod(byte[] recordKey) {
     if (recordKey.length < 2 * Long.BYTES) {
@@ -98,28 +113,6 @@ final class HistoryLayout implements Kind {
     Wire.putString(out, name);
     Wire.putNumber(out, version);
     return Records.written(out);
-  }
-
-  /** Passes a key's records and the mark of its erasure. */
-  static Storage.KeyFilter ofKey(HistorySetting setting, Key key) {
-    byte[] mark = ErasureMarks.of(key);
-    return Storage.KeyFilter.anyOf(
-        List.of(
-            inAnyPeriod(setting, filedOf(setting, 0, key.name())),
-            (bytes, start, length) ->
-                length == mark.length
-                    && Arrays.equals(bytes, start, start + length, mark, 0, length)));
-  }
-
-  /** Passes the keys that have this prefix, apart from its period. */
-  static Storage.KeyFilter inAnyPeriod(HistorySetting setting, byte[] prefix) {
-    int after = startOf(START, setting, 0).length;
-    int before = after - Long.BYTES;
-    return (bytes, start, length) ->
-        length >= prefix.length
-            && Arrays.equals(
-                bytes, start + after, start + prefix.length, prefix, after, prefix.length)
-            && Arrays.equals(bytes, start, start + before, prefix, 0, before);
   }
 
   /** Starts the key of a record in a period. */

@@ -117,7 +117,7 @@ final class HistoryRequests {
           Store.Reading reading =
               query.wantsRow() ? state.rows.read(key, leading.time.horizonMillis()) : null;
           return new RangeReads.Work(
-              HistoryLayout.ofKey(table.setting(), key),
+              HistorySearch.wantedForPage(table, key),
               cursor -> {
                 HistorySearch.Found found = new HistorySearch(cursor).page(table, query);
                 return () -> caller.reply(page(table.setting(), horizonMillis, reading, found));
@@ -158,7 +158,7 @@ final class HistoryRequests {
           List<TableHistory.Extent> all = tables.extents();
           Predicate<Key> own = key -> request.map().groupOf(key) == state.holdings.group();
           return new RangeReads.Work(
-              mentionsOf(request.erased(), all),
+              HistorySearch.wantedForBlank(all, request.erased()),
               cursor -> {
                 Blank step =
                     new HistorySearch(cursor)
@@ -166,14 +166,6 @@ final class HistoryRequests {
                 return () -> blank(caller, request, step, mention.length == 0);
               });
         });
-  }
-
-  private static Storage.KeyFilter mentionsOf(Key partner, List<TableHistory.Extent> tables) {
-    return Storage.KeyFilter.anyOf(
-        tables.stream()
-            .map(TableHistory.Extent::setting)
-            .map(s -> HistoryLayout.inAnyPeriod(s, HistoryLayout.mentionsOf(s, 0, partner)))
-            .toList());
   }
 
   private void blank(Caller caller, EraseArguments request, Blank step, boolean searchedAll) {

@@ -27,6 +27,26 @@ final class HistorySearch {
   /** Some of a key's records, and whether it has older ones. */
   record Found(List<HistoryRecord> records, boolean more) {}
 
+  /** Returns the records that a {@link #page} looks at, for {@link Storage#readFew}. */
+  static List<byte[]> wantedForPage(TableHistory.Extent table, Key key) {
+    List<byte[]> wanted = new ArrayList<>(List.of(ErasureMarks.of(key)));
+    for (long period : table.periods()) {
+      wanted.add(HistoryLayout.filedOf(table.setting(), period, key.name()));
+    }
+    return wanted;
+  }
+
+  /** Returns those that {@link #nextBlank} looks at. */
+  static List<byte[]> wantedForBlank(List<TableHistory.Extent> tables, Key erased) {
+    List<byte[]> wanted = new ArrayList<>();
+    for (TableHistory.Extent table : tables) {
+      for (long period : table.periods()) {
+        wanted.add(HistoryLayout.mentionsOf(table.setting(), period, erased));
+      }
+    }
+    return wanted;
+  }
+
   /** Reads a page. A key's versions rise from each period to the next. */
   Found page(TableHistory.Extent table, HistoryQuery query) {
     History.Id before = query.before();

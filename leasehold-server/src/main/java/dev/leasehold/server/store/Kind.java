@@ -56,7 +56,7 @@ interface Kind {
   }
 
   /**
-   * Returns the prefix by which {@link Storage#fewKeys} is to find a record of an index, if any.
+   * Returns the prefix, if any, by which a record is to be found: by {@link Storage#fewKeys} if it is in an index, and otherwise by {@link Storage#readFew}.
    */
   default byte @Nullable [] groupOf(byte[] recordKey) {
     return null;

@@ -9,9 +9,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Does the work of {@link Storage#whichMayExist}, on a few threads of its own. */
+/** Does the work of {@link Storage#whichMayExist}, mostly on a few threads of its own. */
 final class Probes implements AutoCloseable {
   private static final int THREADS = 4;
+
+  /** So many look-ups in memory cost the role's thread less than it would to wake another. */
+  private static final int FEW_KEYS = 12;
 
   private final ExecutorService threads;
   private final Queue<CompletableFuture<?>> underWay = new ArrayDeque<>();
@@ -34,14 +37,17 @@ final class Probes implements AutoCloseable {
     if (keys.isEmpty()) {
       return CompletableFuture.completedFuture(existing);
     }
-    touched = open.touch(keys);
-    note(existing, keys, open::get);
+    note(existing, keys, open);
+    if (keys.size() <= FEW_KEYS && database.surelyLacks(keys)) {
+      frozen.forEach(table -> note(existing, keys, table));
+      return CompletableFuture.completedFuture(existing);
+    }
     Families.Pin pinned = database.pin();
     CompletableFuture<BitSet> result =
         CompletableFuture.supplyAsync(
             () -> {
               try (pinned) {
-                frozen.forEach(table -> note(existing, keys, table::get));
+                frozen.forEach(table -> note(existing, keys, table));
                 return database.withRecords(pinned, records -> note(existing, keys, records));
               }
             },
@@ -51,6 +57,11 @@ final class Probes implements AutoCloseable {
     }
     underWay.add(result.handle((found, failure) -> true));
     return result;
+  }
+
+  private void note(BitSet existing, List<byte[]> keys, RecordTable buffer) {
+    touched = buffer.touch(keys);
+    note(existing, keys, buffer::get);
   }
 
   private static BitSet note(

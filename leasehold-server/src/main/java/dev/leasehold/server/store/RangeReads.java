@@ -33,10 +33,10 @@ final class RangeReads<W> {
   /**
    * The part of a request that reads with a cursor.
    *
-   * @param few the only records that it looks at, or null if it may look at many
+   * @param few the only records that it looks at, as {@link Storage#readFew} wants them
    * @param reader its result runs on the role's thread again
    */
-  record Work(Storage.@Nullable KeyFilter few, Function<Storage.Cursor, Runnable> reader) {}
+  record Work(List<byte[]> few, Function<Storage.Cursor, Runnable> reader) {}
 
   /** The part of a request that reads an index. Its result runs on the role's thread again. */
   @FunctionalInterface
@@ -91,13 +91,9 @@ final class RangeReads<W> {
   }
 
   private static CompletableFuture<List<Runnable>> read(Storage storage, List<Work> batch) {
-    Function<Storage.Cursor, List<Runnable>> reader =
-        cursor -> batch.stream().map(work -> work.reader.apply(cursor)).toList();
-    List<Storage.KeyFilter> filters =
-        batch.stream().map(Work::few).filter(Objects::nonNull).toList();
-    return filters.size() == batch.size()
-        ? storage.readFew(Storage.KeyFilter.anyOf(filters), reader)
-        : storage.read(reader);
+    return storage.readFew(
+        batch.stream().flatMap(work -> work.few.stream()).toList(),
+        cursor -> batch.stream().map(work -> work.reader.apply(cursor)).toList());
   }
 
   static RangeReads<SortedWork> in(

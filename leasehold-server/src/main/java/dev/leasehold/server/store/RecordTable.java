@@ -111,7 +111,8 @@ final class RecordTable {
     }
     if (slot == 0 || anew || field(slot, VALUE_ROOM) < value.length) {
       // A row's ledger makes it a little longer or shorter with each commit.
-      slot = (long) hash << Integer.SIZE | allocate(key, value.length + value.length / 16);
+      int spare = anew ? Integer.BYTES : value.length / 16;
+      slot = (long) hash << Integer.SIZE | allocate(key, value.length + spare);
       slots.set(index, slot);
     }
     INT.set(slab(slot), offset(slot) + VALUE_LENGTH, value.length);
@@ -120,6 +121,25 @@ final class RecordTable {
       grow();
     }
     return (int) slot;
+  }
+
+  /** Stores a number with a record that has been put anew. */
+  void link(int place, int number) {
+    INT.set(slab(place), endOfValue(place), number);
+  }
+
+  int linkAt(int place) {
+    return (int) INT.get(slab(place), endOfValue(place));
+  }
+
+  private int endOfValue(int place) {
+    return offset(place) + KEY + field(place, KEY_LENGTH) + field(place, VALUE_LENGTH);
+  }
+
+  boolean startsWith(int place, byte[] prefix) {
+    int start = offset(place) + KEY;
+    return field(place, KEY_LENGTH) >= prefix.length
+        && Arrays.equals(slab(place), start, start + prefix.length, prefix, 0, prefix.length);
   }
 
   byte[] keyAt(int place) {
@@ -181,16 +201,6 @@ final class RecordTable {
       sum += slab[at];
     }
     return sum;
-  }
-
-  /** Passes on the keys that a filter wants, in no order. The table must not change meanwhile. */
-  void forEachKey(Storage.KeyFilter wanted, Consumer<byte[]> action) {
-    for (int i = 0; i < slots.length; i++) {
-      long slot = slots.get(i);
-      if (slot != 0 && wanted.passes(slab(slot), offset(slot) + KEY, field(slot, KEY_LENGTH))) {
-        action.accept(key(slot));
-      }
-    }
   }
 
   /**

@@ -38,9 +38,6 @@ import org.jspecify.annotations.Nullable;
 public final class RocksStorage implements Storage {
   private static final byte[] DELETED = {};
 
-  /** Each frozen buffer slows every get, so beyond this many a read waits for them to drain. */
-  private static final int MOST_FROZEN_BY_READS = 16;
-
   private final Path folder;
   private final long bufferBytes;
   private final ResidentRows resident;
@@ -55,11 +52,7 @@ public final class RocksStorage implements Storage {
   private final Prefetcher prefetcher = new Prefetcher(threads);
   private final Probes probes = new Probes(threads);
   private final ExecutorService worker = threads.newPool(1, "leasehold-store-writer");
-  private final ExecutorService searcher = threads.newPool(1, "leasehold-store-search");
   private final ExecutorService copiers = threads.newPool(View.READERS, "leasehold-store-copy");
-
-  /** Completes when the searcher no longer uses the database. */
-  private CompletableFuture<?> lastSearch = CompletableFuture.completedFuture(null);
 
   /** The buffers that may not be in the database yet, newest first. */
   private final List<RecordTable> frozen = new CopyOnWriteArrayList<>();
@@ -73,6 +66,7 @@ public final class RocksStorage implements Storage {
   private RecordTable buffer = new RecordTable(ThreadLocalRandom.current().nextLong(), 0);
   private final List<SortedReads> indexes =
       Stream.of(Index.values()).map(index -> new SortedReads(index, buffer, threads)).toList();
+  private final GroupReads groups = new GroupReads(buffer, threads);
   private final List<Database.Range> expired = new ArrayList<>();
   private Database database;
   private long checkpoints;
@@ -155,10 +149,13 @@ public final class RocksStorage implements Storage {
   @Override
   public void put(byte[] key, byte[] value) {
     Index index = Kinds.indexOf(key);
-    if (index == null) {
-      buffer.put(key, value);
-    } else {
+    byte[] group = index == null ? Kinds.groupOf(key) : null;
+    if (index != null) {
       indexes.get(index.ordinal()).put(key, value);
+    } else if (group != null) {
+      groups.put(group, key, value);
+    } else {
+      buffer.put(key, value);
     }
     if (buffer.bytes() != countedBytes) {
       count();
@@ -258,7 +255,8 @@ public final class RocksStorage implements Storage {
   /** Starts an empty buffer, and returns the task that takes the last one out of the indexes. */
   private Runnable replaceBuffer() {
     buffer = buffer.successor();
-    List<Runnable> tasks = indexes.stream().map(index -> index.follow(buffer)).toList();
+    List<Runnable> tasks = new ArrayList<>(List.of(groups.follow(buffer)));
+    indexes.forEach(index -> tasks.add(index.follow(buffer)));
     return () -> tasks.forEach(Runnable::run);
   }
 
@@ -309,29 +307,8 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
-  public <T> CompletableFuture<T> readFew(KeyFilter wanted, Function<Cursor, T> reader) {
-    if (frozen.size() >= MOST_FROZEN_BY_READS) {
-      return read(reader);
-    }
-    if (!buffer.isEmpty()) {
-      freeze(false);
-    }
-    // In this order, since a buffer leaves the list only once the database has all of it.
-    List<RecordTable> buffers = List.copyOf(frozen);
-    Families.Pin pinned = database.pin();
-    CompletableFuture<T> result =
-        CompletableFuture.supplyAsync(
-            () -> {
-              try {
-                return database.read(
-                    pinned, stored -> reader.apply(new BufferedCursor(stored, buffers, wanted)));
-              } finally {
-                database.unpin(pinned);
-              }
-            },
-            searcher);
-    lastSearch = result.handle((found, failure) -> true);
-    return result;
+  public <T> CompletableFuture<T> readFew(List<byte[]> wanted, Function<Cursor, T> reader) {
+    return groups.read(database, wanted, reader);
   }
 
   @Override
@@ -406,7 +383,7 @@ public final class RocksStorage implements Storage {
   public void restore(Path directory) throws IOException {
     CheckpointSeal.check(directory);
     prefetcher.leaveDatabase();
-    lastSearch.join();
+    groups.leaveDatabase();
     indexes.forEach(SortedReads::leaveDatabase);
     probes.leaveDatabase();
     lastDrain.join();
@@ -445,8 +422,7 @@ public final class RocksStorage implements Storage {
   public void close() {
     if (!worker.isShutdown()) {
       prefetcher.close();
-      lastSearch.join();
-      searcher.shutdown();
+      groups.close();
       indexes.forEach(SortedReads::close);
       probes.close();
       lastDrain

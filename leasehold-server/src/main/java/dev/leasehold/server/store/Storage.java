@@ -83,10 +83,13 @@ public interface Storage extends AutoCloseable {
   <T> CompletableFuture<T> readRows(Function<RowCursor, T> reader);
 
   /**
-   * As {@link #read(Function)}, but it seldom waits for writing. Records that the filter does not
-   * pass may be shown as they were earlier, and so may those of a range that has been expired.
+   * As {@link #read(Function)}, but it waits for no writing. Other records than the wanted ones may
+   * be shown as they were earlier, and so may those of a range that has been expired.
+   *
+   * @param wanted each is a {@link Kind#groupOf} of records that are in no index, or the key of a
+   *     record that is in no group
    */
-  default <T> CompletableFuture<T> readFew(KeyFilter wanted, Function<Cursor, T> reader) {
+  default <T> CompletableFuture<T> readFew(List<byte[]> wanted, Function<Cursor, T> reader) {
     return read(reader);
   }
 
@@ -200,25 +203,6 @@ public interface Storage extends AutoCloseable {
 
     /** Returns some keys, in order, that have tens of megabytes between them. None need exist. */
     List<byte[]> borders();
-  }
-
-  /** Tests a key where it lies, since there may be millions. */
-  @FunctionalInterface
-  interface KeyFilter {
-    boolean passes(byte[] bytes, int start, int length);
-
-    /** Returns the filter that passes what any of these does. */
-    static KeyFilter anyOf(List<KeyFilter> filters) {
-      KeyFilter[] all = filters.toArray(new KeyFilter[0]);
-      return (bytes, start, length) -> {
-        for (KeyFilter filter : all) {
-          if (filter.passes(bytes, start, length)) {
-            return true;
-          }
-        }
-        return false;
-      };
-    }
   }
 
   /** A position among the records, in the order of their keys. */

@@ -90,7 +90,7 @@ final class WatchedStorage implements Storage {
   }
 
   @Override
-  public <T> CompletableFuture<T> readFew(KeyFilter wanted, Function<Cursor, T> reader) {
+  public <T> CompletableFuture<T> readFew(List<byte[]> wanted, Function<Cursor, T> reader) {
     return storage.readFew(wanted, reader);
   }
 

@@ -2,6 +2,11 @@ package dev.leasehold.server.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.HistorySetting;
 import dev.leasehold.server.store.Storage.Entry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,7 +23,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A read that waits for no writing shows what one that waits would. */
 class BufferedCursorTest {
-  private static final Storage.KeyFilter ODD = (bytes, start, length) -> bytes[start + 1] % 2 == 1;
+  private static final HistorySetting SETTING = new HistorySetting("t", 1, 1, 1000, 0);
+  private static final List<Key> KEYS =
+      Stream.of("", "a", "ab", "b").map(name -> new Key("t", name)).toList();
 
   private final RandomGenerator random = new SplittableRandom(1);
 
@@ -28,14 +35,14 @@ class BufferedCursorTest {
       Storage database = new MemoryStorage();
       Storage expected = new MemoryStorage();
       change(database, expected);
-      List<RecordTable> buffers = new ArrayList<>();
-      while (buffers.size() < round % 4) {
-        buffers.add(0, new RecordTable(1, 0));
-        change(expected).forEach(entry -> buffers.get(0).put(entry.key(), entry.value()));
+      NavigableMap<byte[], byte[]> buffered = new TreeMap<>(Arrays::compareUnsigned);
+      for (int left = round % 4; left > 0; left--) {
+        change(expected).forEach(entry -> buffered.put(entry.key(), entry.value()));
       }
       byte[] from = key();
-      assertThat(database.read(at -> oddFrom(from, new BufferedCursor(at, buffers, ODD))).join())
-          .isEqualTo(expected.read(at -> oddFrom(from, at)).join());
+      List<byte[]> all = List.of(new byte[0]);
+      assertThat(database.read(at -> shown(all, from, new BufferedCursor(at, buffered))).join())
+          .isEqualTo(expected.read(at -> shown(all, from, at)).join());
     }
   }
 
@@ -46,13 +53,29 @@ class BufferedCursorTest {
     try (Storage rocks = new RocksStorage(folder.resolve("work"))) {
       for (int round = 0; round < 2000; round++) {
         change(rocks, expected);
+        if (random.nextInt(5) == 0) {
+          var unused = rocks.read(frozen -> true);
+        }
         byte[] from = key();
+        List<byte[]> wanted = Stream.generate(this::group).limit(10).toList();
         reads.put(
-            rocks.readFew(ODD, at -> oddFrom(from, at)),
-            expected.read(at -> oddFrom(from, at)).join());
+            rocks.readFew(wanted, at -> shown(wanted, from, at)),
+            expected.read(at -> shown(wanted, from, at)).join());
       }
     }
     reads.forEach((read, records) -> assertThat(read).isCompletedWithValue(records));
+  }
+
+  @Test
+  void aReadLeavesTheBufferOpen(@TempDir Path folder) throws IOException {
+    try (Storage rocks = new RocksStorage(folder.resolve("work"))) {
+      byte[] key = HistoryLayout.filedKey(SETTING, 0, "a", 1);
+      rocks.put(key, new byte[1]);
+      List<byte[]> wanted = List.of(HistoryLayout.filedOf(SETTING, 0, "a"));
+
+      assertThat(rocks.readFew(wanted, at -> shown(wanted, key, at)).join()).hasSize(1);
+      assertThat(rocks.scan(HistoryLayout.START, ErasureMarks.START).join()).isEmpty();
+    }
   }
 
   /** Makes the same random changes to storages, and returns them as a buffer would hold them. */
@@ -74,14 +97,28 @@ class BufferedCursorTest {
   }
 
   private byte[] key() {
-    return new byte[] {HistoryLayout.START[0], (byte) random.nextInt(40)};
+    Key key = KEYS.get(random.nextInt(KEYS.size()));
+    return switch (random.nextInt(3)) {
+      case 0 -> ErasureMarks.of(key);
+      case 1 -> HistoryLayout.filedKey(SETTING, random.nextInt(2), key.name(), random.nextInt(3));
+      default -> HistoryLayout.mentionKey(SETTING, random.nextInt(2), key, "c", random.nextInt(3));
+    };
   }
 
-  private static List<String> oddFrom(byte[] from, Storage.Cursor cursor) {
+  private byte[] group() {
+    Key key = KEYS.get(random.nextInt(KEYS.size()));
+    return switch (random.nextInt(3)) {
+      case 0 -> ErasureMarks.of(key);
+      case 1 -> HistoryLayout.filedOf(SETTING, random.nextInt(2), key.name());
+      default -> HistoryLayout.mentionsOf(SETTING, random.nextInt(2), key);
+    };
+  }
+
+  private static List<String> shown(List<byte[]> wanted, byte[] from, Storage.Cursor cursor) {
     List<String> records = new ArrayList<>();
     for (cursor.seek(from); cursor.key() != null; cursor.next()) {
-      if (ODD.passes(cursor.key(), 0, 2)) {
-        records.add(cursor.key()[1] + Arrays.toString(cursor.value()));
+      if (wanted.stream().anyMatch(prefix -> cursor.keyIn(prefix) != null)) {
+        records.add(Arrays.toString(cursor.key()) + Arrays.toString(cursor.value()));
       }
     }
     return records;

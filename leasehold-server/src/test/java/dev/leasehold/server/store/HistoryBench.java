@@ -112,8 +112,6 @@ final class HistoryBench {
   private void read(int count, int gapSeconds) {
     double[] millis = new double[count];
     for (int i = 0; i < count; i++) {
-      // The seconds are not waited out, but in them the last read's buffer would have drained.
-      storage.read(cursor -> true).join();
       for (int left = gapSeconds * WRITES_A_SECOND; left > 0; left--) {
         write(random.nextInt(versions.length));
       }
@@ -123,7 +121,7 @@ final class HistoryBench {
       int found =
           storage
               .readFew(
-                  HistoryLayout.ofKey(SETTING, query.key()),
+                  HistorySearch.wantedForPage(table, query.key()),
                   cursor -> new HistorySearch(cursor).page(table, query))
               .join()
               .records()

@@ -27,7 +27,7 @@ class HungStorageTest {
       List<CompletableFuture<Boolean>> reads =
           List.of(
               writer.read(cursor -> disk.join()),
-              searcher.readFew((bytes, start, length) -> true, cursor -> disk.join()),
+              searcher.readFew(List.of(), cursor -> disk.join()),
               feeds.readSorted(Storage.Index.FEEDS, sorted -> disk.join()));
       try {
         for (int tenths = 0;
