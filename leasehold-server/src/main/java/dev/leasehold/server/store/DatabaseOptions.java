@@ -40,6 +40,9 @@ final class DatabaseOptions implements AutoCloseable {
 
   private static final int PERIOD_BLOCK_BYTES = 16 << 10;
 
+  /** The size of the filter of unflushed receipts, as a share of the most that there can be. */
+  private static final double UNFLUSHED_FILTER_SHARE = 1.0 / 256;
+
   private final ArrayDeque<AbstractNativeReference> owned = new ArrayDeque<>();
 
   final RateLimiter limiter =
@@ -87,7 +90,10 @@ final class DatabaseOptions implements AutoCloseable {
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setTableFormatConfig(tables());
     // These may outgrow the cache, so they are read in small pieces, as all indexes are.
-    lookedUp = period(bufferBytes, tables().setFilterPolicy(filter).setPartitionFilters(true));
+    lookedUp =
+        period(bufferBytes, tables().setFilterPolicy(filter).setPartitionFilters(true))
+            .setMemtableWholeKeyFiltering(true)
+            .setMemtablePrefixBloomSizeRatio(UNFLUSHED_FILTER_SHARE);
   }
 
   /** Returns the options of a period's family. */

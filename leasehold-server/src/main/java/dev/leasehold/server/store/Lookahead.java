@@ -37,13 +37,22 @@ final class Lookahead {
 
   /** Applies the items of a log entry in order. */
   <T> void forEach(List<T> items, Function<T, Message> stepOf, Consumer<T> apply) {
+    inBatches(items, item -> expect(stepOf.apply(item)), apply);
+  }
+
+  /** The same for work that reads only the heads of commits. */
+  <T> void withHeads(List<T> items, Function<T, Commit> commitOf, Consumer<T> work) {
+    inBatches(items, item -> expectHeads(commitOf.apply(item)), work);
+  }
+
+  private <T> void inBatches(List<T> items, Consumer<T> expect, Consumer<T> work) {
     for (int next = 0, end = 0; next < items.size(); ) {
       while (end < items.size() && heads.size() < MOST_KEYS) {
-        expect(stepOf.apply(items.get(end++)));
+        expect.accept(items.get(end++));
       }
       load();
       while (next < end) {
-        apply.accept(items.get(next++));
+        work.accept(items.get(next++));
       }
     }
   }
@@ -71,14 +80,18 @@ final class Lookahead {
     } else if (step instanceof ClaimKey claim) {
       records.add(expectHead(claim.key()));
     } else if (step instanceof Prepare prepare) {
-      prepare.part().writes().forEach(write -> expectHead(write.key()));
+      expectHeads(prepare.part());
     } else if (step instanceof Stage stage) {
-      stage.part().writes().forEach(write -> expectHead(write.key()));
+      expectHeads(stage.part());
     } else if (step instanceof Decide decide) {
       expectWrites(decide.part());
     } else if (step instanceof Finish finish) {
       expectWrites(state.summary.prepared.get(finish.attempt()));
     }
+  }
+
+  private void expectHeads(Commit commit) {
+    commit.writes().forEach(write -> expectHead(write.key()));
   }
 
   private void expectWrites(@Nullable Commit commit) {

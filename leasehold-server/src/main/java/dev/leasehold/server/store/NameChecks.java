@@ -33,7 +33,7 @@ final class NameChecks {
   private final Archive archive;
   private final ReceiptProbes probes;
   private final Leading leading;
-  private final Queue<Check> due = new ArrayDeque<>();
+  private List<Check> due = new ArrayList<>();
 
   /** Whether this leader has applied all that earlier ones committed. */
   private boolean isCaughtUp;
@@ -82,8 +82,10 @@ final class NameChecks {
 
   /** The probes must be flushed next, so that they see the same records as the checks have. */
   void endTurn() {
-    for (Check check = due.poll(); check != null; check = due.poll()) {
-      check.begin();
+    while (!due.isEmpty()) {
+      List<Check> all = due;
+      due = new ArrayList<>();
+      state.lookahead.withHeads(all, check -> check.commit, Check::begin);
     }
   }
 
@@ -134,7 +136,7 @@ final class NameChecks {
       for (Commit.Write write : commit.writes()) {
         Attachment.NewNames names = ownNames(write);
         checked.add(names == null ? write : without(names, write));
-        if (names != null && !isRejected && !isPast(write)) {
+        if (names != null && !isRejected) {
           begin(write, names.ids(), horizonMillis);
         }
       }
@@ -144,10 +146,14 @@ final class NameChecks {
     }
 
     private void begin(Commit.Write write, List<RequestId> ids, long horizonMillis) {
+      long missing = missingBefore(write);
+      if (missing < 0) {
+        return;
+      }
       // The commit before may have been acknowledged while it is only prepared here.
       Commit.Write before = preparedBefore(write);
       Set<String> used = before == null ? Set.of() : namesIn(before);
-      isRejected = before == null && isAhead(write);
+      isRejected = before == null && missing > 0;
       for (int i = 0; i < ids.size() && !isRejected; i++) {
         RequestId id = ids.get(i);
         isRejected = IssueTimes.earliest(id) <= horizonMillis || used.contains(id.name());
@@ -156,16 +162,13 @@ final class NameChecks {
       }
     }
 
-    /** Such a write never fits. It may be a resend, which would find its own names. */
-    private boolean isPast(Commit.Write write) {
+    /**
+     * Returns how many of the commits that it follows have not been applied here. If that is
+     * negative, the write never fits. It may be a resend, which would find its own names.
+     */
+    private long missingBefore(Commit.Write write) {
       Head head = state.rows.head(write.key());
-      return head != null && state.rows.versionOf(write.key(), head) >= write.row().version();
-    }
-
-    /** Whether it follows a commit that has not been applied here. */
-    private boolean isAhead(Commit.Write write) {
-      Head head = state.rows.head(write.key());
-      return head != null && state.rows.versionOf(write.key(), head) < write.row().version() - 1;
+      return head == null ? 0 : write.row().version() - 1 - state.rows.versionOf(write.key(), head);
     }
 
     private Commit.@Nullable Write preparedBefore(Commit.Write write) {
@@ -209,7 +212,7 @@ final class NameChecks {
       return archive.find(key, id, state.summary.horizonMillis) != null
           && commit.writes().stream()
               .anyMatch(
-                  write -> write.key().equals(key) && write.newNames() != null && !isPast(write));
+                  write -> write.key().equals(key) && write.newNames() != null && missingBefore(write) >= 0);
     }
 
     private void end() {

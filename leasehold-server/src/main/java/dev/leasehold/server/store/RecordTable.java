@@ -43,6 +43,8 @@ final class RecordTable {
   /** The processor sees for itself that a longer record is being read in sequence. */
   private static final int MOST_TOUCHED_BYTES = 1024;
 
+  private static final int TOUCHED_TOGETHER = 128;
+
   // A record is these three numbers, then its key, then room for its value.
   private static final int KEY_LENGTH = 0;
   private static final int VALUE_ROOM = 4;
@@ -59,6 +61,9 @@ final class RecordTable {
   private int size;
   private int usedInLastSlab;
   private long slabBytes = FIRST_SLAB_BYTES;
+
+  @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
+  private int touched;
 
   /** The seed varies the hash, so that nobody can choose keys that collide. */
   RecordTable(long seed, int expectedRecords) {
@@ -182,10 +187,17 @@ final class RecordTable {
     }
     for (int i = 0; i < found.length; i++) {
       found[i] = slots.get(nextWith((int) found[i], (int) found[i]));
-      sum += slab(found[i])[offset(found[i])];
     }
-    for (long slot : found) {
-      sum += slot == 0 ? 0 : touchRest(slot);
+    return sum + touchRecords(found, 0, found.length);
+  }
+
+  private int touchRecords(long[] some, int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += slab(some[i])[offset(some[i])];
+    }
+    for (int i = from; i < to; i++) {
+      sum += some[i] == 0 ? 0 : touchRest(some[i]);
     }
     return sum;
   }
@@ -218,7 +230,14 @@ final class RecordTable {
     // sequence.
     Arrays.sort(order);
     sort(order, 0, order.length, 0);
-    return Arrays.stream(order).mapToObj(slot -> new Entry(key(slot), value(slot)));
+    return IntStream.range(0, order.length)
+        .mapToObj(
+            i -> {
+              if (i % TOUCHED_TOGETHER == 0) {
+                touched = touchRecords(order, i, Math.min(order.length, i + TOUCHED_TOGETHER));
+              }
+              return new Entry(key(order[i]), value(order[i]));
+            });
   }
 
   /**
