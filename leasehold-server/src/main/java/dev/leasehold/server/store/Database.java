@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import org.rocksdb.ReadTier;
 import dev.leasehold.server.store.Families.Pin;
 import dev.leasehold.server.store.Storage.Entry;
 import java.io.IOException;
@@ -26,6 +25,7 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactionJobInfo;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;

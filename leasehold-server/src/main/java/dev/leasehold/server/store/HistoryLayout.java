@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.shard.HistoryForm;
 import dev.leasehold.internal.wire.Buffer;
@@ -12,6 +11,7 @@ import dev.leasehold.store.Key;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * History's part of a shard's {@link Records}. All that a table has dropped forms one range.

@@ -56,7 +56,8 @@ interface Kind {
   }
 
   /**
-   * Returns the prefix, if any, by which a record is to be found: by {@link Storage#fewKeys} if it is in an index, and otherwise by {@link Storage#readFew}.
+   * Returns the prefix, if any, by which a record is to be found: by {@link Storage#fewKeys} if it
+   * is in an index, and otherwise by {@link Storage#readFew}.
    */
   default byte @Nullable [] groupOf(byte[] recordKey) {
     return null;

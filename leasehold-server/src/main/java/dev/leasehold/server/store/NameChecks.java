@@ -8,14 +8,12 @@ import dev.leasehold.server.store.SpanMessages.Prepare;
 import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -212,7 +210,10 @@ final class NameChecks {
       return archive.find(key, id, state.summary.horizonMillis) != null
           && commit.writes().stream()
               .anyMatch(
-                  write -> write.key().equals(key) && write.newNames() != null && missingBefore(write) >= 0);
+                  write ->
+                      write.key().equals(key)
+                          && write.newNames() != null
+                          && missingBefore(write) >= 0);
     }
 
     private void end() {

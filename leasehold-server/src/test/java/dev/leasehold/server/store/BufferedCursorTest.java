@@ -2,12 +2,9 @@ package dev.leasehold.server.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import dev.leasehold.store.Key;
-import dev.leasehold.store.HistorySetting;
 import dev.leasehold.server.store.Storage.Entry;
+import dev.leasehold.store.HistorySetting;
+import dev.leasehold.store.Key;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,9 +12,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
