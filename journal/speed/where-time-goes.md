@@ -183,3 +183,55 @@ Some hosts of the first run were late for their step. Its kill came about as soo
   The run with only the quick compiler, above, is still the best one, and it had neither the shorter lease nor native TLS.
 - **The last tenth were on slower machines** in all three runs: they had lost 29 to 34% of their CPU, where the median had lost 7%. Their orphans are asked for by their own players, so no other member can do that work.
 - **Warm, steady load takes twice the floor's cores,** and its p99s are 1.3 and 1.5 times the floor's.
+
+## 1,000 members, with ids and history
+
+The questions, written before the run. One machine holds 1,000 members only at a fiftieth of the rate, with tuned JVMs and no network.
+
+1. Does the fleet hold 2 million calls a second on 20 million keys, with an id on every write and history on? If not, at what rate does what give way?
+2. How far is it from the floor on the same machines?
+3. How long does the loss of a zone take at that size, and what do the survivors compile meanwhile?
+
+| The set-up | |
+|---|---|
+| Machines | 225 virtual ones with 4 cores each: 168 for members, 54 for 36 shards of three replicas, and 3 for the coordinator, with 3 partitions and 8 GiB of heap |
+| Load | `tidewater --members 1000 --keys 20000000 --rate 2000000 --ids 100 --history --warm-up 190 --ramp 160`, on 0e351f05 as shipped, with TLS |
+| The floor | The same rate on the same machines ten minutes later, with no TLS, ids or history, after 55 s of warm-up |
+| Network | Tunnels on the machines' own cores, which took about one core of each. A UDP round trip took 9 ms at the median and 134 ms at p99; 5 and 112 ms under the floor |
+| Other tenants | They took 8% of the median member's machine, 28% at the 90th percentile, and over half of the worst. Under the floor they took 15% and 45% |
+
+**We spoiled the measured part of this run.** After 185 s we attached Flight Recorder to all three coordinators, on machines that were already 80% full. They stalled and lost their leaders for 20 s, and 690 leases ended falsely.
+So the steady figures below are from the 25 s before that, at the full rate, and the zone was lost while the fleet was still taking its keys back. Start a recorder with the JVM, and on one replica only.
+
+| Calls a second, as the rate rose | Failed | The median host's read p99, ms | Its write p99 |
+|---|---|---|---|
+| 100,000 | None | 140 | 400 |
+| 290,000 to 540,000 | 0.04 to 0.4% | 260 to 1,250 | 690 to 2,900 |
+| 660,000 to 1,220,000 | 0.7 to 3.6% | 1,200 to failed | Failed |
+| 1,290,000 to 1,880,000 | 0.5 to 1.2% | 510 to 1,950 | Mostly failed |
+| 2,000,000 | **0.3 to 0.6%** | 450 to 630 | 1,900 to failed |
+| The floor at 2,000,000 | None in 25 s; 0.1% in its warm-up | 150, for the whole fleet | 264 |
+
+**So the target is missed: 0.01% of failures, and p99s within 1.25 times the floor's.** Failures were worst at half of the rate, and fell as it rose further. So new JVMs and keys' first touches cost more than the rate itself.
+
+| Cores, at 2 million calls a second | Leasehold | The floor |
+|---|---|---|
+| Members' engines | 148. The busiest had a whole core | 40 |
+| The lab's load, with the calls' work on its threads; callbacks | 85; 11 | 48; 0 |
+| Members' compilers | 31, from 136 two minutes earlier | 4 |
+| Members' handshakes. Each host still opened 13 connections a second | 6 | 0 |
+| Tunnels on the members' machines | 151 | 144 |
+| Shards' own threads; RocksDB's; their machines' tunnels | 25; 12; 47 | Not fetched |
+| The directory's threads; the leases'; their machines' tunnels | 2.0; 0.7; 3.3 | |
+
+| The median machine | Computing | Kernel and network | On disk | Taken by other tenants | Idle |
+|---|---|---|---|---|---|
+| Members | 38% | 33% | 0% | 8% | 18% |
+| Store | 27% | 39% | 3% | 9% | 21% |
+| Coordinator | 27% | 38% | 1% | 14% | 19% |
+
+- **The coordinators' machines were that full from 600,000 calls a second on,** mostly with packets. Over a third of the leases' thread went into answering requests for the layout, and a third of the directory's into compacting its tables.
+- **Shards' leads were handed over 79 times in three minutes,** from machines that were slower than their peers.
+- **The zone's 6.7 million orphans took writes after 102 s at half of the members, 109 s at 90% and 117 s at the last,** on top of the lost leases. The last tenth had no slower machines and no more work.
+- **No answer was wrong** in 586 million operations, with 16 ms allowed for the clocks. That includes the false expiries and the zone's loss.
+- **The keys' histories were checked on only 54 of the 168 hosts,** with no violation. On the others a read of a history timed out after 30 s, which ended their check. The lab now repeats such a read.

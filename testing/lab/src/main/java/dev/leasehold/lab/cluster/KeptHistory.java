@@ -2,6 +2,7 @@ package dev.leasehold.lab.cluster;
 
 import dev.leasehold.History;
 import dev.leasehold.Leasehold;
+import dev.leasehold.NotAppliedException;
 import dev.leasehold.lab.history.KeptWrite;
 import dev.leasehold.lab.history.Recorder;
 import dev.leasehold.lab.load.Change;
@@ -11,10 +12,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A member in the lab's own process, which turns the table's history on, or reads it. */
 public final class KeptHistory implements AutoCloseable {
   private static final int PAGE_WRITES = 10_000;
+  private static final int MOST_TRIES = 10;
 
   private final Leasehold member;
   private final History<Value> history;
@@ -33,12 +36,25 @@ public final class KeptHistory implements AutoCloseable {
     List<KeptWrite> writes = new ArrayList<>();
     History.Id next = null;
     do {
-      History.Listing<Value> page = history.list(Integer.toString(key), next, PAGE_WRITES);
+      History.Listing<Value> page = page(key, next);
       page.entries().forEach(entry -> writes.add(told(entry)));
       next = page.next();
     } while (next != null);
     Collections.reverse(writes);
     return writes;
+  }
+
+  /** A check of many hosts can overload a slow shard, and one failed read would void it. */
+  private History.Listing<Value> page(int key, History.@Nullable Id from) {
+    for (int tries = 1; ; tries++) {
+      try {
+        return history.list(Integer.toString(key), from, PAGE_WRITES);
+      } catch (NotAppliedException e) {
+        if (tries == MOST_TRIES) {
+          throw e;
+        }
+      }
+    }
   }
 
   private static KeptWrite told(History.Entry<Value> entry) {

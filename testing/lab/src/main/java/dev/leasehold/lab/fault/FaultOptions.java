@@ -5,6 +5,7 @@ import dev.leasehold.lab.process.Zones;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -47,7 +48,8 @@ public final class FaultOptions {
       paramLabel = "UNIX_SECONDS",
       description =
           "For kill-zone and pause-zone in 'lab host': when the zone is lost. Kill or silence its"
-              + " servers then. The steady seconds last until that time.")
+              + " servers then. The steady seconds last until that time. Default: after --steady,"
+              + " at a time that every host prints when the load begins.")
   @Nullable Long killAtSeconds;
 
   @Option(
@@ -91,13 +93,27 @@ public final class FaultOptions {
     return steadySeconds != null ? steadySeconds : Math.min(STEADY_SECONDS, seconds / 4);
   }
 
-  /** Refuses to begin a load whose warm-up, which ends at that time, would meet the kill. */
-  public void requireKillAfter(long unixSeconds) {
+  /**
+   * Settles when the hosts lose their zone, for a load whose warm-up ends at that time.
+   *
+   * @return the time of the loss, unless no zone is to be lost
+   */
+  public OptionalLong planLossOfZone(long unixSeconds, int measuredSeconds) {
+    if (!losesZone()) {
+      return OptionalLong.empty();
+    }
     long least = unixSeconds + MemberFaults.ZONE_AIMING_SECONDS;
-    if (killAtSeconds != null && killAtSeconds < least) {
+    if (killAtSeconds == null) {
+      killAtSeconds = Math.max(least, unixSeconds + steadySeconds(measuredSeconds));
+    } else if (killAtSeconds < least) {
       throw new IllegalArgumentException(
           "--kill-at is %d s too early for the warm-up to end".formatted(least - killAtSeconds));
     }
+    return OptionalLong.of(killAtSeconds);
+  }
+
+  private boolean losesZone() {
+    return faults.contains(Fault.KILL_ZONE) || faults.contains(Fault.PAUSE_ZONE);
   }
 
   /** Refuses what cannot be done, before anything is started. */
@@ -115,14 +131,10 @@ public final class FaultOptions {
     if (reconnectingPercent < 1 || reconnectingPercent > 100) {
       throw new IllegalArgumentException("--reconnecting must be from 1 to 100");
     }
-    boolean losesZone = faults.contains(Fault.KILL_ZONE) || faults.contains(Fault.PAUSE_ZONE);
-    if ((killAtSeconds != null || (!ownServers && losesZone))
-        && (killAtSeconds == null
-            || host.count() < Zones.COUNT
-            || !losesZone
-            || faults.size() > 1)) {
+    if ((killAtSeconds != null || (!ownServers && losesZone()))
+        && (host.count() < Zones.COUNT || !losesZone() || faults.size() > 1)) {
       throw new IllegalArgumentException(
-          "In 'lab host', kill-zone and pause-zone go with --kill-at, three hosts or more, and no other fault");
+          "In 'lab host', kill-zone and pause-zone need three hosts or more and no other fault. Only they take --kill-at");
     }
     if (faults.contains(Fault.UPGRADE) && !upgrades) {
       throw new IllegalArgumentException("The fault upgrade needs --upgrade-from");

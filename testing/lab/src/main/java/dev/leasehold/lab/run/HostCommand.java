@@ -126,7 +126,9 @@ public final class HostCommand implements Callable<Integer> {
       long readyMillis = fleet.meetHosts(PATIENCE) + MARGIN_MILLIS + hosts * MILLIS_PER_HOST;
       // The traffic's seconds are then the wall clock's, at one of which others may kill servers.
       long beginMillis = (readyMillis / 1000 + 1) * 1000;
-      faults.requireKillAfter(beginMillis / 1000 + load.warmUp());
+      faults
+          .planLossOfZone(beginMillis / 1000 + load.warmUp(), load.seconds)
+          .ifPresent(at -> say.accept("the zone is lost at Unix time " + at));
       ClockOffset before = measureClock(say);
       Json.write(result, begun.with(before, null));
       say.accept("every host is ready; the load begins at " + Instant.ofEpochMilli(beginMillis));
