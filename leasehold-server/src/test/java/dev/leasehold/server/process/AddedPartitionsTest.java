@@ -82,6 +82,33 @@ class AddedPartitionsTest {
     assertThat(servers.get(first.get(0)).vitals()).containsKey("directory-1");
   }
 
+  /**
+   * The leader's cluster file is from before the replacement, so it logs the dead server and not
+   * its successor. A coordinator that starts empty reads that list before it has caught up.
+   */
+  @Test
+  void aLoggedListThatNamesAReplacedServerMisleadsNoEmptyCoordinator() throws IOException {
+    ClusterFile before = cluster;
+    Address founder = before.coordinators().get(0);
+    replace(before.coordinators().get(2));
+    Address successor = cluster.coordinators().get(2);
+    assertThat(run("set-partitions", "2")).isZero();
+
+    for (Address emptied : List.of(founder, successor)) {
+      servers.get(emptied).abort();
+      Folders.delete(data(emptied));
+      ClusterFile own = emptied.equals(founder) ? before : cluster;
+      servers.put(emptied, Server.start(own, emptied, data(emptied)));
+      servers.get(emptied).ready().join();
+
+      assertThat(servers.get(emptied).vitals()).containsKey("directory-1");
+      assertThat(data(emptied).resolve("directory-1/refilling")).doesNotExist();
+    }
+    // The two that were emptied are now the only majority that could hand the partition's keys on.
+    servers.remove(before.coordinators().get(1)).abort();
+    assertThat(run("set-partitions", "1")).isZero();
+  }
+
   @Test
   void oneThatACoordinatorDiedOfBeginsWithItsSuccessor() throws IOException {
     Address dying = cluster.coordinators().get(2);
