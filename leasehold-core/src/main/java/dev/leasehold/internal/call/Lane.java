@@ -28,6 +28,9 @@ final class Lane implements Lines.Line {
   /** How many more calls an engine that is short of CPU starts before one is answered. */
   private static final int BEFORE_AN_ANSWER = 16;
 
+  /** How many calls of each kind, to all shards together, may start in a burst of orphans. */
+  private static final int AMONG_ORPHANS = Integer.getInteger("x.wide", 1024);
+
   /** One call's place in the line, and then its room. */
   final class Ticket {
     private final PendingCall call;
@@ -274,6 +277,7 @@ final class Lane implements Lines.Line {
     boolean sheds =
         refuses
             && !paused
+            && !isAmongOrphans(nowNanos)
             && nowNanos < shortUntilNanos
             && nowNanos - shortFromNanos >= Tuning.SHEDDING_NANOS;
     int left =
@@ -315,7 +319,7 @@ final class Lane implements Lines.Line {
    */
   private boolean givesWay(PendingCall call, long nowNanos) {
     long ageNanos = nowNanos - call.startNanos;
-    if (window.isOpen() || isOutrankedBy(call)) {
+    if (window.isOpen() || isOutrankedBy(call) || isAmongOrphans(nowNanos)) {
       return false;
     } else if (outranking > 0) {
       return ageNanos > call.timeoutNanos() / 4;
@@ -335,13 +339,23 @@ final class Lane implements Lines.Line {
     return window.isOpen() && priority != Priority.HIGH && !brake.admits(nowNanos);
   }
 
+  /**
+   * Whether a burst of orphans explains the queue. Every survivor is then short of CPU whatever its
+   * lanes do, and few calls at a time would only make each dearer.
+   */
+  private boolean isAmongOrphans(long nowNanos) {
+    return context.orphans.isOn(nowNanos) && refuses && priority != Priority.LOW && AMONG_ORPHANS > 0;
+  }
+
   private boolean hasRoom(long nowNanos) {
-    if (isBraking(nowNanos)) {
+    boolean isOwed =
+        isAmongOrphans(nowNanos) && window.underWay() < AMONG_ORPHANS / context.shards.count();
+    if (!isOwed && isBraking(nowNanos)) {
       // That is no shortage. It only keeps calls here that would else wait at the server.
       hasBraked = true;
       return false;
     }
-    if (bytes.hasRoom() && window.admits(nowNanos)) {
+    if (bytes.hasRoom() && (isOwed || window.admits(nowNanos))) {
       capacity = Math.max(capacity, window.withinLimit() + 1);
       waitsForCallbacks = !callers.keepUp();
       return !waitsForCallbacks;

@@ -7,6 +7,7 @@ import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Member;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -125,6 +126,7 @@ final class SilentOwners {
                 .forEach(done::add);
           }
         });
+    done.sort(Comparator.comparingLong(key -> Ownership.taking(key).acquiredNanos));
     return done;
   }
 

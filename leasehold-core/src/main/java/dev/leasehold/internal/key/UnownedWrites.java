@@ -3,6 +3,7 @@ package dev.leasehold.internal.key;
 import dev.leasehold.internal.cluster.Hints;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
@@ -11,7 +12,9 @@ import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.protocol.Until;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
+import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,11 +46,15 @@ public final class UnownedWrites {
   /** While more keys than this are being loaded, one that is late only waits in their queue. */
   private static final int FEW_KEYS = 32;
 
+  private static final int WOKEN_IN_A_TURN = 256;
+
   public final RowReads rows;
   private final Context context;
   private final Ownership ownership;
   private final SilentOwners silentOwners;
   private final Hints hints;
+  private final Timer nextWaking = Timer.of(unused -> wakeSome());
+  private Queue<KeyState> waking = new ArrayDeque<>();
   private long silenceNanos = Long.MIN_VALUE;
   private long deathNanos = Long.MIN_VALUE;
   private long recoveringNanos = Long.MIN_VALUE;
@@ -118,6 +125,9 @@ public final class UnownedWrites {
         ? silentOwners.isKnownSilent(owner)
         : reading.owner() != Store.Reading.NOBODY && context.roster().isOver(reading)) {
       rows.keep(key, reading);
+      if (owner != null || context.roster().hasLatelyEnded(reading.owner(), context.now())) {
+        context.orphans.met(context.now());
+      }
     } else {
       rows.forget(key);
     }
@@ -131,6 +141,7 @@ public final class UnownedWrites {
   /** Makes a key that is only written wait for a silent owner, here or at the directory. */
   void await(KeyState state, Member owner, int calls) {
     silenceNanos = context.now();
+    context.orphans.met(silenceNanos);
     Ownership.taking(state).calls = calls;
     silentOwners.add(owner, state);
     if (silentOwners.belongsAtDirectory(owner, calls)
@@ -166,9 +177,18 @@ public final class UnownedWrites {
   /** Hears that leases have ended, or that silent owners still renew theirs. */
   void rosterChanged(boolean someEnded) {
     deathNanos = someEnded ? context.now() : deathNanos;
-    for (KeyState state : silentOwners.doneWaitingHere()) {
-      Taking taking = Ownership.taking(state);
-      if (!context.roster().hasEnded(Objects.requireNonNull(taking.silentOwner).id())) {
+    waking = new ArrayDeque<>(silentOwners.doneWaitingHere());
+    wakeSome();
+  }
+
+  /** Each turn takes a part, so that other calls pass, and the first commits leave early. */
+  private void wakeSome() {
+    for (int left = WOKEN_IN_A_TURN; left > 0 && !waking.isEmpty(); left--) {
+      KeyState state = waking.remove();
+      Taking taking = state.isCurrent() ? state.taking() : null;
+      if (taking == null || !taking.waitsHere()) {
+        continue;
+      } else if (!context.roster().hasEnded(Objects.requireNonNull(taking.silentOwner).id())) {
         ownership.wantGrant(state);
       } else if (state.queue.isIdle()) {
         ownership.sendTo(state, null);
@@ -176,6 +196,9 @@ public final class UnownedWrites {
         recoveringNanos = context.now();
         goOn(state);
       }
+    }
+    if (!waking.isEmpty()) {
+      context.timers.setBy(nextWaking, context.now());
     }
   }
 
@@ -273,6 +296,9 @@ public final class UnownedWrites {
           && hasLatelyDied(context.now())
           && context.storeQueuedNanos() + context.env.queuedNanos() > Tuning.STARVED_NANOS) {
         recoveringNanos = context.now();
+      }
+      if (context.roster().hasLatelyEnded(reading.owner(), context.now())) {
+        context.orphans.met(context.now());
       }
       state.table.vacant.tried(true);
       standIn(state, reading, false);

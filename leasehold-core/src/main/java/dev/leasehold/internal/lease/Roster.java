@@ -16,11 +16,14 @@ import org.jspecify.annotations.Nullable;
  * it, and the engine reads it.
  */
 public final class Roster {
+  private static final long LATELY_NANOS = 10 * Timing.SECOND_NANOS;
+
   private volatile Living living = Living.UNKNOWN;
 
-  // Neither map is changed once it is here.
+  // No map is changed once it is here.
   private volatile Map<Long, Member> members = Map.of();
   private volatile Map<Long, Long> renewedNanos = Map.of();
+  private volatile Map<Long, Long> endedNanos = Map.of();
 
   private volatile List<Long> silent = List.of();
   private final AtomicInteger endings = new AtomicInteger();
@@ -31,6 +34,11 @@ public final class Roster {
   /** Whether a member's lease has certainly ended. */
   public boolean hasEnded(long member) {
     return living.hasEnded(member);
+  }
+
+  /** Whether a member that was known to have a lease has lately lost it. It is only a hint. */
+  public boolean hasLatelyEnded(long member, long nowNanos) {
+    return endedNanos.getOrDefault(member, Long.MIN_VALUE) > nowNanos - LATELY_NANOS;
   }
 
   /**
@@ -88,7 +96,11 @@ public final class Roster {
     if (someEnded || !news.newcomers().isEmpty()) {
       Map<Long, Member> all = new HashMap<>(members);
       news.newcomers().forEach(member -> all.put(member.id(), member));
+      Map<Long, Long> ended = new HashMap<>(endedNanos);
+      ended.values().removeIf(nanos -> nanos < askedNanos - LATELY_NANOS);
+      all.keySet().stream().filter(newest::hasEnded).forEach(id -> ended.put(id, askedNanos));
       all.keySet().removeIf(newest::hasEnded);
+      endedNanos = ended;
       members = all;
     }
     if (news.since() <= listedBelow) {

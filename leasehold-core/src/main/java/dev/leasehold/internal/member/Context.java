@@ -34,6 +34,7 @@ public final class Context {
   public final MemberSettings settings;
   public final Counters counters;
   public final TimerWheel timers = new TimerWheel();
+  public final OrphanBurst orphans = new OrphanBurst();
   public final Lines lines = new Lines();
   public final Shards shards = new Shards();
   public final SteadyClock steadyClock;

@@ -139,6 +139,9 @@ public final class Tuning {
   /** How long an orphan's row, once read, is kept for a write. An old one may cost a fence. */
   public static final long ORPHANS_ROW_NANOS = 4000 * MS;
 
+  /** How long a burst of orphans outlasts its last key. It covers the wait for a lease. */
+  public static final long ORPHAN_BURST_NANOS = 2000 * MS;
+
   /** For how long after many orphans have been woken their writes come before any grant. */
   public static final long RECOVERING_NANOS = 1000 * MS;
 

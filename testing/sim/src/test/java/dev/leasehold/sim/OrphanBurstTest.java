@@ -1,0 +1,87 @@
+package dev.leasehold.sim;
+
+import static dev.leasehold.sim.world.World.MICROSECOND;
+import static dev.leasehold.sim.world.World.MILLISECOND;
+import static dev.leasehold.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.AsyncTable;
+import dev.leasehold.Codecs;
+import dev.leasehold.MovePolicy;
+import dev.leasehold.sim.world.Cores;
+import dev.leasehold.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A dead member's players all come to one survivor, whose engine waits long for each turn. */
+class OrphanBurstTest {
+  private static final int ORPHANS = 2000;
+  private static final int OWN_KEYS = 100;
+
+  private final World world = new World(1, null);
+  private final Cluster cluster = new Cluster(world, Mix.plain(2, 1, MovePolicy.NEVER_MOVE, true));
+  private final Service victim = withUsualLimits(0);
+  private final Service survivor = withUsualLimits(1);
+  private final AsyncTable<Long> table = tableOf(survivor);
+
+  private Service withUsualLimits(int seat) {
+    cluster.maxInFlight = 32_768;
+    cluster.memoryBytes = 32 << 20;
+    cluster.services.get(seat).crash();
+    Service service = cluster.replace(cluster.services.get(seat), false);
+    assertThat(world.runUntil(service::up, 5 * SECOND)).isTrue();
+    return service;
+  }
+
+  private static AsyncTable<Long> tableOf(Service service) {
+    return service.leasehold().table("blob", Codecs.int64()).async();
+  }
+
+  private void give(Service owner, String prefix, int keys) {
+    for (int key = 0; key < keys; key++) {
+      var unused = tableOf(owner).put(prefix + key, 0L);
+      unused = tableOf(owner).prefer(prefix + key);
+      world.runFor(MILLISECOND);
+    }
+  }
+
+  @AfterEach
+  void close() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noCallFails(boolean silently) {
+    give(victim, "orphan-", ORPHANS);
+    give(survivor, "own-", OWN_KEYS);
+    world.runFor(6 * SECOND);
+    Cores starved = new Cores(world, 1, 100 * MILLISECOND, 50 * MICROSECOND);
+    survivor.machine().runOn(starved, 20 * SECOND);
+    if (silently) {
+      victim.machine().pause(20 * SECOND);
+    } else {
+      victim.crash();
+    }
+    world.runFor(200 * MILLISECOND);
+
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (int key = 0; key < ORPHANS; key++) {
+      calls.add(table.get("orphan-" + key));
+      calls.add(table.put("orphan-" + key, 1L));
+      world.runFor(300 * MICROSECOND);
+    }
+    for (int key = 0; key < OWN_KEYS; key++) {
+      calls.add(table.put("own-" + key, 1L));
+      world.runFor(30 * MILLISECOND);
+    }
+    world.runFor(4 * SECOND);
+
+    assertThat(calls.stream().filter(CompletableFuture::isCompletedExceptionally).count()).isZero();
+    assertThat(calls).allMatch(CompletableFuture::isDone);
+  }
+}
