@@ -107,3 +107,19 @@ That is a miss. The second run was made in the belief that compiling held the fi
 coordinators use 4.6 cores and the members share the rest, and all six logs sync on one disk. Which of those is the limit was not found out, and
 it has not been run on separate machines. The CPU of a grant now rises by a tenth with a second partition, where four partitions cost 76% more in the table above.
 A leader now gathers changes until its log can start a round, but Raft's own path changed at the same time, and the two were not measured apart.
+
+## 100 million keys
+
+[DirectorySize.java](../programs/DirectorySize.java) fills one partition's table with keys such as `inventory/player-12345678`, in a heap of 14 GiB under Shenandoah. It has no log and no sockets.
+This is one run, on two cores that were shared with a test suite.
+
+| | |
+|---|---|
+| Bytes for each key | 55 are counted, and 62 are on the heap. The directory was 73% full, and shedding begins at 80% |
+| The longest stall while it filled | 48 ms |
+| Capturing a snapshot, for which the role stands still | 24 ms |
+| Writing it | 13 s, for 4.4 GB |
+| Restoring it | 21 s |
+| Ending a third of 1,000 members; sweeping their keys away | 5 ms; 5.5 s, in steps of up to 25 ms |
+
+So the table holds that many keys as it is, given 140 B of heap for each. Partitions divide the time of a restore among them. Whole coordinators have not been run at that size.
