@@ -344,7 +344,10 @@ final class Lane implements Lines.Line {
    * lanes do, and few calls at a time would only make each dearer.
    */
   private boolean isAmongOrphans(long nowNanos) {
-    return context.orphans.isOn(nowNanos) && refuses && priority != Priority.LOW && AMONG_ORPHANS > 0;
+    return context.orphans.isOn(nowNanos)
+        && refuses
+        && priority != Priority.LOW
+        && AMONG_ORPHANS > 0;
   }
 
   private boolean hasRoom(long nowNanos) {
