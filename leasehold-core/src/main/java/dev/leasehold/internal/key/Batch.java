@@ -80,6 +80,7 @@ public final class Batch {
   private boolean erases;
 
   private boolean hasVacantLoan;
+  private boolean hasTransaction;
 
   private @Nullable ByteBudget budget;
   private long budgetBytes;
@@ -155,6 +156,7 @@ public final class Batch {
 
   private void addReceipts(Stamp stamp, long resultBytes, long otherKeys) {
     bytes += resultBytes;
+    hasTransaction |= otherKeys > 0;
     if (stamp.supplied()) {
       // Its receipt is on each key. The limit on calls bounds those on the lead.
       bytes += otherKeys * (FIXED_BYTES + stamp.id().name().length());
@@ -241,6 +243,7 @@ public final class Batch {
     largestBytes = Math.max(largestBytes, other.largestBytes);
     promisedMillis = Math.min(promisedMillis, other.promisedMillis);
     hasVacantLoan |= other.hasVacantLoan;
+    hasTransaction |= other.hasTransaction;
     other.isOpen = false;
     other.leaveBudget();
     return this;
@@ -268,6 +271,10 @@ public final class Batch {
       } else if (open.isFirstAt(drafts, i)) {
         calls += open.calls;
         bytes += open.bytes;
+        if (drafts.size() > 1 && open.owned.size() > 1 && !open.hasTransaction) {
+          // The other keys of a pool must not come to depend on another shard.
+          return open;
+        }
         if (open.isFull() || (strictest != null && (calls >= MAX_CALLS || bytes >= MAX_BYTES))) {
           return open;
         }
@@ -334,6 +341,11 @@ public final class Batch {
 
   public boolean isFull() {
     return erases || calls >= MAX_CALLS || bytes - largestBytes >= MAX_BYTES;
+  }
+
+  /** Whether writes to other keys may still join it; see {@link Pools}. */
+  boolean mayBePool() {
+    return !hasTransaction && !isFull();
   }
 
   int calls() {

@@ -30,6 +30,7 @@ public final class Committer {
   private final Ownership ownership;
   private final Budgets budgets;
   private final Recorder recorder;
+  private final Pools pools;
 
   /** The open batches that may have come to wait for no commit in this turn. */
   private final List<Batch> due = new ArrayList<>();
@@ -54,6 +55,7 @@ public final class Committer {
     this.jobs = jobs;
     this.ownership = ownership;
     this.budgets = budgets;
+    pools = new Pools(context);
   }
 
   /**
@@ -88,8 +90,7 @@ public final class Committer {
       batch = joinsCrowd(job.drafts(), lead) ? crowd : null;
     }
     if (batch == null) {
-      batch = new Batch();
-      due.add(batch);
+      batch = state != null && mayPool(job) && pools.admit(state) ? pool(state) : newBatch();
     }
     if ((crowd == null || !crowd.isOpen || crowd.calls() < batch.calls())
         && mayCrowd(job.drafts(), lead)) {
@@ -101,6 +102,28 @@ public final class Committer {
     if (batch.keysAwaited == 0) {
       job.watch.rename(Phase.OWNER_BUSY);
     }
+  }
+
+  /** The store may reject a timer's run, and an erasure ends its batch. */
+  private static boolean mayPool(Job job) {
+    return !job.isTransaction()
+        && !(job.ask() instanceof Ask.Erase)
+        && ((Ask.Write) job.ask()).stamp().timer() == null;
+  }
+
+  private Batch pool(KeyState state) {
+    Batch pool = pools.of(state.shard);
+    if (pool == null) {
+      pool = newBatch();
+      pools.begin(state.shard, pool);
+    }
+    return pool;
+  }
+
+  private Batch newBatch() {
+    Batch batch = new Batch();
+    due.add(batch);
+    return batch;
   }
 
   /**
@@ -118,6 +141,8 @@ public final class Committer {
     }
     if (batch == null && joinsCrowd(drafts, lead.entry)) {
       batch = crowd;
+    } else if (batch == null && drafts.size() == 1 && pools.admit(lead)) {
+      batch = pools.of(lead.shard);
     }
     if (batch == null || Batch.inTheWayOf(drafts) != null || lacksRoom(lead) != null) {
       return null;
@@ -201,6 +226,7 @@ public final class Committer {
       }
     }
     due.clear();
+    pools.clear();
   }
 
   private void send(Batch batch) {

@@ -29,7 +29,7 @@ public final class Series {
   /** The newest word of its calls' numbers. */
   KnownWrites.Word word;
 
-  private final Buffer answers = new Buffer(1 << 10);
+  private final Buffer answers = new Buffer(256);
   private long lastCall;
 
   Series(Job job) {

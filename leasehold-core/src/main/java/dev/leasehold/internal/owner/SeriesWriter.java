@@ -1,5 +1,6 @@
 package dev.leasehold.internal.owner;
 
+import dev.leasehold.internal.value.Intent;
 import dev.leasehold.internal.history.Recorder;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Arrival;
@@ -183,6 +184,7 @@ final class SeriesWriter {
     if (effect.cause() != null
         || effect.result().size() > Series.MOST_RESULT_BYTES
         || ranNanos >= Spent.LEAST_NANOS
+        || (states.size() == 1 && lead.open() == null && !suitsAPool(effect))
         || effects.refusalOf(run.stamp(), effect) != null) {
       call.ran(values, effect, beganNanos, beganNanos + ranNanos);
       return false;
@@ -199,6 +201,13 @@ final class SeriesWriter {
     }
     committer.add(series, call.forward, states, effect, addedBytes);
     return true;
+  }
+
+  /** A write that has grown large, or that changes timers, is better off in its own commit. */
+  private static boolean suitsAPool(Effect effect) {
+    return !Budgets.isLarge(Effect.bytesOf(effect.values()))
+        && (effect.intents().isEmpty()
+            || effect.intents().stream().allMatch(Intent.Emit.class::isInstance));
   }
 
   /** Gives a call whose function has lost the turn the job that it then needs. */
