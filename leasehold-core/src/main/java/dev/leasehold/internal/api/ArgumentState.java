@@ -58,11 +58,9 @@ final class ArgumentState {
     ArgumentState state = new ArgumentState(arguments.codec());
     if (!form.equals(ArgumentForm.FIXED)) {
       try {
-        // A shared decoding may have filled caches since.
         for (Value each : arguments.values()) {
-          byte[] bytes = each.bytes();
-          state.objects.add(Value.of(bytes).decode(state.codec));
-          state.mostSteps += bytes == null ? 0 : STEPS_PER_BYTE * bytes.length;
+          state.objects.add(each.decodeUnused(state.codec));
+          state.mostSteps += STEPS_PER_BYTE * each.size();
         }
       } catch (CodecException unreadable) {
         // Whoever needs the argument reports that.

@@ -2,7 +2,6 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.Codec;
 import dev.leasehold.Priority;
-import dev.leasehold.Procedure;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
@@ -64,6 +63,7 @@ public final class Gate {
   final CallsInFlight calls;
   final OpenWatches watches;
   final MemberSettings settings;
+  final OwnProcedures procedures;
   final Env env;
   final long timeoutNanos;
   final boolean failsFast;
@@ -84,6 +84,7 @@ public final class Gate {
         calls,
         watches,
         entrance,
+        new OwnProcedures(settings.procedures()),
         settings.timeoutNanos(),
         false,
         Priority.NORMAL,
@@ -96,11 +97,13 @@ public final class Gate {
       CallsInFlight calls,
       OpenWatches watches,
       Entrance entrance,
+      OwnProcedures procedures,
       long timeoutNanos,
       boolean failsFast,
       Priority priority,
       boolean inBulk) {
     this.inBulk = inBulk;
+    this.procedures = procedures;
     this.failsFast = failsFast;
     this.priority = priority;
     this.watches = watches;
@@ -127,7 +130,16 @@ public final class Gate {
       calls.keepRoomForHighPriority();
     }
     return new Gate(
-        env, settings, calls, watches, entrance, timeoutNanos, failsFast, given, inBulk);
+        env,
+        settings,
+        calls,
+        watches,
+        entrance,
+        procedures,
+        timeoutNanos,
+        failsFast,
+        given,
+        inBulk);
   }
 
   Gate failFast() {
@@ -153,7 +165,8 @@ public final class Gate {
   }
 
   private Gate view(long nanos, boolean fast, boolean bulk) {
-    return new Gate(env, settings, calls, watches, entrance, nanos, fast, priority, bulk);
+    return new Gate(
+        env, settings, calls, watches, entrance, procedures, nanos, fast, priority, bulk);
   }
 
   Stamp stamp(
@@ -178,17 +191,6 @@ public final class Gate {
               + " is that of a recorded write to this key, which took effect. This call cannot be compared with it, and has not run");
     }
     return arguments.stamp(id);
-  }
-
-  /** Whether this process has registered other code under a procedure's name and version. */
-  boolean hasNamesakeOf(Procedure<?, ?> procedure) {
-    for (Procedure<?, ?> registered : settings.procedures()) {
-      if (registered.version() == procedure.version()
-          && registered.name().equals(procedure.name())) {
-        return registered != procedure && !registered.equals(procedure);
-      }
-    }
-    return false;
   }
 
   <A, T> CompletableFuture<T> async(PreparedCall<A, T> call) {

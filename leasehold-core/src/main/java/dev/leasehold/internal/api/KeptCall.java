@@ -9,6 +9,7 @@ import dev.leasehold.internal.codec.NumberedFields;
 import dev.leasehold.internal.codec.PlainCodecs;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.Structure;
+import dev.leasehold.internal.codec.WeakIdentityMap;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.schema.ArgumentFields;
@@ -70,10 +71,28 @@ record KeptCall(
   /** Most calls fit in so many bytes. */
   private static final int LIKELY_BYTES = 96;
 
+  /** Finding the algorithm takes longer than digesting a call. It is only copied. */
+  private static final MessageDigest SHA_256 = findSha256();
+
+  /** What all calls with one codec have in common. */
+  private record Kind(int format, boolean isOwn, int form) {
+    private static final WeakIdentityMap<Kind> BY_CODEC = new WeakIdentityMap<>();
+
+    static Kind of(Codec<?> codec) {
+      Kind kind = BY_CODEC.get(codec);
+      if (kind == null) {
+        kind = new Kind(formatOf(codec), KeptCall.isOwn(codec), formOf(codec));
+        BY_CODEC.put(codec, kind);
+      }
+      return kind;
+    }
+  }
+
   static KeptCall of(Arguments arguments, ArgumentForm argumentForm) {
     Codec<?> codec =
         arguments.isOfTable() && !arguments.hasValues() ? PlainCodecs.NONE : arguments.codec();
-    int format = formatOf(codec);
+    Kind kind = Kind.of(codec);
+    int format = kind.format;
     ArgumentState state = ArgumentState.of(arguments, argumentForm);
     List<Integer> fillings =
         codec instanceof JsonCodec<?> json ? ArgumentFields.of(json).fillings() : List.of();
@@ -87,16 +106,18 @@ record KeptCall(
     Buffer out = new Buffer(LIKELY_BYTES);
     putTarget(out, arguments);
     long target = digest(sha, out);
-    arguments.values().forEach(each -> Value.put(out, sorted(codec, each)));
+    for (int i = 0; i < arguments.values().size(); i++) {
+      Value.put(out, sorted(codec, arguments.values().get(i)));
+    }
     return new KeptCall(
         target,
         digest(sha, out),
         format,
         lives.isEmpty() || lives.stream().allMatch(millis -> millis == 0) ? List.of() : lives,
-        isOwn(codec) ? state.shape() : formOf(codec),
+        kind.isOwn ? state.shape() : kind.form,
         state.digest(),
         isWhole,
-        isOwn(codec) && !isWhole && values.isEmpty()
+        kind.isOwn && !isWhole && values.isEmpty()
             ? state.digestOfAllFields()
             : ArgumentState.UNKNOWN,
         state.isAdjusted(),
@@ -190,6 +211,14 @@ record KeptCall(
   }
 
   private static MessageDigest sha256() {
+    try {
+      return (MessageDigest) SHA_256.clone();
+    } catch (CloneNotSupportedException ofAnotherProvider) {
+      return findSha256();
+    }
+  }
+
+  private static MessageDigest findSha256() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

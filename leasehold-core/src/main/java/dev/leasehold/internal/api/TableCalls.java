@@ -319,16 +319,15 @@ final class TableCalls<V> {
     Arguments arguments =
         new Arguments(procedure.name(), keys, procedure.argument(), List.of(encoded), lives);
     Stamp stamp = gate.stamp(id, arguments);
-    Terms terms = gate.hasNamesakeOf(procedure) ? null : Terms.of(procedure, tables.codecs());
-    Signature signature = terms == null ? null : Signature.of(procedure, terms);
+    OwnProcedures.Standing standing = gate.procedures.standingOf(procedure);
+    Terms terms = standing.hasNamesake() ? null : Terms.of(procedure, tables.codecs());
+    Signature signature = terms == null ? null : standing.signature().on(terms);
     Value sent = Arguments.asPayload(procedure.argument(), () -> argument, encoded);
     Logic logic =
-        gate.settings.procedures().contains(procedure)
-            ? Logic.ofRegistered(procedure, sent)
-            : Logic.of(procedure, sent);
+        standing.isRegistered() ? Logic.ofRegistered(procedure, sent) : Logic.of(procedure, sent);
     return new WriteRequest(
         Change.running(keys, codec, stamp, signature, sent, tables.settingNoHeldField(logic))
-            .by(Cause.calling(Signature.of(procedure, Terms.NONE), sent)),
+            .by(Cause.calling(standing.signature(), sent)),
         arguments);
   }
 

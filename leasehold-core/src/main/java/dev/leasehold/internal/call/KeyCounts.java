@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  */
 final class KeyCounts {
   private static final int SLOT_BITS = 14;
+  private static final int SLOTS_IN_A_LINE = 16;
 
   private final AtomicIntegerArray slots = new AtomicIntegerArray(1 << SLOT_BITS);
 
@@ -37,8 +38,11 @@ final class KeyCounts {
     return (int) (mixed >>> (Long.SIZE - SLOT_BITS));
   }
 
-  /** It is never the first. */
+  /**
+   * It is never the first, but near it. Callers and the engine both write the slots, so each line
+   * of the cache that they touch has to come from another core.
+   */
   private static int second(long mixed) {
-    return first(mixed) ^ Math.max(1, first(mixed << SLOT_BITS));
+    return first(mixed) ^ Math.max(1, first(mixed << SLOT_BITS) & (SLOTS_IN_A_LINE - 1));
   }
 }

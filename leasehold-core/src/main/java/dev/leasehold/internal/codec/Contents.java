@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Searches the objects and collections that a value holds. */
 public final class Contents {
+  private static final int FEW_PARTS = 4;
+
   private Contents() {}
 
   /** Whether a value holds a set or a map of several elements in the order of their insertion. */
@@ -27,6 +29,11 @@ public final class Contents {
   /** Whether it holds one whose elements have no order of their own. */
   public static boolean holdUnordered(@Nullable Object value, Function<Class<?>, Field[]> kept) {
     return find(value, kept, part -> hasSeveral(part) && isUnordered(part)) != null;
+  }
+
+  /** Whether an object never changes, and holds only numbers, texts and other such objects. */
+  public static boolean arePlain(Object value) {
+    return PlainFields.isPlain(value);
   }
 
   private static boolean hasSeveral(Object part) {
@@ -97,8 +104,8 @@ public final class Contents {
   /** Returns the value or a part of it that is wanted, or null if none is. */
   public static @Nullable Object find(
       @Nullable Object value, Function<Class<?>, Field[]> kept, Predicate<Object> wanted) {
-    Set<Object> met = Collections.newSetFromMap(new IdentityHashMap<>());
-    List<@Nullable Object> left = new ArrayList<>();
+    Set<Object> met = Collections.newSetFromMap(new IdentityHashMap<>(FEW_PARTS));
+    List<@Nullable Object> left = new ArrayList<>(FEW_PARTS);
     left.add(value);
     while (!left.isEmpty()) {
       Object next = left.remove(left.size() - 1);
@@ -118,7 +125,9 @@ public final class Contents {
       }
       if (kind == Structure.Kind.OBJECT) {
         for (Field field : kept.apply(next.getClass())) {
-          left.add(Structure.read(field, next));
+          if (!field.getType().isPrimitive()) {
+            left.add(Structure.read(field, next));
+          }
         }
       } else {
         left.addAll(Structure.parts(next));

@@ -77,6 +77,9 @@ public final class Digest {
    * any other value, whose bytes will do, and for one with a part that cannot be read.
    */
   public static OptionalLong ifUnordered(Object value) {
+    if (PlainFields.isPlain(value)) {
+      return OptionalLong.empty();
+    }
     Digest digest = new Digest(type -> Structure.of(type).state, MAX_DEPTH);
     long sum = digest.of(value, 0);
     return digest.whole && digest.unordered ? OptionalLong.of(sum) : OptionalLong.empty();

@@ -21,13 +21,47 @@ final class PlainFields {
   /** A class may hold itself. */
   private static final int MOST_DEPTH = 4;
 
-  private static final PerClass<PlainFields> BY_CLASS = new PerClass<>(unused -> new PlainFields());
+  private static final PerClass<PlainFields> BY_CLASS = new PerClass<>(PlainFields::new);
 
   // Threads may race on both, which only makes the handle twice or later.
   private int uses;
   private @Nullable MethodHandle proof;
 
-  private PlainFields() {}
+  private final boolean isPlain;
+
+  private PlainFields(Class<?> type) {
+    isPlain = isPlain(type, 0);
+  }
+
+  /** Whether an object never changes, and holds only numbers, texts and other such objects. */
+  static boolean isPlain(Object value) {
+    return BY_CLASS.get(value.getClass()).isPlain;
+  }
+
+  private static boolean isPlain(Class<?> type, int depth) {
+    Structure structure = Structure.of(type);
+    if (structure.kind != Structure.Kind.OBJECT
+        || !structure.frozen
+        || !structure.constant
+        || structure.isJson
+        || structure.lazy != null
+        || structure.serialized.length > 0
+        || depth > MOST_DEPTH) {
+      return false;
+    }
+    for (Field field : structure.fields) {
+      Class<?> held = field.getType();
+      boolean isExact = Modifier.isFinal(held.getModifiers()) || held.isEnum();
+      if (!isExact || !(isScalar(held) || isPlain(held, depth + 1))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isScalar(Class<?> type) {
+    return type.isPrimitive() || Structure.of(type).kind == Structure.Kind.SCALAR;
+  }
 
   static boolean proveSame(Object one, @Nullable Object other) {
     if (other == null || one.getClass() != other.getClass()) {
@@ -56,33 +90,18 @@ final class PlainFields {
   /** Returns a test of two objects of exactly this class, or null if the class is not plain. */
   static @Nullable MethodHandle proofFor(Class<?> type) {
     try {
-      MethodHandle proof = ofFields(type, 0);
-      return proof == null
-          ? null
-          : proof.asType(methodType(boolean.class, Object.class, Object.class));
+      return isPlain(type, 0)
+          ? ofFields(type).asType(methodType(boolean.class, Object.class, Object.class))
+          : null;
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("The fields of " + type + " were made accessible", e);
     }
   }
 
-  private static @Nullable MethodHandle ofFields(Class<?> type, int depth)
-      throws ReflectiveOperationException {
-    Structure structure = Structure.of(type);
-    if (structure.kind != Structure.Kind.OBJECT
-        || !structure.frozen
-        || !structure.constant
-        || structure.isJson
-        || structure.lazy != null
-        || structure.serialized.length > 0
-        || depth > MOST_DEPTH) {
-      return null;
-    }
+  private static MethodHandle ofFields(Class<?> type) throws ReflectiveOperationException {
     MethodHandle all = always(true, type);
-    for (Field field : structure.fields) {
-      MethodHandle same = ofValues(field.getType(), depth);
-      if (same == null) {
-        return null;
-      }
+    for (Field field : Structure.of(type).fields) {
+      MethodHandle same = ofValues(field.getType());
       MethodHandle getter =
           MethodHandles.lookup()
               .unreflectGetter(field)
@@ -94,24 +113,19 @@ final class PlainFields {
     return all;
   }
 
-  private static @Nullable MethodHandle ofValues(Class<?> type, int depth)
-      throws ReflectiveOperationException {
+  private static MethodHandle ofValues(Class<?> type) throws ReflectiveOperationException {
     if (type.isPrimitive()) {
       boolean isFraction = type == float.class || type == double.class;
       return test(
           "areEqual", type == boolean.class ? type : isFraction ? double.class : long.class);
-    } else if (!Modifier.isFinal(type.getModifiers()) && !type.isEnum()) {
-      return null;
-    } else if (Structure.of(type).kind == Structure.Kind.SCALAR) {
+    } else if (isScalar(type)) {
       return test("areEqual", Object.class);
     }
-    MethodHandle fields = ofFields(type, depth + 1);
-    return fields == null
-        ? null
-        : MethodHandles.guardWithTest(
-            test("areBothSet", Object.class).asType(fields.type()),
-            fields,
-            test("areBothNull", Object.class).asType(fields.type()));
+    MethodHandle fields = ofFields(type);
+    return MethodHandles.guardWithTest(
+        test("areBothSet", Object.class).asType(fields.type()),
+        fields,
+        test("areBothNull", Object.class).asType(fields.type()));
   }
 
   private static MethodHandle always(boolean answer, Class<?> type) {

@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Attaches a note to an object's identity, for as long as that lives. Any thread may use it. */
-final class WeakIdentityMap<V> {
+public final class WeakIdentityMap<V> {
   /** Its thread starts only once a note has been attached. */
   private static final class Sweeper {
     static final Cleaner CLEANER = Cleaner.create();
@@ -33,14 +33,27 @@ final class WeakIdentityMap<V> {
     }
   }
 
-  private final Map<Held, V> notes = new ConcurrentHashMap<>();
+  /** Finds a {@link Held} in the map. Another weak reference would be work for the collector. */
+  private record Sought(Object key) {
+    @Override
+    public int hashCode() {
+      return System.identityHashCode(key);
+    }
 
-  @Nullable V get(Object key) {
-    return notes.get(new Held(key));
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Held held && held.refersTo(key);
+    }
+  }
+
+  private final Map<Object, V> notes = new ConcurrentHashMap<>();
+
+  public @Nullable V get(Object key) {
+    return notes.get(new Sought(key));
   }
 
   /** The note must not refer to its key. */
-  void put(Object key, V note) {
+  public void put(Object key, V note) {
     Held held = new Held(key);
     if (notes.put(held, note) == null) {
       Sweeper.CLEANER.register(key, () -> notes.remove(held));

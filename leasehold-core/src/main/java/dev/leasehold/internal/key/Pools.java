@@ -41,7 +41,9 @@ final class Pools {
         && context.hearsCoordinator(context.recentNanos());
   }
 
-  /** Returns the batch that a write which is {@linkplain #admit admitted} joins, if there is one. */
+  /**
+   * Returns the batch that a write which is {@linkplain #admit admitted} joins, if there is one.
+   */
   @Nullable Batch of(int shard) {
     Batch pool = shard < byShard.length ? byShard[shard] : null;
     return pool != null && pool.isOpen && pool.keyCount() < MOST_KEYS && pool.mayBePool()

@@ -24,6 +24,9 @@ final class Procedures {
     final Procedure<?, ?> procedure;
     int runs;
 
+    /** As it was last bound. A procedure is nearly always called on the same tables. */
+    @Nullable Bound bound;
+
     Registered(Procedure<?, ?> procedure) {
       this.procedure = procedure;
     }
@@ -52,7 +55,8 @@ final class Procedures {
     /** The calls of one bundle share their signature, and have its terms checked once. */
     @SuppressWarnings("ReferenceEquality")
     private boolean fits(Ask.Run run) {
-      if (run.procedure() != signature || run.keys().size() != codecs.size()) {
+      if ((run.procedure() != signature && !run.procedure().isPlainlySameAs(signature))
+          || run.keys().size() != codecs.size()) {
         return false;
       }
       for (int i = 0; i < codecs.size(); i++) {
@@ -109,22 +113,30 @@ final class Procedures {
     if (last != null && run.logic() == null && last.fits(run)) {
       return last;
     }
+    Registered registered = find(run);
+    Bound earlier = registered == null ? null : registered.bound;
+    if (earlier != null && run.logic() == null && earlier.fits(run)) {
+      last = earlier;
+      return earlier;
+    }
     WrittenTables tables = new WrittenTables(owned, run.keys());
     for (int i = 0; i < run.keys().size(); i++) {
       if (!tables.tables().get(i).isUsable()) {
         return null;
       }
     }
-    Bound bound = new Bound(run.procedure(), tables, find(run));
+    Bound bound = new Bound(run.procedure(), tables, registered);
     if (run.logic() != null) {
       return bound;
     }
-    Registered registered = bound.registered;
     boolean isKnown =
         registered == null
             ? bound.table(0).puts().has(run.procedure())
             : run.procedure().terms().admit(registered.procedure, bound.codecs);
     last = isKnown ? bound : null;
+    if (registered != null && isKnown) {
+      registered.bound = bound;
+    }
     return last;
   }
 

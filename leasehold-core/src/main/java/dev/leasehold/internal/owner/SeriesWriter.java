@@ -1,6 +1,5 @@
 package dev.leasehold.internal.owner;
 
-import dev.leasehold.internal.value.Intent;
 import dev.leasehold.internal.history.Recorder;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Arrival;
@@ -21,6 +20,7 @@ import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.placement.Meetings;
 import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.value.Effect;
+import dev.leasehold.internal.value.Intent;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;

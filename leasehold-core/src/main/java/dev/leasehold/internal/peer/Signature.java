@@ -39,6 +39,20 @@ public record Signature(String name, int version, Kind kind, Terms terms) {
     return new Signature(procedure.name(), procedure.version(), Kind.of(procedure), terms);
   }
 
+  /** Returns this signature, which has no terms, with a call's. */
+  public Signature on(Terms given) {
+    return given.isNone() ? this : new Signature(name, version, kind, given);
+  }
+
+  /** Whether it names the same procedure, and neither has any terms. */
+  public boolean isPlainlySameAs(Signature other) {
+    return name.equals(other.name)
+        && version == other.version
+        && kind == other.kind
+        && terms.isNone()
+        && other.terms.isNone();
+  }
+
   /** Whether a procedure of this name is the one that is asked for. */
   public boolean fits(Procedure<?, ?> procedure) {
     return procedure.version() == version && kind == Kind.of(procedure);

@@ -4,6 +4,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.codec.Contents;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.OwnCodecs;
@@ -268,6 +269,12 @@ public final class Value {
     return shared != null ? (V) shared : decodeBytes(codec, guard);
   }
 
+  /** Returns a decoding that has filled no cache, such as that of a hash code. A shared one may. */
+  public @Nullable Object decodeUnused(Codec<?> codec) {
+    Object shared = decoded;
+    return shared != null && Contents.arePlain(shared) ? shared : of(bytes).decode(codec);
+  }
+
   /** Returns the decoding that all share, if there is one yet. */
   public @Nullable Object shared() {
     return decoded;
@@ -357,8 +364,7 @@ public final class Value {
       byte[] sorted = JsonForms.canonical(json, bytes, () -> Objects.requireNonNull(decode(json)));
       return Arrays.equals(sorted, bytes) ? this : of(sorted);
     }
-    // A shared decoding may have filled caches since, such as that of a hash code.
-    Object value = of(bytes).decode(codec);
+    Object value = decodeUnused(codec);
     OptionalLong digest = value == null ? OptionalLong.empty() : Digest.ifUnordered(value);
     return digest.isEmpty() ? this : ofDigest(digest.getAsLong());
   }
