@@ -5,7 +5,7 @@ import java.util.Locale;
 import java.util.Random;
 import java.util.Set;
 
-/** The faults that a run can have. docs/lab.md describes each. */
+/** The faults that a run can have. docs/internals/lab.md describes each. */
 public enum Fault {
   KILL_OWNER(Target.MEMBERS),
   PAUSE_OWNER(Target.MEMBERS),
@@ -35,6 +35,7 @@ public enum Fault {
   KILL_ALL(Target.EVERYTHING),
   OVERLOAD(Target.EVERYTHING),
   LONG_OVERLOAD(Target.OTHER),
+  LOAD_STEPS(Target.OTHER),
   SLOW_STORE(Target.ALONE),
   RESHARD(Target.SHAPE),
   KILL_ZONE_SERVERS(Target.ZONE),

@@ -59,6 +59,14 @@ public final class FaultOptions {
           "How many of a failed member's keys are asked for at once, on top of the load. Default: 100.")
   int reconnectingPercent = 100;
 
+  @Option(
+      names = "--steps",
+      split = ",",
+      paramLabel = "TIMES:SECONDS",
+      description =
+          "For load-steps: multiples of --rate, each with its length. Default: 2:5,6:10,1:5,20:10,1:5.")
+  List<String> steps = List.of("2:5", "6:10", "1:5", "20:10", "1:5");
+
   boolean upgrades;
 
   /** Returns the options for just these faults. */
@@ -82,6 +90,10 @@ public final class FaultOptions {
 
   public boolean cutsZoneLink() {
     return faults.contains(Fault.CUT_ZONE_LINK);
+  }
+
+  List<LoadSteps.Step> steps() {
+    return steps.stream().map(LoadSteps.Step::parse).toList();
   }
 
   int victims(int faultIndex) {
@@ -121,6 +133,7 @@ public final class FaultOptions {
     if (victims.size() != 1 && victims.size() != faults.size()) {
       throw new IllegalArgumentException("--victims takes one number, or one for each of --faults");
     }
+    var unused = steps();
     if (steadySeconds != null && steadySeconds < 0) {
       throw new IllegalArgumentException("--steady must be at least 0");
     }

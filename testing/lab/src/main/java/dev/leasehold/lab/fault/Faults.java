@@ -87,6 +87,8 @@ public final class Faults {
             };
         new ZoneFaults(Objects.requireNonNull(cluster), fleet, members, say, nextStage)
             .inflict(fault);
+      } else if (fault == Fault.LOAD_STEPS) {
+        LoadSteps.inflict(fleet, options.steps(), say);
       } else if (fault != Fault.UPGRADE) {
         injector.inflict(fault, false, random);
       }

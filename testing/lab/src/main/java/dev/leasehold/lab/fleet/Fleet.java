@@ -1,5 +1,6 @@
 package dev.leasehold.lab.fleet;
 
+import dev.leasehold.lab.process.Sampler;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.member.MemberProcess;
 import dev.leasehold.lab.member.Order;
@@ -89,6 +90,11 @@ public final class Fleet {
 
   public Host host() {
     return host;
+  }
+
+  /** Begins to count what the threads of this host's processes use. */
+  public Sampler newSampler() {
+    return launcher.newSampler();
   }
 
   public Tally tally() {

@@ -1,5 +1,7 @@
 package dev.leasehold.lab.fleet;
 
+import dev.leasehold.lab.process.Threads;
+import dev.leasehold.lab.process.Sampler;
 import dev.leasehold.lab.load.Backend;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.member.Connector;
@@ -159,5 +161,9 @@ public final class Launcher {
       helpers.add(new MemberProcess(processes, prefix + i, build, options, settings));
     }
     return helpers;
+  }
+
+  Sampler newSampler() {
+    return new Sampler(() -> Threads.ownersIn(processes));
   }
 }
