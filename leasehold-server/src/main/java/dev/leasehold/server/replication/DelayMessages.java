@@ -17,9 +17,10 @@ public final class DelayMessages {
    *
    * @param roundTripNanos how long the receiver has lately taken to answer the sender
    * @param delayNanos what the sender would add to each write if it led
+   * @param leadersNanos a delay that the sender has seen come and go with the lead, or 0
    */
   @Tag(850)
-  record Ping(@Fixed long sentNanos, long roundTripNanos, long delayNanos) implements Message {}
+  record Ping(@Fixed long sentNanos, long roundTripNanos, long delayNanos, long leadersNanos) implements Message {}
 
   @Tag(851)
   record Echo(@Fixed long sentNanos) implements Message {}

@@ -22,8 +22,8 @@ import java.util.function.Supplier;
  * their Raft threads. The role's thread may queue for mere load, which would move with the lead.
  *
  * <p>Some causes show only under a leader's work, such as a quota of CPU. So a replica that lost
- * the lead while it was slow goes on reporting that delay, for longer each time. If all are like
- * that, the lead goes round once and then stays. See journal/overload/slow-machines.md.
+ * the lead while it was slow goes on reporting that delay, for longer each time. If its successor
+ * turns as slow, the cause is the load, and that delay is tolerated in whoever leads. See journal/overload/slow-machines.md.
  */
 final class DelayWatch {
   private static final long MILLISECOND = Timing.MILLISECOND_NANOS;
@@ -40,6 +40,7 @@ final class DelayWatch {
   private static final long VISIBLE_NANOS = 10_000 * MILLISECOND;
   private static final long HEARD_NANOS = 2000 * MILLISECOND;
   private static final long FIRST_MEMORY_NANOS = 60_000 * MILLISECOND;
+  private static final long TOLERANCE_NANOS = 16 * FIRST_MEMORY_NANOS;
   private static final long LONGEST_MEMORY_NANOS = 64 * FIRST_MEMORY_NANOS;
 
   /** After so many rounds with no sync, the disk counts as having made a quick one. */
@@ -51,7 +52,7 @@ final class DelayWatch {
     final RecentDelays roundTrips = new RecentDelays();
     long echoedNanos = NEVER;
     long heardNanos = NEVER;
-    Ping said = new Ping(0, 0, 0);
+    Ping said = new Ping(0, 0, 0, 0);
 
     boolean isHeard(long now) {
       return now - heardNanos < HEARD_NANOS;
@@ -78,6 +79,11 @@ final class DelayWatch {
   private long rememberedNanos;
   private long forgetNanos = NEVER;
   private long memoryNanos;
+
+  /** A delay that is known to move with the lead, or 0, and until when that is believed. */
+  private long toleratedNanos;
+
+  private long toleratedUntilNanos = NEVER;
 
   /** Takes the group's other replicas, and how long the log's latest write took if that is new. */
   DelayWatch(
@@ -128,11 +134,12 @@ final class DelayWatch {
     Delays delays = judge(now);
     publish.accept(delays);
     long reportedNanos = Math.max(delays.ownNanos(), delays.rememberedNanos());
+    long leadersNanos = Math.max(isSuspect ? 0 : delays.rememberedNanos(), toleratedNanos);
     peers.forEach(
         (address, peer) ->
             env.send(
                 Peers.raftAddress(address),
-                new Ping(now, peer.roundTrips.usualNanos(), reportedNanos)));
+                new Ping(now, peer.roundTrips.usualNanos(), reportedNanos, leadersNanos)));
     return roundNanos;
   }
 
@@ -168,8 +175,9 @@ final class DelayWatch {
     if (!isSuspect) {
       soundNanos = now;
     }
-    boolean isSlow = now - soundNanos >= LASTING_NANOS;
     boolean leading = leads.getAsBoolean();
+    toleratedNanos = now < toleratedUntilNanos ? toleratedNanos : 0;
+    boolean isSlow = now - soundNanos >= LASTING_NANOS && !(leading && tolerates(ownNanos, now));
     if (leadingDelayNanos > 0 && !leading) {
       remember(leadingDelayNanos, now);
     }
@@ -181,6 +189,21 @@ final class DelayWatch {
     leadingDelayNanos = leading && isSlow ? ownNanos : 0;
     long remembered = now < forgetNanos && !leading ? rememberedNanos : 0;
     return new Delays(answerNanos, syncs.usualNanos(), Map.copyOf(heard), isSlow, remembered);
+  }
+
+  /** Whether other leaders have had about this delay, so that a hand-over would only move it. */
+  private boolean tolerates(long ownNanos, long now) {
+    for (Peer peer : peers.values()) {
+      if (peer.isHeard(now) && explains(peer.said.leadersNanos(), ownNanos)) {
+        toleratedNanos = Math.max(toleratedNanos, peer.said.leadersNanos());
+        toleratedUntilNanos = now + TOLERANCE_NANOS;
+      }
+    }
+    return explains(toleratedNanos, ownNanos);
+  }
+
+  private static boolean explains(long knownNanos, long ownNanos) {
+    return knownNanos > 0 && !Delays.isFarAbove(ownNanos, knownNanos);
   }
 
   private void remember(long delayNanos, long now) {

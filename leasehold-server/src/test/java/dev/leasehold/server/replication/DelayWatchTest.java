@@ -136,14 +136,26 @@ class DelayWatchTest {
   }
 
   @Test
-  void ifWhoeverLeadsIsSlowTheLeadGoesRoundEverMoreRarely() {
+  void ifWhoeverLeadsIsSlowTheLeadMovesOnlyRarely() {
     start(3);
     machines.forEach(each -> each.runs = () -> each.number != leader || millis % 100 < 10);
     run(60);
-    assertThat(moves).hasSize(2);
+    assertThat(moves).hasSize(1);
     assertThat(machines.get(0).delays.sentences().get(0)).contains("while it led");
     run(1140);
-    assertThat(moves).hasSizeBetween(3, 8);
+    assertThat(moves).hasSize(2);
+  }
+
+  @Test
+  void aLeaderThatIsFarSlowerThanTheLoadExplainsStillGivesWay() {
+    start(3);
+    machines.forEach(each -> each.runs = () -> each.number != leader || millis % 100 < 10);
+    run(60);
+
+    Cause.VERY_SLOW_LINK.inflict.accept(machines.get(leader));
+    run(10);
+
+    assertThat(moves).hasSize(2);
   }
 
   private final class Machine implements Env, Clock {
