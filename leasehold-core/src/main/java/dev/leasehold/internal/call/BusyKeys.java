@@ -39,7 +39,7 @@ final class BusyKeys extends Timer {
   private final KeyCounts highCounts = new KeyCounts();
 
   /** It is empty while no key's writes queue. */
-  private final Map<Key, KeyLimit> limits = new ConcurrentHashMap<>();
+  private final Map<Key, Backlog> limits = new ConcurrentHashMap<>();
 
   /** The lowest priority that has asked for such a key in this second or so, and in the last. */
   private volatile Priority lowest = Priority.HIGH;
@@ -56,10 +56,10 @@ final class BusyKeys extends Timer {
     Load load = Load.QUIET;
     for (int i = 0; i < keys.size(); i++) {
       int inFlight = counts.of(keys.get(i));
-      KeyLimit limit = inFlight == 0 ? null : limitOf(keys.get(i));
+      Backlog limit = inFlight == 0 ? null : limitOf(keys.get(i));
       if (limit != null && limit.refuses(countedAs(keys.get(i), inFlight, priority))) {
         return Load.OVERLOADED;
-      } else if (inFlight >= BUSY_WRITES || (limit != null && limit.isInForce())) {
+      } else if (inFlight >= BUSY_WRITES || (limit != null && limit.hasLimit())) {
         load = Load.BUSY;
       }
     }
@@ -114,7 +114,7 @@ final class BusyKeys extends Timer {
     return !limits.isEmpty();
   }
 
-  private @Nullable KeyLimit limitOf(Key key) {
+  private @Nullable Backlog limitOf(Key key) {
     return limits.isEmpty() ? null : limits.get(key);
   }
 
@@ -127,12 +127,12 @@ final class BusyKeys extends Timer {
     long queuedNanos = backlogNanos(write, tookNanos);
     for (int i = 0; i < write.keys.size(); i++) {
       Key key = write.keys.get(i);
-      KeyLimit limit = limitOf(key);
+      Backlog limit = limitOf(key);
       if (limit == null) {
         watchIfQueued(key, queuedNanos, nowNanos);
-      } else if (limit.answered(tookNanos, queuedNanos, nowNanos)
+      } else if (limit.answered(tookNanos, queuedNanos, write.timeoutNanos(), nowNanos)
           && !limit.endRound(
-              counts.of(key), write.timeoutNanos(), callers.areNearLimit(), nowNanos)) {
+              counts.of(key), callers.areNearLimit(), nowNanos)) {
         limits.remove(key);
       }
     }
@@ -151,7 +151,7 @@ final class BusyKeys extends Timer {
 
   private void watchIfQueued(Key key, long queuedNanos, long nowNanos) {
     if (queuedNanos > Tuning.KEY_QUEUE_NANOS && counts.of(key) > 2) {
-      limits.put(key, new KeyLimit(counts.of(key), nowNanos));
+      limits.put(key, new Backlog(Tuning.KEY_QUEUE_NANOS, counts.of(key), nowNanos));
       tidyLater(nowNanos);
     }
   }

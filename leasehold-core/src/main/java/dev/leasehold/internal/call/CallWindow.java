@@ -34,6 +34,7 @@ final class CallWindow {
   private static final double OPEN = Double.POSITIVE_INFINITY;
 
   private Patience patience;
+  private long extraNanos;
   private double limit = OPEN;
 
   // The calls under way are counted in two batches. Those of earlier ones take no room.
@@ -62,7 +63,9 @@ final class CallWindow {
     this.patience = patience;
   }
 
-  void putUpWith(Patience given) {
+  /** Sets how long a queue is allowed: what that patience allows, and so much more. */
+  void putUpWith(Patience given, long moreNanos) {
+    extraNanos = moreNanos;
     patience = given;
   }
 
@@ -151,7 +154,7 @@ final class CallWindow {
     } else {
       queuedUntilNanos = nowNanos + Tuning.STANDING_NANOS + tookNanos;
     }
-    double allowedNanos = patience.allowedNanos(Math.min(limit, startedAmong));
+    double allowedNanos = patience.allowedNanos(Math.min(limit, startedAmong)) + extraNanos;
     if (queuedNanos > allowedNanos) {
       // An answer tells of the queue as it was, which a narrower window may have mended since.
       double excess = (queuedNanos - allowedNanos) / tookNanos;

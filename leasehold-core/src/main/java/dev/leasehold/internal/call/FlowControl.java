@@ -204,6 +204,7 @@ final class FlowControl {
     boolean isNew = write.outage == null && write.ownersTicket == null;
     leaveOutage(write);
     WriteCall before = router.order.heldBefore(write);
+    write.isInBulk |= before != null && before.isInBulk;
     ShardOutage outage = before != null && before.outage != null ? before.outage : outageFor(write);
     if (outage != null) {
       leaveOwnersLane(write);

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import org.jspecify.annotations.Nullable;
 import dev.leasehold.Priority;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Lines;
@@ -15,14 +16,15 @@ import java.util.function.Function;
 
 /**
  * The calls of one kind for one shard or owner. As many start as its {@link CallWindow} and its
- * bytes allow, and the others wait in line, where they cost nothing. Once the line has stood for a
- * second it is kept short, so that the calls which are answered have not waited long.
+ * bytes allow, and the others wait in line, where they cost nothing. Its {@link Backlog} says how
+ * many it takes on. Threads that make {@linkplain Floods calls in bulk} have a second line, so the
+ * others neither wait behind them nor are refused for them.
  */
 final class Lane implements Lines.Line {
   /** A call that waits costs no CPU, while a caller that is refused at once may retry at once. */
   private static final int SHORT_LINE = 512;
 
-  /** The line may be this much longer for threads that make few calls. */
+  /** Threads that make few calls have this much more room, since floods take all of the rest. */
   private static final int KEPT_FROM_FLOODS = 256;
 
   /** How many more calls an engine that is short of CPU starts before one is answered. */
@@ -34,13 +36,15 @@ final class Lane implements Lines.Line {
   /** One call's place in the line, and then its room. */
   final class Ticket {
     private final PendingCall call;
+    private final long offeredNanos;
     private long batch = CallWindow.NO_BATCH;
     private long startedNanos;
     private int among;
     private long takenBytes;
 
-    private Ticket(PendingCall call) {
+    private Ticket(PendingCall call, long nowNanos) {
       this.call = call;
+      offeredNanos = nowNanos;
     }
 
     Lane lane() {
@@ -67,23 +71,14 @@ final class Lane implements Lines.Line {
       boolean underWay = batch != CallWindow.NO_BATCH;
       boolean tookRoom = leave();
       long nowNanos = context.now();
-      if (holdsCalls) {
+      if (holdsCalls || hasLimit()) {
         // However long ago the last turn was, an open window would start the whole line at once.
         window.keep(nowNanos);
       }
       if (underWay && !call.ranOutOfTime && nowNanos < Router.startByNanos(call)) {
-        long tookNanos = nowNanos - startedNanos;
-        long queuedNanos = Math.min(tookNanos, call.queuedNanos + context.env.queuedNanos());
-        if (isPaused(nowNanos)) {
-          // A pause has ended. The calls that it held up are a burst, and no overload.
-          shortFromNanos = nowNanos;
-        }
-        roundTrip.took(tookNanos, nowNanos);
-        Patience patience = kind.patience(priority, contest.isOn(nowNanos));
-        brake.answered(tookNanos, queuedNanos, patience.allowedNanos(among), nowNanos);
-        window.putUpWith(patience);
-        window.answered(among, tookNanos, queuedNanos, call.timeoutNanos(), nowNanos);
+        answered(this, nowNanos);
       } else if (tookRoom) {
+        failed(call, nowNanos);
         window.timedOut(causeOfTimeout.apply(call), nowNanos);
       }
       if (underWay) {
@@ -117,26 +112,31 @@ final class Lane implements Lines.Line {
   private final Lanes.Kind kind;
   private final Priority priority;
   private final Contest contest;
-  private final Brake brake = new Brake();
+  private final Surge surge = new Surge();
   private final RoundTrip roundTrip = new RoundTrip();
   private final Queue<Ticket> line = new ArrayDeque<>();
+  private final Queue<Ticket> bulkLine = new ArrayDeque<>();
   private final Timer recheck = Timer.of(unused -> {});
 
-  /** From when to when the window, the bytes or the gate have held calls, with no long break. */
-  private long shortFromNanos;
+  /** Null while calls hardly wait in line. */
+  private @Nullable Backlog backlog;
 
-  private long shortUntilNanos = Long.MIN_VALUE;
+  /** When the line formed, or a pause last ended. The calls from before then are a burst. */
+  private long lineNanos;
+
   private long lastEndNanos;
+
+  /** Until when a call that ran out of time shows an overload, though no answers do. */
+  private long failingUntilNanos = Long.MIN_VALUE;
+
   private boolean waitsForCallbacks;
-  private boolean hasBraked;
+  private boolean wasFull;
 
   /** How many calls in the line have a higher priority than the lane. */
   private int outranking;
 
-  /** How many calls were under way when one was last held, or the most since. */
-  private int capacity;
-
   private volatile int room = Router.UNLIMITED;
+  private volatile int heldInBulk;
   private volatile boolean holdsCalls;
 
   /** The calls that have passed the gate while it was short, and that the engine has yet to see. */
@@ -174,7 +174,7 @@ final class Lane implements Lines.Line {
   }
 
   private long roomFor(Admission.Pass pass) {
-    return (long) room + (pass.floods ? 0 : KEPT_FROM_FLOODS);
+    return (long) room + (pass.floods ? 0 : heldInBulk + KEPT_FROM_FLOODS);
   }
 
   /** Whether it holds or refuses calls. Any thread may ask. */
@@ -205,7 +205,7 @@ final class Lane implements Lines.Line {
 
   /** Whether it neither holds a call back nor would. */
   boolean isUnused() {
-    return line.isEmpty() && (window.isOpen() || window.underWay() == 0);
+    return held() == 0 && (window.isOpen() || window.underWay() == 0);
   }
 
   /** Lets no more than so many calls start before some are answered, unless it has a limit. */
@@ -222,21 +222,20 @@ final class Lane implements Lines.Line {
       // On a full machine the first word of a queue can be seconds away.
       goSlowlyFrom(window.underWay() + BEFORE_AN_ANSWER);
     }
-    Ticket ticket = new Ticket(call);
+    Ticket ticket = new Ticket(call, nowNanos);
     call.ticket = ticket;
     int left = room;
     if (left != Router.UNLIMITED) {
       room = left - 1;
-      if (left <= 1) {
-        // After a long turn so many have ended that all which the gate let in can start at once.
-        noteShortage(nowNanos);
-      }
+      // After a long turn so many have ended that all which the gate let in can start at once.
+      wasFull |= left <= 1;
     }
-    if (line.isEmpty() && hasRoom(nowNanos) && nowNanos < call.lastStartNanos()) {
+    if (held() == 0 && hasRoom(nowNanos) && nowNanos < call.lastStartNanos()) {
       start(ticket, nowNanos);
       return true;
     }
-    line.add(ticket);
+    lineNanos = held() == 0 ? nowNanos : lineNanos;
+    (call.isInBulk ? bulkLine : line).add(ticket);
     outranking += isOutrankedBy(call) ? 1 : 0;
     context.lines.add(this);
     return false;
@@ -244,14 +243,14 @@ final class Lane implements Lines.Line {
 
   @Override
   public boolean isEmpty() {
-    return line.isEmpty() && room == Router.UNLIMITED;
+    return held() == 0 && room == Router.UNLIMITED;
   }
 
   @Override
   public boolean startWaiting() {
     long nowNanos = context.now();
     boolean any = false;
-    for (Ticket next = line.peek(); next != null; next = line.peek()) {
+    for (Ticket next = firstLine().peek(); next != null; next = firstLine().peek()) {
       PendingCall call = next.call;
       if (call.hasEnded()) {
         removeFirst();
@@ -259,51 +258,102 @@ final class Lane implements Lines.Line {
       }
       boolean tooLate = nowNanos >= call.lastStartNanos();
       // No call gives way to a mere trial, since the store may be about to end a pause.
-      if (!tooLate && (!hasRoom(nowNanos) || (window.isFull() && givesWay(call, nowNanos)))) {
+      if (!tooLate && (!hasRoom(nowNanos) || (window.isFull() && isStale(call, nowNanos)))) {
         break;
       }
       removeFirst();
       any = true;
       if (tooLate) {
+        failed(call, nowNanos);
         call.router.expire(call, Waits.timedOut(call));
-      } else if (givesWay(call, nowNanos)) {
+      } else if (isStale(call, nowNanos) && isOverloaded(nowNanos)) {
+        failed(call, nowNanos);
         call.router.giveUp(call, Router.OVERLOADED);
       } else {
         context.timers.cancel(call);
         start(next, nowNanos);
       }
     }
-    boolean paused = isPaused(nowNanos) && !window.isOpen();
-    boolean sheds =
-        refuses
-            && !paused
-            && !isAmongOrphans(nowNanos)
-            && nowNanos < shortUntilNanos
-            && nowNanos - shortFromNanos >= Tuning.SHEDDING_NANOS;
-    int left =
-        sheds
-            ? capacity + Math.max(SHORT_LINE, capacity / 8) - window.underWay() - line.size()
-            : Router.UNLIMITED;
+    int left = roomLeft(nowNanos);
     room = left;
-    holdsCalls = !line.isEmpty() && window.isFull();
-    if (left <= 0) {
-      noteShortage(nowNanos);
-    }
-    if (!line.isEmpty() || left <= 0) {
+    heldInBulk = bulkLine.size();
+    holdsCalls = held() > 0 && window.isFull();
+    if (held() > 0 || left <= 0) {
       // Most that makes room comes with a turn. Callbacks that catch up tell the engine nothing.
       context.timers.setBy(
           recheck,
           waitsForCallbacks
               ? nowNanos + 2 * Tuning.FIRST_PAUSE_NANOS
               : Math.min(
-                  isBraking(nowNanos) ? brake.periodEndNanos() : Long.MAX_VALUE,
+                  isBraking(nowNanos) ? surge.periodEndNanos() : Long.MAX_VALUE,
                   TimerWheel.looselyAfter(nowNanos)));
     }
     return any;
   }
 
+  private int roomLeft(long nowNanos) {
+    if (isPaused(nowNanos) || isAmongOrphans(nowNanos)) {
+      backlog = null;
+    }
+    if (backlog == null || !backlog.hasLimit()) {
+      return Router.UNLIMITED;
+    }
+    var unused = backlog.refuses(wasFull ? Backlog.NO_LIMIT : inFlight() - SHORT_LINE);
+    wasFull = false;
+    return backlog.limit() + SHORT_LINE - inFlight();
+  }
+
+  private boolean hasLimit() {
+    return backlog != null && backlog.hasLimit();
+  }
+
+  private int inFlight() {
+    return window.underWay() + held();
+  }
+
+  private int held() {
+    return line.size() + bulkLine.size();
+  }
+
+  private Queue<Ticket> firstLine() {
+    return line.isEmpty() ? bulkLine : line;
+  }
+
+  private void answered(Ticket ticket, long nowNanos) {
+    PendingCall call = ticket.call;
+    long tookNanos = nowNanos - ticket.startedNanos;
+    long queuedNanos = Math.min(tookNanos, call.queuedNanos + context.env.queuedNanos());
+    if (isPaused(nowNanos)) {
+      // The calls that the pause has held up are a burst, and no overload.
+      lineNanos = nowNanos;
+      backlog = null;
+    }
+    roundTrip.took(tookNanos, nowNanos);
+    surge.answered(tookNanos - queuedNanos);
+    if (queuedNanos > Math.max(Tuning.QUEUE_NANOS, tookNanos / 2)
+        && priority != Priority.HIGH
+        && call.peer() == null
+        && surge.wasOnSince(ticket.startedNanos)) {
+      // An owner's queue is left to that owner's lane.
+      goSlowlyFrom(window.underWay() + 1);
+    }
+    long waitedNanos = ticket.startedNanos - ticket.offeredNanos;
+    // Fewer calls may not shorten the queue. That must show before any is refused.
+    boolean widens = refuses && priority != Priority.LOW && !hasLimit();
+    window.putUpWith(kind.patience(priority, contest.isOn(nowNanos)), widens ? waitedNanos / 2 : 0);
+    window.answered(ticket.among, tookNanos, queuedNanos, call.timeoutNanos(), nowNanos);
+    if (backlog == null) {
+      if (refuses && waitedNanos > Tuning.QUEUE_NANOS) {
+        backlog = new Backlog(Tuning.QUEUE_NANOS, inFlight(), nowNanos);
+      }
+    } else if (backlog.answered(waitedNanos + tookNanos, waitedNanos, call.timeoutNanos(), nowNanos)
+        && !backlog.endRound(inFlight(), callers.areNearLimit(), nowNanos)) {
+      backlog = null;
+    }
+  }
+
   private void removeFirst() {
-    outranking -= isOutrankedBy(line.remove().call) ? 1 : 0;
+    outranking -= isOutrankedBy(firstLine().remove().call) ? 1 : 0;
   }
 
   /** Whether the answers have stopped. Those of a few slow calls are always far apart. */
@@ -312,12 +362,12 @@ final class Lane implements Lines.Line {
   }
 
   /**
-   * Whether a call makes way for newer ones, which have more time left. One that was made before
+   * Whether a call makes way for newer ones in an overload, as they have more time left. One that was made before
    * the line formed is part of a burst, and is waited out. A busy key's is not: if it expired at
    * the owner, all that follow it in its thread would have to be sent again. Nor is any while a
    * call of higher priority waits behind it.
    */
-  private boolean givesWay(PendingCall call, long nowNanos) {
+  private boolean isStale(PendingCall call, long nowNanos) {
     long ageNanos = nowNanos - call.startNanos;
     if (window.isOpen() || isOutrankedBy(call) || isAmongOrphans(nowNanos)) {
       return false;
@@ -325,8 +375,18 @@ final class Lane implements Lines.Line {
       return ageNanos > call.timeoutNanos() / 4;
     }
     return refuses
-        ? call.startNanos >= shortFromNanos && ageNanos > call.timeoutNanos() / 3
+        ? call.startNanos >= lineNanos && ageNanos > call.timeoutNanos() / 3
         : ageNanos > call.timeoutNanos() / 2;
+  }
+
+  private boolean isOverloaded(long nowNanos) {
+    return !refuses
+        || outranking > 0
+        || nowNanos < failingUntilNanos;
+  }
+
+  private void failed(PendingCall call, long nowNanos) {
+    failingUntilNanos = Math.max(failingUntilNanos, nowNanos + call.timeoutNanos() / 3);
   }
 
   /** Whether a call has a higher priority, and is here only to stay behind its thread's last. */
@@ -336,7 +396,7 @@ final class Lane implements Lines.Line {
 
   /** The brake is there to keep others' floods from delaying calls of high priority. */
   private boolean isBraking(long nowNanos) {
-    return window.isOpen() && priority != Priority.HIGH && !brake.admits(nowNanos);
+    return window.isOpen() && priority != Priority.HIGH && surge.holdsBack(nowNanos);
   }
 
   /**
@@ -353,32 +413,16 @@ final class Lane implements Lines.Line {
   private boolean hasRoom(long nowNanos) {
     boolean isOwed =
         isAmongOrphans(nowNanos) && window.underWay() < AMONG_ORPHANS / context.shards.count();
-    if (!isOwed && isBraking(nowNanos)) {
-      // That is no shortage. It only keeps calls here that would else wait at the server.
-      hasBraked = true;
+    if (!bytes.hasRoom() || (!isOwed && (isBraking(nowNanos) || !window.admits(nowNanos)))) {
       return false;
     }
-    if (bytes.hasRoom() && (isOwed || window.admits(nowNanos))) {
-      capacity = Math.max(capacity, window.withinLimit() + 1);
-      waitsForCallbacks = !callers.keepUp();
-      return !waitsForCallbacks;
-    }
-    noteShortage(nowNanos);
-    capacity = window.withinLimit();
-    return false;
-  }
-
-  private void noteShortage(long nowNanos) {
-    if (nowNanos >= shortUntilNanos && (line.isEmpty() || hasBraked)) {
-      shortFromNanos = nowNanos;
-    }
-    hasBraked = false;
-    shortUntilNanos = nowNanos + Tuning.STANDING_NANOS;
+    waitsForCallbacks = !callers.keepUp();
+    return !waitsForCallbacks;
   }
 
   private void start(Ticket ticket, long nowNanos) {
     ticket.batch = window.take(nowNanos);
-    brake.started(nowNanos);
+    surge.started(nowNanos);
     ticket.among = window.underWay();
     ticket.startedNanos = nowNanos;
     ticket.take(ticket.call.bytes());

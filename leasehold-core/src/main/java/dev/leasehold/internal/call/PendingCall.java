@@ -54,6 +54,9 @@ public abstract class PendingCall extends Timer {
 
   Admission.Pass pass = Admission.Pass.OWN;
 
+  /** Whether it waits in the line of threads that make calls in bulk, if it must wait. */
+  boolean isInBulk;
+
   /** What holds it or has let it start. Calls that the engine makes for other calls have none. */
   Lane.@Nullable Ticket ticket;
 

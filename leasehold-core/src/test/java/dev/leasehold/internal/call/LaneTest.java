@@ -265,6 +265,38 @@ class LaneTest {
     assertThat(refused).isZero();
   }
 
+  /** As when new JVMs are still compiling. The last calls wait for half of their timeout. */
+  @Test
+  void aShortageOfSomeSecondsFailsNoCallThatThereIsTimeFor() {
+    run(1_000, 5, 0, 10);
+
+    double answered = 3_000 * run(3_000, 15, 0, 10) + 3_000 * run(3_000, 1, 0, 10);
+
+    assertThat(Math.round(answered)).isEqualTo(3_000 * 16);
+  }
+
+  @Test
+  void callersThatKeepALongLineFullAreRefusedNone() {
+    run(1, 8_000, 0, 10);
+
+    assertThat(run(20_000, 10, 0, 10)).isEqualTo(10);
+    assertThat(refused).isZero();
+  }
+
+  /** The stall is no clean pause, since a few answers trickle in. */
+  @Test
+  void onABusyMachineAStallFailsNoneOfAFewCalls() {
+    starve();
+    long answered = 0;
+    for (int call = 0; call < 600; call++) {
+      boolean stalls = call >= 200 && call < 400;
+      answered += (long) run(1, 1, 0, !stalls ? 100 : call % 40 == 0 ? 1 : 0);
+      run(9, 0, 0, 0);
+    }
+
+    assertThat(answered).isEqualTo(600);
+  }
+
   @Test
   void overloadKeepsTheServersQueueShort() {
     run(5_000, 100, 0, 20);

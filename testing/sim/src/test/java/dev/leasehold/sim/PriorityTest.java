@@ -1,6 +1,5 @@
 package dev.leasehold.sim;
 
-import static dev.leasehold.sim.KnownIssuesTest.expectedToFail;
 import static dev.leasehold.sim.world.World.FOREVER;
 import static dev.leasehold.sim.world.World.MICROSECOND;
 import static dev.leasehold.sim.world.World.MILLISECOND;
@@ -84,7 +83,7 @@ class PriorityTest extends SlowMembers {
   void atAShardThatTheFavouredCallsHalfFill(Priority lower, Priority higher) {
     floodTheShardsWithOneIn(20, lower, higher);
 
-    expectedToFail("no favoured call fails", favoured.failed() == 0);
+    assertThat(favoured.failed()).isZero();
   }
 
   private Offered floodTheShardsWithOneIn(int share, Priority lower, Priority higher) {
