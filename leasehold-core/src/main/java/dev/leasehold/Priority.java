@@ -17,8 +17,8 @@ public enum Priority {
   NORMAL,
   /**
    * For the few calls that must go through, such as a purchase. They are held back and refused
-   * last. Under overload they still wait in the
-   * servers' queues, for about a second at first, so do not give them a short timeout.
+   * last. Under overload they still wait in the servers' queues, for about a second at first, so do
+   * not give them a short timeout.
    */
   HIGH
 }

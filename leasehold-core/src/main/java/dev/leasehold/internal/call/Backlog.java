@@ -119,7 +119,9 @@ final class Backlog {
     return waits || hasLimit();
   }
 
-  /** Half of the room that answers make goes to new calls, so an overload that ends costs no more. */
+  /**
+   * Half of the room that answers make goes to new calls, so an overload that ends costs no more.
+   */
   private int lowered(int calls, int fitting) {
     return Math.max(fitting, calls - (answers + 1) / 2);
   }
@@ -131,9 +133,7 @@ final class Backlog {
     roundsStayed = growth >= -answers / 16 ? roundsStayed + 1 : 0;
     growsSinceNanos = growth > 0 ? growsSinceNanos : nowNanos;
     boolean lasts = nowNanos - growsSinceNanos > 2 * timeoutNanos && waitedNanos > timeoutNanos / 8;
-    return lasts
-        || (pressed && roundsStayed > 0)
-        || (inFlight > inTime && roundsStayed > 1);
+    return lasts || (pressed && roundsStayed > 0) || (inFlight > inTime && roundsStayed > 1);
   }
 
   private void begin(int inFlight, long nowNanos) {

@@ -131,8 +131,7 @@ final class BusyKeys extends Timer {
       if (limit == null) {
         watchIfQueued(key, queuedNanos, nowNanos);
       } else if (limit.answered(tookNanos, queuedNanos, write.timeoutNanos(), nowNanos)
-          && !limit.endRound(
-              counts.of(key), callers.areNearLimit(), nowNanos)) {
+          && !limit.endRound(counts.of(key), callers.areNearLimit(), nowNanos)) {
         limits.remove(key);
       }
     }

@@ -1,6 +1,5 @@
 package dev.leasehold.internal.call;
 
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.Priority;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Lines;
@@ -13,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls of one kind for one shard or owner. As many start as its {@link CallWindow} and its
@@ -362,10 +362,10 @@ final class Lane implements Lines.Line {
   }
 
   /**
-   * Whether a call makes way for newer ones in an overload, as they have more time left. One that was made before
-   * the line formed is part of a burst, and is waited out. A busy key's is not: if it expired at
-   * the owner, all that follow it in its thread would have to be sent again. Nor is any while a
-   * call of higher priority waits behind it.
+   * Whether a call makes way for newer ones in an overload, as they have more time left. One that
+   * was made before the line formed is part of a burst, and is waited out. A busy key's is not: if
+   * it expired at the owner, all that follow it in its thread would have to be sent again. Nor is
+   * any while a call of higher priority waits behind it.
    */
   private boolean isStale(PendingCall call, long nowNanos) {
     long ageNanos = nowNanos - call.startNanos;
@@ -380,9 +380,7 @@ final class Lane implements Lines.Line {
   }
 
   private boolean isOverloaded(long nowNanos) {
-    return !refuses
-        || outranking > 0
-        || nowNanos < failingUntilNanos;
+    return !refuses || outranking > 0 || nowNanos < failingUntilNanos;
   }
 
   private void failed(PendingCall call, long nowNanos) {

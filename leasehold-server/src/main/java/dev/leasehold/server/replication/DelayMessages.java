@@ -20,7 +20,8 @@ public final class DelayMessages {
    * @param leadersNanos a delay that the sender has seen come and go with the lead, or 0
    */
   @Tag(850)
-  record Ping(@Fixed long sentNanos, long roundTripNanos, long delayNanos, long leadersNanos) implements Message {}
+  record Ping(@Fixed long sentNanos, long roundTripNanos, long delayNanos, long leadersNanos)
+      implements Message {}
 
   @Tag(851)
   record Echo(@Fixed long sentNanos) implements Message {}

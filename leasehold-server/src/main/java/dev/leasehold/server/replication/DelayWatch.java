@@ -23,7 +23,8 @@ import java.util.function.Supplier;
  *
  * <p>Some causes show only under a leader's work, such as a quota of CPU. So a replica that lost
  * the lead while it was slow goes on reporting that delay, for longer each time. If its successor
- * turns as slow, the cause is the load, and that delay is tolerated in whoever leads. See journal/overload/slow-machines.md.
+ * turns as slow, the cause is the load, and that delay is tolerated in whoever leads. See
+ * journal/overload/slow-machines.md.
  */
 final class DelayWatch {
   private static final long MILLISECOND = Timing.MILLISECOND_NANOS;

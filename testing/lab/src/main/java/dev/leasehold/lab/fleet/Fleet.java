@@ -1,6 +1,5 @@
 package dev.leasehold.lab.fleet;
 
-import dev.leasehold.lab.process.Sampler;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.member.MemberProcess;
 import dev.leasehold.lab.member.Order;
@@ -11,6 +10,7 @@ import dev.leasehold.lab.process.Child;
 import dev.leasehold.lab.process.Cut;
 import dev.leasehold.lab.process.Delay;
 import dev.leasehold.lab.process.JvmOptions;
+import dev.leasehold.lab.process.Sampler;
 import dev.leasehold.lab.process.Throttle;
 import java.io.IOException;
 import java.time.Duration;

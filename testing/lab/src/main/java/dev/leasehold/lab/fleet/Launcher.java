@@ -1,7 +1,5 @@
 package dev.leasehold.lab.fleet;
 
-import dev.leasehold.lab.process.Threads;
-import dev.leasehold.lab.process.Sampler;
 import dev.leasehold.lab.load.Backend;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.member.Connector;
@@ -13,6 +11,8 @@ import dev.leasehold.lab.process.Build;
 import dev.leasehold.lab.process.Child;
 import dev.leasehold.lab.process.JvmOptions;
 import dev.leasehold.lab.process.Processes;
+import dev.leasehold.lab.process.Sampler;
+import dev.leasehold.lab.process.Threads;
 import dev.leasehold.lab.process.TunedJvm;
 import java.io.IOException;
 import java.nio.file.Files;
