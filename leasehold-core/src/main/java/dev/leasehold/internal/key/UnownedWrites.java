@@ -188,7 +188,8 @@ public final class UnownedWrites {
       Taking taking = state.isCurrent() ? state.taking() : null;
       if (taking == null || !taking.waitsHere()) {
         continue;
-      } else if (!context.roster().hasEnded(Objects.requireNonNull(taking.silentOwner).id())) {
+      }
+      if (!context.roster().hasEnded(Objects.requireNonNull(taking.silentOwner).id())) {
         ownership.wantGrant(state);
       } else if (state.queue.isIdle()) {
         ownership.sendTo(state, null);

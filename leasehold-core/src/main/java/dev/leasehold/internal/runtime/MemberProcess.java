@@ -33,6 +33,7 @@ public final class MemberProcess {
 
   final HeapReserve reserve = HeapReserve.ofOneRegion();
 
+  private final Drills drills = new Drills();
   private final Launch launch;
   private final Node engineNode;
   private final Node keeperNode;
@@ -88,6 +89,7 @@ public final class MemberProcess {
       Logs.flush();
       throw e;
     }
+    process.drills.start(launch.security());
     launch.hooks().started(process);
     return process.assembly.leasehold();
   }
@@ -178,6 +180,7 @@ public final class MemberProcess {
     if (engineNode.inLoop()) {
       throw new IllegalStateException("close() must not be called from an update or a command");
     }
+    drills.stop();
     CompletableFuture<Boolean> closed = assembly.close().thenApply(unused -> true);
     while (!closed.isDone() && assembly.closingLeftNanos() + CLOSE_NANOS > 0) {
       await(closed, assembly.closingLeftNanos() + CLOSE_NANOS);
@@ -199,6 +202,7 @@ public final class MemberProcess {
 
   /** Stops as a crash would. */
   public void abort() {
+    drills.stop();
     assembly.abort();
     keeperNode.abort();
     engineNode.abort();

@@ -20,7 +20,6 @@ import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
 import dev.leasehold.internal.lease.Living;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Member;
-import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.wire.Message;
@@ -36,13 +35,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Plays the coordinator in a {@link WarmUp}. A lease ends soon after its connection does. */
 final class StubCoordinator {
-  /** Long enough for the calls on a dead member's keys to begin their wait. */
-  private static final long LEASE_LEFT_NANOS = 120 * Timing.MILLISECOND_NANOS;
-
   private record Holder(Member member, Address keeper, long nonce) {}
 
   private final Env env;
   private final Layout layout;
+  private final long leaseLeftNanos;
   private final SortedMap<Long, Holder> holders = new TreeMap<>();
   private final Map<Key, Placement> owners = new HashMap<>();
   private final List<Runnable> parked = new ArrayList<>();
@@ -52,7 +49,8 @@ final class StubCoordinator {
   private @Nullable Address lost;
   private long expiryNanos = Long.MAX_VALUE;
 
-  StubCoordinator(Env env, String clusterId) {
+  StubCoordinator(Env env, String clusterId, long leaseLeftNanos) {
+    this.leaseLeftNanos = leaseLeftNanos;
     this.env = env;
     List<Address> group = List.of(env.self());
     layout = new Layout(clusterId, group, List.of(group), List.of(group), Duration.ofHours(1));
@@ -113,7 +111,7 @@ final class StubCoordinator {
   void disconnected(Address peer) {
     if (holders.values().stream().anyMatch(holder -> holder.keeper.equals(peer))) {
       lost = peer;
-      expiryNanos = env.clock().nanos() + LEASE_LEFT_NANOS;
+      expiryNanos = env.clock().nanos() + leaseLeftNanos;
     }
   }
 

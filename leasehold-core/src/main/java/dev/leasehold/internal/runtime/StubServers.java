@@ -3,6 +3,7 @@ package dev.leasehold.internal.runtime;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
@@ -42,14 +43,22 @@ final class StubServers implements Actor {
   private final StubCoordinator coordinator;
   private final Map<Key, Store.Reading> rows = new HashMap<>();
 
-  StubServers(Env env, String clusterId) {
+  private final long electionNanos;
+  private long electedNanos = Long.MIN_VALUE;
+
+  /** A lease outlasts its connection by {@code lossNanos}. For half of that, nobody leads. */
+  StubServers(Env env, String clusterId, long lossNanos) {
+    electionNanos = lossNanos / 2;
     this.env = env;
-    coordinator = new StubCoordinator(env, clusterId);
+    coordinator = new StubCoordinator(env, clusterId, lossNanos);
   }
 
   @Override
   public void receive(Address from, Message message) {
-    if (message instanceof Request request) {
+    boolean leads = env.clock().nanos() >= electedNanos;
+    if (message instanceof Request request && !leads && request.body() instanceof ReadKey) {
+      env.send(from, new NotLeader(request.call(), null));
+    } else if (message instanceof Request request) {
       Message answer = answerAsStore(request.body());
       if (answer == null) {
         coordinator.receive(from, request);
@@ -57,7 +66,7 @@ final class StubServers implements Actor {
         env.send(from, new Reply(request.call(), answer));
       }
     } else if (message instanceof Probe probe) {
-      env.send(from, probe.answer(true, null));
+      env.send(from, probe.answer(leads, null));
     }
   }
 
@@ -97,6 +106,7 @@ final class StubServers implements Actor {
   @Override
   public void disconnected(Address peer) {
     coordinator.disconnected(peer);
+    electedNanos = env.clock().nanos() + electionNanos;
   }
 
   @Override

@@ -22,6 +22,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 
@@ -42,6 +44,14 @@ final class WarmUp {
   private static final int KEYS = 400;
 
   private static final int KEYS_AT_ONCE = 16;
+
+  /** It optimizes one after 5,000. */
+  private static final int DRILLED_KEYS = 2000;
+
+  /** How long the victim's lease outlasts it: for calls to begin their wait, or to grow late. */
+  private static final long BRIEF_LOSS_NANOS = 120 * Timing.MILLISECOND_NANOS;
+
+  private static final long LONG_LOSS_NANOS = 1500 * Timing.MILLISECOND_NANOS;
 
   /** A machine that is short of CPU takes longest, and needs it most. */
   private static final long LONGEST_NANOS = 10 * Timing.SECOND_NANOS;
@@ -107,6 +117,15 @@ final class WarmUp {
 
   /** Returns how many keys were played through. */
   static int run(Security security) {
+    return stage(security, BRIEF_LOSS_NANOS, WarmUp::playAllKeys);
+  }
+
+  /** Plays only the loss, with more keys and longer waits. Returns how many were lost. */
+  static int drill(Security security) {
+    return stage(security, LONG_LOSS_NANOS, WarmUp::giveKeysToVictim);
+  }
+
+  private static int stage(Security security, long lossNanos, Consumer<WarmUp> beforeLoss) {
     String clusterId = UUID.randomUUID().toString();
     try (Node servers =
         Node.bind(
@@ -115,21 +134,18 @@ final class WarmUp {
                 .security(security)
                 .clusterId(clusterId)
                 .admitNewcomers())) {
-      servers.start(new StubServers(servers.env(), clusterId));
+      servers.start(new StubServers(servers.env(), clusterId, lossNanos));
       try (Leasehold survivor = member(servers, security, Hooks.NONE)) {
         CompletableFuture<MemberProcess> process = new CompletableFuture<>();
         Leasehold victim = member(servers, security, whenStarted(process));
         WarmUp warmUp;
         try {
           warmUp = new WarmUp(survivor, victim);
-          Stream.generate(warmUp::playKeys)
-              .limit(KEYS_AT_ONCE)
-              .toList()
-              .forEach(CompletableFuture::join);
+          beforeLoss.accept(warmUp);
         } finally {
           process.join().abort();
         }
-        warmUp.takeOrphans();
+        warmUp.takeOrphans(lossNanos / 2);
         return warmUp.keys.get();
       }
     }
@@ -151,7 +167,7 @@ final class WarmUp {
         .register(SET, SET_BOTH)
         .timeout(TIMEOUT)
         .startTimeout(TIMEOUT)
-        .maxMemoryBytes(8 << 20)
+        .maxMemoryBytes(32 << 20)
         .hooks(hooks)
         .start();
   }
@@ -163,6 +179,25 @@ final class WarmUp {
   /** Names a key that only the victim uses, so that the survivor has no hint for it. */
   private static String unseen(int number) {
     return "unseen-" + number;
+  }
+
+  private static String orphan(int number) {
+    return number % 2 == 0 ? played(number) : unseen(number);
+  }
+
+  private void playAllKeys() {
+    Stream.generate(this::playKeys).limit(KEYS_AT_ONCE).toList().forEach(CompletableFuture::join);
+  }
+
+  private void giveKeysToVictim() {
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    while (keys.get() < DRILLED_KEYS) {
+      int number = keys.incrementAndGet();
+      String key = orphan(number);
+      AsyncTable<String> writer = number % KEYS_AT_ONCE == 0 ? first : second;
+      calls.add(second.prefer(key).thenCompose(taken -> writer.apply(key, SET, key)));
+    }
+    calls.forEach(CompletableFuture::join);
   }
 
   /**
@@ -197,13 +232,17 @@ final class WarmUp {
   }
 
   /** Reads and writes all keys of the dead member at once, as its users do when they reconnect. */
-  private void takeOrphans() {
+  private void takeOrphans(long withinNanos) {
     AsyncTable<String> impatient = table.withTimeout(IMPATIENT_TIMEOUT).async();
     List<CompletableFuture<?>> calls = new ArrayList<>();
     for (int number = 1; number <= keys.get(); number++) {
-      String key = number % 2 == 0 ? played(number) : unseen(number);
+      String key = orphan(number);
       if (number % IMPATIENT_SHARE == 0) {
         calls.add(impatient.apply(key, SET, key).exceptionally(timedOut -> key));
+      }
+      if (number % KEYS_AT_ONCE == 0) {
+        calls.add(first.apply(played(2), SET, key, RequestId.of(key, Instant.now())));
+        LockSupport.parkNanos(withinNanos * KEYS_AT_ONCE / keys.get());
       }
       calls.add(first.get(key));
       calls.add(first.apply(key, SET, key));

@@ -87,7 +87,7 @@ class FullHeapTest {
                 .listen(new Address("127.0.0.1", 0))
                 .clusterId("test")
                 .admitNewcomers());
-    servers.start(new StubServers(servers.env(), "test"));
+    servers.start(new StubServers(servers.env(), "test", 0));
     return servers;
   }
 

@@ -13,6 +13,7 @@ class WarmUpTest {
   void everyCallIsAnsweredAndNoThreadIsLeft() throws InterruptedException {
     long before = engineThreads();
     assertThat(WarmUp.run(Security.loopbackOnly())).isPositive();
+    assertThat(WarmUp.drill(Security.loopbackOnly())).isPositive();
     while (engineThreads() > before) {
       Thread.sleep(5);
     }

@@ -1,0 +1,74 @@
+package dev.leasehold.internal.runtime;
+
+import dev.leasehold.Security;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.actor.Daemons;
+import dev.leasehold.internal.log.Logs;
+import dev.leasehold.internal.protocol.Timing;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+
+/**
+ * Has a JVM that has run for a while {@linkplain WarmUp#drill rehearse} the loss of many keys'
+ * owner a few times, while its machine has CPU to spare. The JVM optimizes only what has run
+ * thousands of times. It would otherwise do that in a real failure, when every core is needed. See
+ * journal/speed/survivors-compilers.md.
+ */
+final class Drills {
+  private static final Logger LOG = Logs.of(Drills.class);
+
+  /** Compiled code belongs to the JVM, so all of its members share this. */
+  private static final AtomicInteger LEFT = new AtomicInteger(Integer.getInteger("x.drills", 0));
+
+  /** Until then a JVM compiles its ordinary work. */
+  private static final long FIRST_MILLIS = 1000L * Integer.getInteger("x.after", 60);
+
+  private static final long GAP_MILLIS = 4000;
+  private static final int NAPS = 100;
+
+  /** A machine on which naps of a millisecond end this late, on average, has no core free. */
+  private static final long LATE_NANOS = 2 * Timing.MILLISECOND_NANOS;
+
+  private final CountDownLatch stopped = new CountDownLatch(1);
+
+  void start(Security security) {
+    if (LEFT.get() > 0) {
+      Daemons.of("leasehold-drills", () -> run(security)).start();
+    }
+  }
+
+  /** Begins no further drill. */
+  void stop() {
+    stopped.countDown();
+  }
+
+  private void run(Security security) {
+    try {
+      for (long millis = FIRST_MILLIS; LEFT.get() > 0 && rests(millis); millis = GAP_MILLIS) {
+        if (hasCpuToSpare() && LEFT.getAndDecrement() > 0) {
+          WarmUp.drill(security);
+          LOG.info("Drilled");
+        }
+      }
+    } catch (InterruptedException | RuntimeException e) {
+      LOG.info("This member may be slow to take a dead one's keys, since a drill failed", e);
+    }
+  }
+
+  /** Processes that started together must not all find the same core free. */
+  private boolean rests(long millis) throws InterruptedException {
+    long spread = ThreadLocalRandom.current().nextLong(millis);
+    return !stopped.await(millis + spread, TimeUnit.MILLISECONDS);
+  }
+
+  private static boolean hasCpuToSpare() throws InterruptedException {
+    long startNanos = Clock.SYSTEM.nanos();
+    for (int nap = 0; nap < NAPS; nap++) {
+      Thread.sleep(1);
+    }
+    return Clock.SYSTEM.nanos() - startNanos < NAPS * (Timing.MILLISECOND_NANOS + LATE_NANOS);
+  }
+}
