@@ -121,7 +121,7 @@ public final class IndexesCommand implements Callable<Integer> {
                 "x".repeat(100));
     Writer writer = writerOf("lot", Lot.class, lot);
     load(writer);
-    double without = timeWrites("no index", rate, writer, processes);
+    timeWrites("no index", rate, writer, processes);
     Table<Lot> lots = members.get(memberCount).table("lot", Codecs.json(Lot.class));
     long startNanos = System.nanoTime();
     Index<Lot> byPrice = lots.index("type", "price");
@@ -138,7 +138,6 @@ public final class IndexesCommand implements Callable<Integer> {
         "built both in %.1f s; writes %s%n",
         secondsSince(startNanos), OtherCalls.show(meanwhile.join()));
     double with = timeWrites("2 indexes", rate, writer, processes);
-    System.out.printf("two indexes cost %.0f%% more CPU%n", 100 * (with / without - 1));
 
     Pace.Calls pages =
         (thread, number, random) ->
@@ -157,7 +156,13 @@ public final class IndexesCommand implements Callable<Integer> {
     System.out.printf(
         "a flood of %,d queries a second: writes %s%n",
         times.answered() * 2 / WARM_SECONDS, OtherCalls.show(writes.join()));
-    return keys > 1_000_000 || new IndexAudit(byPrice).run().isEmpty();
+    boolean isRight = keys > 1_000_000 || new IndexAudit(byPrice).run().isEmpty();
+
+    // The first writes still paid for compiling and for grants, so they would flatter the indexes.
+    both.forEach(Index::drop);
+    double without = timeWrites("dropped", rate, writer, processes);
+    System.out.printf("two indexes cost %.0f%% more CPU%n", 100 * (with / without - 1));
+    return isRight;
   }
 
   private boolean board(Processes processes) {
