@@ -46,6 +46,15 @@ class Borders<T> {
     return position;
   }
 
+  /** Reads each cache line of what a search compares. */
+  final int touch() {
+    long sum = shared.length + children.length;
+    for (int i = 0; i < size; i += Long.BYTES) {
+      sum += digests[i];
+    }
+    return (int) sum;
+  }
+
   /** Returns the position of the child that holds these bytes, or would. */
   final int search(byte[] bytes) {
     int order =

@@ -20,6 +20,12 @@ final class Homes {
     return slots * Long.BYTES;
   }
 
+  /** Reads the first slot that {@link #leafOf} would. */
+  int touch(int hash) {
+    long[] part = parts[partOf(hash)];
+    return (int) part[firstIn(part, hash)];
+  }
+
   /** Returns a leaf that has a name with this hash, after skipping so many, or 0. */
   int leafOf(int hash, int skipped) {
     long[] part = parts[partOf(hash)];

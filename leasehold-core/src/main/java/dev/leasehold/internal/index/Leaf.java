@@ -53,6 +53,32 @@ final class Leaf {
     return -1;
   }
 
+  /** Returns the first position that may have a name with this hash, or 0. */
+  int likelyPosition(int hash) {
+    for (int i = 0; i < count; i++) {
+      if ((slots[i] & ~OFFSET_MASK) == hash << OFFSET_BITS) {
+        return i;
+      }
+    }
+    return 0;
+  }
+
+  int touchSlots() {
+    return records.length + slots[0] + slots[16] + slots[32] + slots[48] + slots[MOST - 1];
+  }
+
+  int touchRecord(int position) {
+    return records[slots[position] & OFFSET_MASK];
+  }
+
+  int touchRecords() {
+    int sum = 0;
+    for (int at = 0; at < used; at += Math.max(64, used / MOST)) {
+      sum += records[at];
+    }
+    return sum;
+  }
+
   /** Returns how many of its entries are below these bytes. */
   int search(byte[] bound) {
     int low = 0;

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.index;
 
+import java.util.function.Consumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,13 @@ import org.jspecify.annotations.Nullable;
  * An entry takes about 35 bytes besides its own, and no object. It is not thread-safe.
  */
 public final class SortedEntries {
+  /** So many names are looked up together, which takes far less time than one by one. */
+  public static final int AT_ONCE = Scout.MOST;
+
+  /** A name's new entry, or its removal if there is no sort key. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  public record Change(byte[] name, byte @Nullable [] sortKey, long number) {}
+
   /** Neighbours are merged once they would fill no more than this of one leaf. */
   private static final int MERGED = Leaf.MOST * 3 / 4;
 
@@ -27,6 +35,8 @@ public final class SortedEntries {
   /** By their ids. */
   private final List<@Nullable Leaf> leaves = new ArrayList<>();
 
+  private final Scout scout = new Scout(root, homes, leaves);
+  private final int[] hashes = new int[AT_ONCE];
   private final Deque<Integer> freeIds = new ArrayDeque<>();
   private long leafBytes;
   private long size;
@@ -58,6 +68,22 @@ public final class SortedEntries {
     return size > 0 && find(bytes, from, to, hash(bytes, from, to)) != null;
   }
 
+  /**
+   * Marks those of some names that have an entry. Name {@code i} is a stretch of the array, and at
+   * most {@link #AT_ONCE} may be asked for.
+   */
+  public void mark(byte[] bytes, int[] starts, int[] ends, int first, int end, boolean[] marks) {
+    if (size > 0) {
+      for (int i = first; i < end; i++) {
+        hashes[i - first] = hash(bytes, starts[i], ends[i]);
+      }
+      scout.names(hashes, end - first);
+      for (int i = first; i < end; i++) {
+        marks[i] |= find(bytes, starts[i], ends[i], hashes[i - first]) != null;
+      }
+    }
+  }
+
   private @Nullable Cursor find(byte[] name, int from, int to, int hash) {
     for (int tried = 0, id; (id = homes.leafOf(hash, tried)) != 0; tried++) {
       Leaf leaf = Objects.requireNonNull(leaves.get(id));
@@ -69,22 +95,37 @@ public final class SortedEntries {
     return null;
   }
 
-  /**
-   * Replaces a name's entry, or removes it if there is no sort key, and says if that changed it.
-   */
-  public boolean put(byte[] name, byte @Nullable [] sortKey, long number) {
-    int hash = hash(name, 0, name.length);
-    Cursor old = find(name, 0, name.length, hash);
-    if (old != null) {
-      if (sortKey != null && old.leaf.has(old.position, sortKey, number)) {
-        return false;
+  /** Makes at most {@link #AT_ONCE} changes in order, and passes on those that had an effect. */
+  public void putAll(List<Change> changes, Consumer<Change> effective) {
+    byte[][] added = new byte[changes.size()][];
+    int adds = 0;
+    for (int i = 0; i < changes.size(); i++) {
+      Change change = changes.get(i);
+      hashes[i] = hash(change.name, 0, change.name.length);
+      if (change.sortKey != null) {
+        added[adds++] = EntryMaker.join(change.sortKey, change.name);
       }
-      remove(old.leaf, old.position, hash);
     }
-    if (sortKey != null) {
-      add(EntryMaker.join(sortKey, name), sortKey.length, number, hash);
+    scout.names(hashes, changes.size());
+    scout.places(added, adds);
+    for (int i = 0, next = 0; i < changes.size(); i++) {
+      Change change = changes.get(i);
+      byte[] sortKey = change.sortKey;
+      byte[] entry = sortKey == null ? change.name : added[next++];
+      Cursor old = find(change.name, 0, change.name.length, hashes[i]);
+      if (old == null
+          ? sortKey == null
+          : sortKey != null && old.leaf.has(old.position, sortKey, change.number)) {
+        continue;
+      }
+      if (old != null) {
+        remove(old.leaf, old.position, hashes[i]);
+      }
+      if (sortKey != null) {
+        add(entry, sortKey.length, change.number, hashes[i]);
+      }
+      effective.accept(change);
     }
-    return old != null || sortKey != null;
   }
 
   private void add(byte[] entry, int keyLength, long number, int hash) {

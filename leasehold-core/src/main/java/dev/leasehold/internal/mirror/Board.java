@@ -12,7 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries of a ranking. Its lock is taken for each update alone, so no reader waits for a page
+ * The entries of a ranking. Its lock is taken for a few updates at a time, so no reader waits for a page
  * of them. While the table is read again, readers go on with the entries from before.
  */
 public final class Board implements Sink {
@@ -34,17 +34,25 @@ public final class Board implements Sink {
 
   @Override
   public void take(List<State> states) {
+    List<SortedEntries.Change> changes = new ArrayList<>();
     for (State state : states) {
       byte[] sortKey = maker.read(state.stored()).sortKey(0);
-      put(
-          state.name().getBytes(StandardCharsets.UTF_8),
-          sortKey != null && order.startsWithNumber(sortKey) ? sortKey : null);
+      changes.add(
+          new SortedEntries.Change(
+              state.name().getBytes(StandardCharsets.UTF_8),
+              sortKey != null && order.startsWithNumber(sortKey) ? sortKey : null,
+              0));
+      if (changes.size() == SortedEntries.AT_ONCE) {
+        put(changes);
+        changes.clear();
+      }
     }
+    put(changes);
   }
 
-  private synchronized void put(byte[] name, byte @Nullable [] sortKey) {
+  private synchronized void put(List<SortedEntries.Change> changes) {
     if (written != null) {
-      written.put(name, sortKey, 0);
+      written.putAll(changes, change -> {});
     }
   }
 

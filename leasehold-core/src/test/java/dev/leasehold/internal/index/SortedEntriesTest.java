@@ -15,6 +15,7 @@ class SortedEntriesTest {
   private final Random random = new Random(1);
   private final SortedEntries entries = new SortedEntries(7);
   private final Map<String, String> byName = new HashMap<>();
+  private final List<SortedEntries.Change> waiting = new ArrayList<>();
   private final TreeMap<String, Long> model = new TreeMap<>();
 
   @Test
@@ -58,10 +59,21 @@ class SortedEntriesTest {
     if (key != null) {
       model.put(key + name, number);
     }
-    entries.put(name.getBytes(UTF_8), key == null ? null : key.getBytes(UTF_8), number);
+    waiting.add(
+        new SortedEntries.Change(
+            name.getBytes(UTF_8), key == null ? null : key.getBytes(UTF_8), number));
+    if (waiting.size() == SortedEntries.AT_ONCE || random.nextInt(20) == 0) {
+      sortIn();
+    }
+  }
+
+  private void sortIn() {
+    entries.putAll(waiting, change -> {});
+    waiting.clear();
   }
 
   private void check() {
+    sortIn();
     List<String> expected = List.copyOf(model.keySet());
     assertThat(entries.size()).isEqualTo(expected.size());
     assertThat(walk(entries.at(0), 1)).isEqualTo(expected);

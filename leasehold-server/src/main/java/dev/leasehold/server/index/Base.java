@@ -1,5 +1,7 @@
 package dev.leasehold.server.index;
 
+import java.util.function.Function;
+import dev.leasehold.internal.index.SortedEntries;
 import dev.leasehold.store.IndexQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 /** An index's entries as of its last merge, in order. Only the blocks' borders are in memory. */
 final class Base {
   private static final int MOST_REACH = 64;
+
+  /** A block has over so many entries of the usual size. */
+  private static final int ENTRIES_IN_BLOCK = 100;
+
+  /** Some entries are hidden, so this many more are looked up than a page still lacks. */
+  private static final int SPARE_ENTRIES = 4;
 
   final Run entries;
 
@@ -52,10 +60,15 @@ final class Base {
     entries.append(from, start, length, keyLength, expiresMillis);
   }
 
+  /** Returns about how many entries it has. */
+  long size() {
+    return (long) entries.blocks() * ENTRIES_IN_BLOCK;
+  }
+
   /** Takes up a block of the directory. */
   void replay(Block block) {
-    while (block.next()) {
-      borders.add(block.entry());
+    for (int i = 0; i < block.count(); i++) {
+      borders.add(block.entry(i));
     }
   }
 
@@ -67,8 +80,7 @@ final class Base {
   /** Returns the blocks that a page may read, in its order. */
   List<Integer> blocksFor(IndexQuery query) {
     List<Integer> blocks = new ArrayList<>();
-    // A block has over a hundred entries of the usual size.
-    int most = 2 + query.limit() / 100 + reach;
+    int most = 2 + query.limit() / ENTRIES_IN_BLOCK + reach;
     int found =
         Collections.binarySearch(
             borders, query.backwards() ? query.to() : query.from(), Arrays::compareUnsigned);
@@ -105,57 +117,58 @@ final class Base {
   }
 
   /**
-   * Reads a page.
+   * Reads a page, or returns null if a block cannot be had.
    *
-   * @param hidden tests a block's present entry. Once it holds of an entry it always does.
+   * @param source gives a block's bytes, or null
+   * @param overlays they hide the entries of their keys. An entry that is hidden stays so.
    * @param shown tests the names of the others, unless it is null
    */
-  IndexQuery.Page page(
-      IndexQuery query, Predicate<Block> hidden, @Nullable Predicate<byte[]> shown) {
+  IndexQuery.@Nullable Page page(
+      IndexQuery query,
+      Function<Shelf.Place, byte @Nullable []> source,
+      List<SortedEntries> overlays,
+      @Nullable Predicate<byte[]> shown) {
     List<Integer> blocks = blocksFor(query);
-    List<IndexQuery.Entry> found = new ArrayList<>();
-    int earlierReach = reach;
-    reach /= 2;
+    List<IndexQuery.Entry> found = new ArrayList<>(query.limit());
+    int laterReach = reach / 2;
     byte[] reached = null;
     for (int number : blocks) {
-      Block block = entries.read(number);
-      List<Integer> covered = new ArrayList<>();
-      boolean isSpent = addCovered(block, query, covered);
-      for (int position : covered) {
-        block.goTo(position);
-        if (!hidden.test(block)) {
+      byte[] bytes = source.apply(entries.place(number));
+      if (bytes == null) {
+        return null;
+      }
+      Block block = new Block(bytes);
+      int first = block.below(query.from());
+      int end = block.below(query.to());
+      boolean isSpent = first == 0 && end == block.count();
+      boolean[] hidden = new boolean[block.count()];
+      for (int passed = 0, marked = 0; passed < end - first; passed++) {
+        int position = query.backwards() ? end - 1 - passed : first + passed;
+        if (passed == marked) {
+          int more = Math.min(end - first - passed, query.limit() - found.size() + SPARE_ENTRIES);
+          int lowest = query.backwards() ? position + 1 - more : position;
+          block.markHidden(overlays, lowest, lowest + more, hidden);
+          marked += more;
+        }
+        if (!hidden[position]) {
           isSpent = false;
           if (found.size() == query.limit()) {
+            reach = laterReach;
             return page(found, found.get(found.size() - 1).bytes());
-          } else if (shown == null || shown.test(block.name())) {
-            found.add(new IndexQuery.Entry(block.entry(), block.expiresMillis));
+          } else if (shown == null || shown.test(block.name(position))) {
+            found.add(new IndexQuery.Entry(block.entry(position), block.expiresMillis(position)));
           }
         }
       }
       if (isSpent) {
         spent.set(number);
-        reach = Math.min(MOST_REACH, 2 * earlierReach + 2);
+        laterReach = Math.min(MOST_REACH, 2 * reach + 2);
       }
-      reached = covered.isEmpty() ? reached : block.entry();
+      reached = first < end ? block.entry(query.backwards() ? first : end - 1) : reached;
     }
+    reach = laterReach;
     boolean hasMore = !blocks.isEmpty() && following(blocks.get(blocks.size() - 1), query) >= 0;
     return page(found, hasMore ? reached : null);
-  }
-
-  /** Adds the positions of a block's entries that a query covers, and says if that is all. */
-  private static boolean addCovered(Block block, IndexQuery query, List<Integer> covered) {
-    boolean isAll = true;
-    for (int position = 0; block.next(); position = block.position()) {
-      if (block.compareTo(query.from()) >= 0 && block.compareTo(query.to()) < 0) {
-        covered.add(position);
-      } else {
-        isAll = false;
-      }
-    }
-    if (query.backwards()) {
-      Collections.reverse(covered);
-    }
-    return isAll;
   }
 
   private static IndexQuery.Page page(List<IndexQuery.Entry> found, byte @Nullable [] next) {

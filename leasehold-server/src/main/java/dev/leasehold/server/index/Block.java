@@ -1,64 +1,99 @@
 package dev.leasehold.server.index;
 
+import dev.leasehold.internal.index.SortedEntries;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import java.util.Arrays;
+import java.util.List;
 
-/** Reads the entries of one block of a {@link Run}, first to last. */
+/** The entries of one block of a {@link Run}, by their positions. */
 final class Block {
-  final byte[] bytes;
+  /** The three numbers and the bytes of an entry seldom take less. */
+  private static final int LIKELY_ENTRY_BYTES = 24;
 
-  // The present entry: where it starts, where its key's name does, and where both end.
-  int start;
-  int nameStart;
-  int end;
-  long expiresMillis;
+  private final byte[] bytes;
+  private int count;
 
-  private final Buffer in;
+  // For each entry: where it starts, where its key's name does, where both end, and its expiry.
+  private int[] starts = {};
+  private int[] nameStarts = {};
+  private int[] ends = {};
+  private long[] expiries = {};
 
   Block(byte[] bytes) {
     this.bytes = bytes;
-    this.in = new Buffer(bytes);
-  }
-
-  /** Goes to the next entry, and returns whether there was one. */
-  boolean next() {
-    if (!in.isReadable()) {
-      return false;
+    for (Buffer in = new Buffer(bytes); in.isReadable(); count++) {
+      if (count == starts.length) {
+        grow(2 * count + 1 + bytes.length / LIKELY_ENTRY_BYTES);
+      }
+      int length = (int) Wire.getNumber(in);
+      int keyLength = (int) Wire.getNumber(in);
+      expiries[count] = Wire.getNumber(in);
+      starts[count] = in.readerIndex();
+      nameStarts[count] = starts[count] + keyLength;
+      ends[count] = starts[count] + length;
+      in.skipBytes(length);
     }
-    int length = (int) Wire.getNumber(in);
-    int keyLength = (int) Wire.getNumber(in);
-    expiresMillis = Wire.getNumber(in);
-    start = in.readerIndex();
-    nameStart = start + keyLength;
-    end = start + length;
-    in.skipBytes(length);
-    return true;
   }
 
-  /** Returns where the next entry's record starts, for {@link #goTo}. */
-  int position() {
-    return in.readerIndex();
+  private void grow(int room) {
+    starts = Arrays.copyOf(starts, room);
+    nameStarts = Arrays.copyOf(nameStarts, room);
+    ends = Arrays.copyOf(ends, room);
+    expiries = Arrays.copyOf(expiries, room);
   }
 
-  void goTo(int position) {
-    in.readerIndex(position);
-    next();
+  int count() {
+    return count;
   }
 
-  int compareTo(byte[] other) {
-    return Arrays.compareUnsigned(bytes, start, end, other, 0, other.length);
+  /** Returns how many of its entries are below these bytes, if they are in order. */
+  int below(byte[] bound) {
+    int low = 0;
+    for (int high = count; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (compare(middle, bound) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
-  byte[] entry() {
-    return Arrays.copyOfRange(bytes, start, end);
+  int compare(int position, byte[] other) {
+    return Arrays.compareUnsigned(bytes, starts[position], ends[position], other, 0, other.length);
   }
 
-  byte[] sortKey() {
-    return Arrays.copyOfRange(bytes, start, nameStart);
+  /** Marks those of some entries whose keys any of these overlays has the last word on. */
+  void markHidden(List<SortedEntries> overlays, int first, int end, boolean[] hidden) {
+    for (SortedEntries overlay : overlays) {
+      for (int at = first; at < end; at += SortedEntries.AT_ONCE) {
+        overlay.mark(
+            bytes, nameStarts, ends, at, Math.min(end, at + SortedEntries.AT_ONCE), hidden);
+      }
+    }
   }
 
-  byte[] name() {
-    return Arrays.copyOfRange(bytes, nameStart, end);
+  void copy(int position, Base to) {
+    int start = starts[position];
+    to.append(
+        bytes, start, ends[position] - start, nameStarts[position] - start, expiries[position]);
+  }
+
+  byte[] entry(int position) {
+    return Arrays.copyOfRange(bytes, starts[position], ends[position]);
+  }
+
+  byte[] sortKey(int position) {
+    return Arrays.copyOfRange(bytes, starts[position], nameStarts[position]);
+  }
+
+  byte[] name(int position) {
+    return Arrays.copyOfRange(bytes, nameStarts[position], ends[position]);
+  }
+
+  long expiresMillis(int position) {
+    return expiries[position];
   }
 }

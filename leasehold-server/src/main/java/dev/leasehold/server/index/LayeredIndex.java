@@ -1,5 +1,8 @@
 package dev.leasehold.server.index;
 
+import java.util.Arrays;
+import java.util.function.Function;
+import dev.leasehold.internal.index.SortedEntries;
 import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.index.Pages;
 import dev.leasehold.internal.wire.Buffer;
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class LayeredIndex {
   /** An overlay's page ends once the entries that it has passed take this much. */
   static final int PAGE_BYTES = 64 << 10;
+
+  /** About how much of the heap an overlay takes for each key. */
+  private static final int LIKELY_ENTRY_BYTES = 70;
 
   public final Definition definition;
 
@@ -56,7 +62,7 @@ public final class LayeredIndex {
   }
 
   public long heapBytes() {
-    return recent.entries.heapBytes() + (merge == null ? 0 : merge.overlay.entries.heapBytes());
+    return recent.heapBytes() + (merge == null ? 0 : merge.overlay.heapBytes());
   }
 
   /** Whether it is still reading back what a snapshot held. */
@@ -70,15 +76,18 @@ public final class LayeredIndex {
 
   /** Whether it is due for a merge. A long journal would make a restart slow. */
   public boolean isFull() {
-    return recent.entries.size() > 0
-        && Math.max(recent.entries.heapBytes(), 2 * recent.journals.get(0).bytes()) >= roomBytes;
+    return !recent.isEmpty()
+        && Math.max(recent.heapBytes(), 2 * recent.journals.get(0).bytes()) >= roomBytes;
   }
 
   /** Replaces a key's entry, or removes it if there is no sort key. */
   public void put(byte[] name, byte @Nullable [] sortKey, long expiresMillis) {
     recent.put(name, sortKey, expiresMillis);
+    if (merge != null) {
+      merge.wrote(1 + roomBytes / LIKELY_ENTRY_BYTES);
+    }
     // Writes have outrun the merge, and now wait for it, so that memory stays bounded.
-    while (recent.entries.heapBytes() >= roomBytes + roomBytes / 2 && recent.entries.size() > 0) {
+    while (recent.heapBytes() >= roomBytes + roomBytes / 2 && !recent.isEmpty()) {
       if (merge == null) {
         beginMerge();
       } else {
@@ -89,7 +98,8 @@ public final class LayeredIndex {
 
   /** Begins a merge, unless one is under way or nothing has changed. */
   public void beginMerge() {
-    if (merge == null && recent.entries.size() > 0) {
+    if (merge == null && !recent.isEmpty()) {
+      recent.sortIn();
       merge = new Merge(base, recent, newBase(), List.of());
       recent = newOverlay();
     }
@@ -129,18 +139,45 @@ public final class LayeredIndex {
 
   /** Reads a page of the entries whose names pass a test, or of all. */
   public IndexQuery.Page page(IndexQuery query, @Nullable Predicate<byte[]> shown) {
+    return Objects.requireNonNull(page(query, shown, shelf::get));
+  }
+
+  /** The same if that takes no I/O. Otherwise it returns null. */
+  public IndexQuery.@Nullable Page pageAtHand(IndexQuery query, @Nullable Predicate<byte[]> shown) {
+    return page(query, shown, shelf::atHand);
+  }
+
+  private IndexQuery.@Nullable Page page(
+      IndexQuery query,
+      @Nullable Predicate<byte[]> shown,
+      Function<Shelf.Place, byte @Nullable []> blocks) {
     if (!isReady()) {
       return IndexQuery.Page.of(IndexQuery.State.BUILDING);
     }
-    List<IndexQuery.Page> layers = new ArrayList<>(List.of(recent.page(query, shown)));
-    Predicate<Block> hidden = recent::hides;
-    if (merge != null) {
-      Predicate<byte[]> current = name -> !recent.entries.has(name, 0, name.length);
-      layers.add(merge.overlay.page(query, shown == null ? current : current.and(shown)));
-      hidden = hidden.or(merge.overlay::hides);
+    SortedEntries newest = recent.entries();
+    IndexQuery.Page merged =
+        base.page(
+            query,
+            blocks,
+            merge == null ? List.of(newest) : List.of(newest, merge.overlay.entries()),
+            shown);
+    if (merged == null) {
+      return null;
     }
-    layers.add(base.page(query, hidden, shown));
+    // The page ends where the base's does, at the latest.
+    IndexQuery near = merged.next() == null ? query : upTo(query, merged.next());
+    List<IndexQuery.Page> layers = new ArrayList<>(List.of(merged, recent.page(near, shown)));
+    if (merge != null) {
+      Predicate<byte[]> current = name -> !newest.has(name, 0, name.length);
+      layers.add(merge.overlay.page(near, shown == null ? current : current.and(shown)));
+    }
     return Pages.merge(layers, query);
+  }
+
+  private static IndexQuery upTo(IndexQuery query, byte[] last) {
+    byte[] from = query.backwards() ? last : query.from();
+    byte[] to = query.backwards() ? query.to() : Arrays.copyOf(last, last.length + 1);
+    return new IndexQuery(query.index(), from, to, query.backwards(), query.limit());
   }
 
   /** Ends its background work, since its shelf is about to be replaced or closed. */
@@ -166,6 +203,7 @@ public final class LayeredIndex {
 
   /** Brings the shelf up to date, and writes what {@link #read} needs besides. */
   public void write(Buffer out) {
+    recent.sortIn();
     Wire.putString(out, definition.name());
     Wire.putOptionalBytes(out, unbuiltFrom);
     Run.put(out, base.entries);

@@ -1,5 +1,7 @@
 package dev.leasehold.server.index;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
 import dev.leasehold.internal.index.SortedEntries;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -10,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  * After a restart it first reads both back into memory, and then goes on in the same way.
  */
 final class Merge {
-  /** A slice reads at most so many blocks, and takes about half a millisecond. */
-  private static final int SLICE_BLOCKS = 24;
+  /** Writes and queries wait for a slice, which takes about a tenth of a millisecond. */
+  private static final int SLICE_ENTRIES = 500;
 
+  private static final int FETCHED_BLOCKS = 48;
   private static final int REPLAYED_BLOCKS = 6;
-  private static final int SLICE_ENTRIES = 4000;
 
   final Overlay overlay;
   final Base target;
@@ -25,7 +27,16 @@ final class Merge {
 
   private int run;
   private int nextBlock;
+  private final Queue<byte[]> fetched = new ArrayDeque<>();
+
+  // The source's block that is being copied, which of its entries are hidden, and the next one.
   private @Nullable Block block;
+  private boolean[] hidden = {};
+  private int position;
+
+  /** How many entries the next slice must pass besides its usual ones. */
+  private long owed;
+
   private SortedEntries.@Nullable Cursor newer;
   private byte @Nullable [] newerEntry;
 
@@ -41,11 +52,20 @@ final class Merge {
     return run == replayed.size();
   }
 
+  /**
+   * Hears of a write to the next overlay, which has room for so many. Slices grow with those, so
+   * that the merge ends before that is half full, however few turns there are.
+   */
+  void wrote(long room) {
+    owed += 1 + 2 * (source.size() + overlay.entries().size()) / room;
+  }
+
   /** Returns the blocks that the next slice reads. */
   List<Shelf.Place> needs() {
     Run read = hasReplayed() ? source.entries : replayed.get(run);
-    int end = nextBlock + (hasReplayed() ? SLICE_BLOCKS : REPLAYED_BLOCKS);
-    return IntStream.range(nextBlock, Math.min(end, read.blocks())).mapToObj(read::place).toList();
+    int more = hasReplayed() ? FETCHED_BLOCKS : REPLAYED_BLOCKS;
+    int end = fetched.size() > FETCHED_BLOCKS / 2 ? 0 : Math.min(nextBlock + more, read.blocks());
+    return IntStream.range(nextBlock, end).mapToObj(read::place).toList();
   }
 
   /** Does a slice, and returns whether the target is whole. */
@@ -53,25 +73,30 @@ final class Merge {
     int end = nextBlock + needs().size();
     if (!hasReplayed()) {
       replay(end);
+      owed = 0;
       return false;
     }
+    for (; nextBlock < end; nextBlock++) {
+      fetched.add(source.entries.bytesOf(nextBlock));
+    }
     if (newer == null) {
-      newer = overlay.entries.at(0);
+      newer = overlay.entries().at(0);
       takeNewer(newer);
     }
-    for (int left = SLICE_ENTRIES; left > 0; left--) {
-      if (block == null && nextBlock < source.entries.blocks()) {
-        if (nextBlock == end) {
-          return false;
-        }
-        block = source.entries.read(nextBlock++);
-        block.next();
+    for (owed += SLICE_ENTRIES; owed > 0; owed--) {
+      if (block == null && !fetched.isEmpty()) {
+        open(new Block(fetched.remove()));
+      } else if (block == null && nextBlock < source.entries.blocks()) {
+        return false;
       }
-      if (newerEntry != null && (block == null || block.compareTo(newerEntry) > 0)) {
+      if (newerEntry != null && (block == null || block.compare(position, newerEntry) > 0)) {
         target.append(newerEntry, 0, newerEntry.length, newer.sortKeyLength(), newer.number());
         takeNewer(newer.step(1));
       } else if (block != null) {
-        block = copy(block);
+        if (!hidden[position]) {
+          block.copy(position, target);
+        }
+        block = ++position < block.count() ? block : null;
       } else {
         target.entries.flush();
         return true;
@@ -80,13 +105,20 @@ final class Merge {
     return false;
   }
 
+  private void open(Block next) {
+    block = next;
+    position = 0;
+    hidden = new boolean[next.count()];
+    next.markHidden(List.of(overlay.entries()), 0, next.count(), hidden);
+  }
+
   private void replay(int end) {
     Run read = replayed.get(run);
     for (; nextBlock < end; nextBlock++) {
       if (run == 0) {
-        source.replay(read.read(nextBlock));
+        source.replay(new Block(read.bytesOf(nextBlock)));
       } else {
-        overlay.replay(read.read(nextBlock));
+        overlay.replay(new Block(read.bytesOf(nextBlock)));
       }
     }
     if (nextBlock == read.blocks()) {
@@ -99,18 +131,5 @@ final class Merge {
   private void takeNewer(SortedEntries.Cursor at) {
     byte[] entry = at.hasEntry() ? at.entry() : null;
     newerEntry = entry == null || entry[0] == Overlay.NONE[0] ? null : entry;
-  }
-
-  /** Copies an entry of the source unless it is hidden, and returns its block if that has more. */
-  private @Nullable Block copy(Block from) {
-    if (!overlay.hides(from)) {
-      target.append(
-          from.bytes,
-          from.start,
-          from.end - from.start,
-          from.nameStart - from.start,
-          from.expiresMillis);
-    }
-    return from.next() ? from : null;
   }
 }

@@ -1,5 +1,8 @@
 package dev.leasehold.server.index;
 
+import java.util.Objects;
+import java.util.stream.IntStream;
+import dev.leasehold.internal.index.SortedEntries.Change;
 import dev.leasehold.internal.index.EntryMaker;
 import dev.leasehold.internal.index.SortedEntries;
 import dev.leasehold.store.IndexQuery;
@@ -13,10 +16,13 @@ final class Overlay {
   /** The sort key of a key that has no entry. No query reaches it. */
   static final byte[] NONE = {(byte) 0xFF};
 
-  final SortedEntries entries;
-
   /** Oldest first. There are several only after a restart. */
   final List<Run> journals;
+
+  private final SortedEntries entries;
+
+  /** Changes are sorted in together, or else when the entries are next read. */
+  private final List<Change> waiting = new ArrayList<>();
 
   Overlay(long seed, List<Run> journals) {
     this.entries = new SortedEntries(seed);
@@ -24,27 +30,53 @@ final class Overlay {
   }
 
   void put(byte[] name, byte @Nullable [] sortKey, long expiresMillis) {
-    byte[] key = sortKey == null ? NONE : sortKey;
-    if (entries.put(name, key, expiresMillis)) {
-      byte[] entry = EntryMaker.join(key, name);
-      journals.get(0).append(entry, 0, entry.length, key.length, expiresMillis);
+    waiting.add(new Change(name, sortKey == null ? NONE : sortKey, expiresMillis));
+    if (waiting.size() == SortedEntries.AT_ONCE) {
+      sortIn();
     }
+  }
+
+  /** Brings the entries and the journal up to date. */
+  void sortIn() {
+    if (!waiting.isEmpty()) {
+      entries.putAll(waiting, this::record);
+      waiting.clear();
+    }
+  }
+
+  private void record(Change change) {
+    byte[] key = Objects.requireNonNull(change.sortKey());
+    byte[] entry = EntryMaker.join(key, change.name());
+    journals.get(0).append(entry, 0, entry.length, key.length, change.number());
+  }
+
+  SortedEntries entries() {
+    sortIn();
+    return entries;
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty() && entries.size() == 0;
+  }
+
+  long heapBytes() {
+    return entries.heapBytes();
   }
 
   /** Takes up a block of a journal. */
   void replay(Block block) {
-    while (block.next()) {
-      entries.put(block.name(), block.sortKey(), block.expiresMillis);
+    for (int first = 0; first < block.count(); first += SortedEntries.AT_ONCE) {
+      entries.putAll(
+          IntStream.range(first, Math.min(block.count(), first + SortedEntries.AT_ONCE))
+              .mapToObj(i -> new Change(block.name(i), block.sortKey(i), block.expiresMillis(i)))
+              .toList(),
+          change -> {});
     }
-  }
-
-  /** Whether it has the last word on the key of a block's present entry. */
-  boolean hides(Block block) {
-    return entries.has(block.bytes, block.nameStart, block.end);
   }
 
   /** Reads a page of the entries whose names pass a test, or of all. */
   IndexQuery.Page page(IndexQuery query, @Nullable Predicate<byte[]> shown) {
+    sortIn();
     List<IndexQuery.Entry> found = new ArrayList<>();
     SortedEntries.Cursor at =
         query.backwards() ? entries.lower(query.to()) : entries.ceiling(query.from());

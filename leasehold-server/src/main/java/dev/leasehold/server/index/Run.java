@@ -62,8 +62,8 @@ final class Run {
     return new Shelf.Place(id, number);
   }
 
-  Block read(int number) {
-    return new Block(shelf.get(place(number)));
+  byte[] bytesOf(int number) {
+    return shelf.get(place(number));
   }
 
   void drop() {

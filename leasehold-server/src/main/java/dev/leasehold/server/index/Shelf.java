@@ -1,5 +1,6 @@
 package dev.leasehold.server.index;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /** Where a replica keeps the blocks of its indexes. Its snapshots hold them. */
@@ -16,6 +17,11 @@ public interface Shelf {
   void put(Place place, byte[] block);
 
   byte[] get(Place place);
+
+  /** Returns a block if that takes no I/O, and otherwise null. */
+  default byte @Nullable [] atHand(Place place) {
+    return null;
+  }
 
   /** Runs a task later, on the role's thread, when these blocks can be got without I/O. */
   void fetch(List<Place> places, Runnable task);

@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import org.rocksdb.Holder;
 import dev.leasehold.server.store.Families.Pin;
 import dev.leasehold.server.store.Storage.Entry;
 import java.io.IOException;
@@ -138,6 +139,14 @@ final class Database implements AutoCloseable {
       return rocks.get(key);
     } catch (RocksDBException e) {
       throw failure(e);
+    }
+  }
+
+  /** Returns a record if RocksDB has it in memory. Null does not mean that there is none. */
+  byte @Nullable [] cached(byte[] key) {
+    try (Pin held = families.hold()) {
+      Holder<byte[]> value = new Holder<>();
+      return rocks.keyMayExist(held.map.handleOf(key), key, value) ? value.getValue() : null;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import java.util.ArrayList;
 import dev.leasehold.internal.shard.IndexMessages.IndexRead;
 import dev.leasehold.internal.shard.IndexMessages.ReadIndex;
 import dev.leasehold.server.index.LayeredIndex;
@@ -13,8 +14,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a leader answers queries. Tables take turns. A batch's blocks are fetched in the background,
- * and its pages are then read on the role's thread, so writes wait for no disk and for one batch.
+ * How a leader answers queries. Tables take turns. Blocks that are not in memory are fetched in
+ * the background. Pages are read on the role's thread, so writes wait for no disk and for one batch.
  */
 final class IndexQueries {
   private static final int MOST_IN_BATCH = 48;
@@ -47,7 +48,12 @@ final class IndexQueries {
         () -> caller.correctMap(read.map(), state.holdings) ? null : new Asked(caller, read));
   }
 
-  private CompletableFuture<List<Runnable>> read(List<Asked> batch) {
+  private CompletableFuture<List<Runnable>> read(List<Asked> all) {
+    List<Asked> batch = new ArrayList<>(all);
+    batch.removeIf(asked -> answer(asked, false));
+    if (batch.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
     CompletableFuture<List<Runnable>> done = new CompletableFuture<>();
     int[] parts = {(batch.size() + IN_ONE_FETCH - 1) / IN_ONE_FETCH};
     for (int from = 0; from < batch.size(); from += IN_ONE_FETCH) {
@@ -55,7 +61,7 @@ final class IndexQueries {
       shelf.fetch(
           part.stream().flatMap(asked -> needs(asked.read.query()).stream()).distinct().toList(),
           () -> {
-            part.forEach(this::answer);
+            part.forEach(asked -> answer(asked, true));
             if (--parts[0] == 0) {
               done.complete(List.of());
             }
@@ -69,17 +75,26 @@ final class IndexQueries {
     return index == null ? List.of() : index.needs(query);
   }
 
-  /** Keys may have left since the batch began. Those that are only sealed were current then. */
-  private void answer(Asked asked) {
-    if (!indexes.isStopped() && !asked.caller.correctMap(asked.read.map(), state.holdings)) {
-      LayeredIndex index = indexes.named(asked.read.query().index());
-      indexes.queries++;
-      asked.caller.reply(
-          new IndexRead(
-              index == null
-                  ? IndexQuery.Page.of(IndexQuery.State.ABSENT)
-                  : index.page(asked.read.query(), own(index.definition.table()))));
+  /**
+   * Returns false if the query must wait for its blocks. Keys may have left since the batch began.
+   * Those that are only sealed were current then.
+   */
+  private boolean answer(Asked asked, boolean isFetched) {
+    if (indexes.isStopped() || asked.caller.correctMap(asked.read.map(), state.holdings)) {
+      return true;
     }
+    IndexQuery query = asked.read.query();
+    LayeredIndex index = indexes.named(query.index());
+    IndexQuery.Page page = IndexQuery.Page.of(IndexQuery.State.ABSENT);
+    if (index != null) {
+      Predicate<byte[]> own = own(index.definition.table());
+      page = isFetched ? index.page(query, own) : index.pageAtHand(query, own);
+    }
+    if (page != null) {
+      indexes.queries++;
+      asked.caller.reply(new IndexRead(page));
+    }
+    return page != null;
   }
 
   /** Leaves out the keys that a move has brought early or left behind, if there may be any. */

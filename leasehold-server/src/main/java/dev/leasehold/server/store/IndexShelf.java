@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import org.jspecify.annotations.Nullable;
 import dev.leasehold.server.index.Shelf;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +44,11 @@ final class IndexShelf implements Shelf {
   public byte[] get(Place place) {
     return Objects.requireNonNull(
         storage.get(IndexLayout.recordKey(place)), "The storage has lost a block of an index");
+  }
+
+  @Override
+  public byte @Nullable [] atHand(Place place) {
+    return storage.atHand(IndexLayout.recordKey(place));
   }
 
   @Override

@@ -117,6 +117,12 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
+  public byte @Nullable [] atHand(byte[] key) {
+    byte[] value = inMemory(key);
+    return value == null ? database.cached(key) : value;
+  }
+
+  @Override
   public void keep(Entry record) {
     resident.put(record.key(), record.value());
   }

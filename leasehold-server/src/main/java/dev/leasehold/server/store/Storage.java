@@ -58,6 +58,11 @@ public interface Storage extends AutoCloseable {
     return ShardRole.TABLE_BYTES;
   }
 
+  /** Returns a record that never changes if it can be had without I/O, and otherwise null. */
+  default byte @Nullable [] atHand(byte[] key) {
+    return null;
+  }
+
   /** Returns the memory for the recent changes of all indexes together. */
   default long indexBytes() {
     return ShardRole.TABLE_BYTES;

@@ -54,6 +54,11 @@ class LayeredIndexTest {
         }
 
         @Override
+        public byte[] atHand(Place place) {
+          return random.nextInt(4) == 0 ? null : blocks.get(place);
+        }
+
+        @Override
         public void fetch(List<Place> places, Runnable task) {
           fetched.add(task);
         }
@@ -193,7 +198,8 @@ class LayeredIndexTest {
   private List<String> all(String from, String to, boolean backwards) {
     List<String> found = new ArrayList<>();
     for (IndexQuery query = query(from, to, backwards, 1 + random.nextInt(40)); ; ) {
-      IndexQuery.Page page = index.page(query, null);
+      IndexQuery.Page atHand = index.pageAtHand(query, null);
+      IndexQuery.Page page = atHand == null ? index.page(query, null) : atHand;
       assertThat(page.entries().size()).isLessThanOrEqualTo(query.limit());
       for (IndexQuery.Entry entry : page.entries()) {
         assertThat(entry.expiresMillis()).isEqualTo(entry.bytes().length - 6L);

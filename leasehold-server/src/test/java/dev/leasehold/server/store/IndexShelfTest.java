@@ -61,6 +61,13 @@ class IndexShelfTest {
       write(restored, 30_000);
       assertThat(entriesOf(restored)).isEqualTo(expected());
 
+      IndexQuery some = new IndexQuery("", new byte[] {'0'}, new byte[] {-1}, false, 10);
+      second.snapshot().writeTo(Files.createDirectory(folder.resolve("flushed")));
+      List<IndexQuery.Entry> read = restored.page(some, null).entries();
+      assertThat(restored.pageAtHand(some, null).entries())
+          .usingRecursiveComparison()
+          .isEqualTo(read);
+
       restored.drop();
       byte[] start = {IndexLayout.FIRST_BYTE};
       second.snapshot().writeTo(Files.createDirectory(folder.resolve("later")));
