@@ -24,6 +24,9 @@ final class Leaf {
   Branch branch;
   int count;
 
+  /** The last batch of changes in which the stretch of entries that belong here changed. */
+  long resizedInBatch;
+
   /** For each entry, some bits of its name's hash, and where its record starts. */
   private final int[] slots = new int[MOST];
 

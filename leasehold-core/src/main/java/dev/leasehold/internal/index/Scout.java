@@ -31,12 +31,18 @@ final class Scout {
     this.byId = byId;
   }
 
-  /** Prepares for finding the names with these hashes. */
-  void names(int[] hashes, int count) {
+  /** Prepares for finding the leaves of the names with these hashes. */
+  void slots(int[] hashes, int count) {
     int sum = 0;
     for (int i = 0; i < count; i++) {
       sum += homes.touch(hashes[i]);
     }
+    read += sum;
+  }
+
+  /** Prepares for finding their entries too. */
+  void names(int[] hashes, int count) {
+    slots(hashes, count);
     int found = 0;
     for (int i = 0; i < count; i++) {
       int id = homes.leafOf(hashes[i], 0);
@@ -45,7 +51,7 @@ final class Scout {
         numbers[found++] = hashes[i];
       }
     }
-    sum += touchLeaves(found);
+    int sum = touchLeaves(found);
     for (int i = 0; i < found; i++) {
       numbers[i] = leaves[i].likelyPosition(numbers[i]);
     }
@@ -55,8 +61,8 @@ final class Scout {
     read += sum;
   }
 
-  /** Prepares for adding these entries. */
-  void places(byte[][] entries, int count) {
+  /** Prepares for adding these entries, and returns their leaves until the next call. */
+  Leaf[] places(byte[][] entries, int count) {
     int sum = 0;
     for (int i = 0; i < count; i++) {
       branches[i] = root.get(root.search(entries[i]));
@@ -75,6 +81,7 @@ final class Scout {
       sum += leaves[i].touchRecords();
     }
     read += sum;
+    return leaves;
   }
 
   private int touchLeaves(int count) {

@@ -40,6 +40,7 @@ public final class SortedEntries {
   private final Deque<Integer> freeIds = new ArrayDeque<>();
   private long leafBytes;
   private long size;
+  private long batch;
 
   /** The seed keeps anyone from choosing names that collide. */
   public SortedEntries(long seed) {
@@ -107,11 +108,12 @@ public final class SortedEntries {
       }
     }
     scout.names(hashes, changes.size());
-    scout.places(added, adds);
+    Leaf[] places = scout.places(added, adds);
+    batch++;
     for (int i = 0, next = 0; i < changes.size(); i++) {
       Change change = changes.get(i);
       byte[] sortKey = change.sortKey;
-      byte[] entry = sortKey == null ? change.name : added[next++];
+      next += sortKey == null ? 0 : 1;
       Cursor old = find(change.name, 0, change.name.length, hashes[i]);
       if (old == null
           ? sortKey == null
@@ -122,14 +124,15 @@ public final class SortedEntries {
         remove(old.leaf, old.position, hashes[i]);
       }
       if (sortKey != null) {
-        add(entry, sortKey.length, change.number, hashes[i]);
+        add(added[next - 1], places[next - 1], sortKey.length, change.number, hashes[i]);
       }
       effective.accept(change);
     }
   }
 
-  private void add(byte[] entry, int keyLength, long number, int hash) {
-    Leaf leaf = leafFor(entry);
+  /** Takes the leaf that was the entry's when this batch began. */
+  private void add(byte[] entry, Leaf former, int keyLength, long number, int hash) {
+    Leaf leaf = former.resizedInBatch == batch ? leafFor(entry) : former;
     if (leaf.count == Leaf.MOST) {
       split(leaf);
       leaf = leafFor(entry);
@@ -195,10 +198,17 @@ public final class SortedEntries {
 
   /** Appends the entries from a position on to another leaf of the same branch. */
   private void move(Leaf from, int first, Leaf to) {
-    for (int i = first; i < from.count; i++) {
-      byte[] name = from.name(i);
-      homes.move(hash(name, 0, name.length), from.id, to.id);
+    int[] moved = new int[from.count - first];
+    for (int i = 0; i < moved.length; i++) {
+      byte[] name = from.name(first + i);
+      moved[i] = hash(name, 0, name.length);
     }
+    scout.slots(moved, moved.length);
+    for (int hash : moved) {
+      homes.move(hash, from.id, to.id);
+    }
+    from.resizedInBatch = batch;
+    to.resizedInBatch = batch;
     leafBytes -= from.heapBytes() + to.heapBytes();
     to.takeFrom(from, first);
     leafBytes += from.heapBytes() + to.heapBytes();
