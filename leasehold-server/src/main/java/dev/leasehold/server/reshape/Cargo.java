@@ -25,6 +25,22 @@ public interface Cargo {
    */
   void adopt(byte[] floors, RangeMap before);
 
+  /**
+   * Returns what a target should know before records come, so that it can serve them as soon as it
+   * adopts them. The {@link #floors} have that too.
+   */
+  default byte[] definitions() {
+    return new byte[0];
+  }
+
+  /** Takes up another group's {@link #definitions}, as part of applying a step. */
+  default void define(byte[] definitions) {}
+
+  /** Whether this replica is still building something that the definitions ask for. */
+  default boolean isBuilding() {
+    return false;
+  }
+
   /** Whether the group has never served a key. */
   boolean isBlank();
 

@@ -1,5 +1,8 @@
 package dev.leasehold.server.reshape;
 
+import dev.leasehold.server.reshape.MoveMessages.Define;
+import dev.leasehold.server.reshape.MoveMessages.Unready;
+import java.util.Arrays;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.ReplicaGroup;
@@ -81,6 +84,11 @@ final class Export {
   private boolean logging;
 
   private boolean isTargetStrained;
+
+  /** The definitions that the target has been sent, and whether it is still building by them. */
+  private byte[] defined = {};
+
+  private boolean isTargetUnready;
 
   /** What the last {@link BeginUnder} has named. A server that has just started may name 0. */
   private OptionalInt generation = OptionalInt.empty();
@@ -176,7 +184,9 @@ final class Export {
       end();
       return Long.MAX_VALUE;
     }
-    if (call == null && from.outbox.bytes() >= (from.isScanned() ? 1 : LEAST_SHIPMENT_BYTES)) {
+    if (call == null && !Arrays.equals(defined, cargo.definitions())) {
+      define();
+    } else if (call == null && from.outbox.bytes() >= (from.isScanned() ? 1 : LEAST_SHIPMENT_BYTES)) {
       List<Parcel> parcels = from.outbox.take();
       copied += parcels.stream().mapToLong(Parcel::count).sum();
       send(new Shipment(session, pages++, parcels));
@@ -198,6 +208,8 @@ final class Export {
       nextRound(from);
     } else if (now < resumeNanos) {
       return resumeNanos;
+    } else if (isTargetUnready) {
+      define();
     } else if (!cargo.isTidying(move::takes)) {
       log(
           new Seal(session, move),
@@ -207,6 +219,19 @@ final class Export {
           });
     }
     return Long.MAX_VALUE;
+  }
+
+  private void define() {
+    defined = cargo.definitions();
+    call =
+        target.call(
+            new Define(session, defined),
+            reply -> {
+              call = null;
+              isTargetUnready = reply instanceof Unready;
+              resumeNanos = isTargetUnready ? env.clock().nanos() + RETRY_NANOS : resumeNanos;
+              heard(reply instanceof Unready unready ? unready.session() : reply);
+            });
   }
 
   private void nextRound(Copy from) {

@@ -1,5 +1,7 @@
 package dev.leasehold.server.reshape;
 
+import dev.leasehold.server.reshape.MoveMessages.Define;
+import dev.leasehold.server.reshape.MoveMessages.Unready;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
@@ -186,6 +188,9 @@ public final class Handovers {
   }
 
   private Message answerTo(Order order) {
+    if (order instanceof Define && cargo.isBuilding()) {
+      return new Unready(holdings.session());
+    }
     return order instanceof Shipment && cargo.isStrained()
         ? new Strained(holdings.session())
         : holdings.session();

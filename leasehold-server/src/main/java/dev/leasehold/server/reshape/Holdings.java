@@ -1,5 +1,6 @@
 package dev.leasehold.server.reshape;
 
+import dev.leasehold.server.reshape.MoveMessages.Define;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
@@ -112,6 +113,8 @@ public final class Holdings {
       reopen(reopen);
     } else if (step instanceof Round round && round.move().base() == map.version()) {
       beginRound(round, cargo);
+    } else if (step instanceof Define define && open && define.session() == sessions) {
+      cargo.define(define.definitions());
     } else if (step instanceof Shipment page && take(page.session(), page.number())) {
       page.parcels().forEach(parcel -> parcel.forEach(cargo::put));
     } else if (step instanceof Page page && take(page.session(), page.number())) {

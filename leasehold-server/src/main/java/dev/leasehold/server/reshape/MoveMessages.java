@@ -76,6 +76,14 @@ public final class MoveMessages {
   @Tag(683)
   record Strained(Session session) implements Reshaping {}
 
+  /** Carries the source's {@link Cargo#definitions}. It is repeated while the target is unready. */
+  @Tag(860)
+  record Define(long session, byte[] definitions) implements Order {}
+
+  /** Stands for a {@link Session} from a target that could not yet serve by its definitions. */
+  @Tag(861)
+  record Unready(Session session) implements Reshaping {}
+
   /** Carries the last page, and has the target serve the range. */
   @Tag(180)
   record Adopt(long session, long number, List<Item> items, RangeMap next, byte[] floors)

@@ -93,6 +93,11 @@ interface Keeper {
     return false;
   }
 
+  /** Whether it cannot answer yet for a new definition. No move ends here meanwhile. */
+  default boolean isBuilding() {
+    return false;
+  }
+
   /** Does this replica's own background work, and returns when it needs another turn. */
   default long endTurn() {
     return Long.MAX_VALUE;

@@ -1,5 +1,8 @@
 package dev.leasehold.server.store;
 
+import java.util.List;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.server.reshape.Cargo;
@@ -81,6 +84,26 @@ final class ShardCargo implements Cargo {
     state.advance(source.timeMillis, source.horizonMillis);
     state.rows.adopted();
     state.keepers.forEach(Keeper::adopted);
+  }
+
+  @Override
+  public byte[] definitions() {
+    List<TableHistory> indexes = state.summary.history.indexes();
+    return indexes.isEmpty()
+        ? new byte[0]
+        : Wire.toBytes(out -> Wire.putList(out, indexes, TableHistory::put));
+  }
+
+  @Override
+  public void define(byte[] definitions) {
+    for (TableHistory index : Wire.getList(new Buffer(definitions), TableHistory::get)) {
+      state.summary.history.open(index.setting().table()).merge(index);
+    }
+  }
+
+  @Override
+  public boolean isBuilding() {
+    return state.keepers.stream().anyMatch(Keeper::isBuilding);
   }
 
   private static void raise(Summary summary, Summary other) {

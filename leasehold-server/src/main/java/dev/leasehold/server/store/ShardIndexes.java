@@ -125,6 +125,12 @@ final class ShardIndexes implements Keeper {
   }
 
   @Override
+  public boolean isBuilding() {
+    follow();
+    return !byName.values().stream().allMatch(LayeredIndex::isReady);
+  }
+
+  @Override
   public long endTurn() {
     follow();
     if (!byName.isEmpty()) {
