@@ -138,7 +138,7 @@ public final class Follower {
     while (true) {
       pause(freshNanos + HURRIED_POLL_NANOS - clock.nanos());
       if (waiting.isEmpty()) {
-        LockSupport.parkNanos(freshNanos + POLL_NANOS - clock.nanos());
+        store.park(freshNanos + POLL_NANOS - clock.nanos());
       }
       catchUp(changes, false);
     }
@@ -247,7 +247,7 @@ public final class Follower {
       if (!isOpen()) {
         throw new InterruptedException();
       }
-      LockSupport.parkNanos(endNanos - clock.nanos());
+      store.park(endNanos - clock.nanos());
     } while (clock.nanos() < endNanos);
   }
 }

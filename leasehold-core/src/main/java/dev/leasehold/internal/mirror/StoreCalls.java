@@ -1,5 +1,6 @@
 package dev.leasehold.internal.mirror;
 
+import java.util.concurrent.locks.LockSupport;
 import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.Scan;
 import java.util.function.Supplier;
@@ -12,6 +13,11 @@ public interface StoreCalls {
   Supplier<FeedQuery.Page> readFeed(FeedQuery query);
 
   Supplier<Scan.Page> scan(Scan scan);
+
+  /** Waits so long, or less if the thread is unparked. The simulation has its own time. */
+  default void park(long nanos) {
+    LockSupport.parkNanos(nanos);
+  }
 
   /** Whether the member still takes calls. */
   boolean isOpen();

@@ -9,6 +9,7 @@ enum Extra {
   FEED,
   TIMERS,
   INDEXES,
+  MIRRORS,
   STOP;
 
   String option() {

@@ -1,5 +1,6 @@
 package dev.leasehold.sim;
 
+import java.util.function.Supplier;
 import dev.leasehold.History;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.history.KeyPast;
@@ -58,8 +59,12 @@ final class HistoryKeeper {
     }
   }
 
-  /** Takes each name out of the set once the whole store has its setting. */
   private void turnOn(Set<String> names, Runnable then) {
+    turnOn(world, () -> survivor != null ? survivor : world.pick(cluster.services), names, then);
+  }
+
+  /** Takes each name out of the set once the whole store has its setting. */
+  static void turnOn(World world, Supplier<Service> member, Set<String> names, Runnable then) {
     for (String name : names) {
       HistorySetting on =
           Settings.next(Feeds.firstSetting(name), Limits.MAX_TIME_TO_LIVE.toMillis(), 0);
@@ -69,11 +74,11 @@ final class HistoryKeeper {
               then.run();
             }
           };
-      (survivor != null ? survivor : world.pick(cluster.services))
+      member.get()
           .withStore(store -> store.setHistory(on, newest -> world.after(0, confirmed)));
     }
     if (!names.isEmpty()) {
-      world.after(3 * World.SECOND, () -> turnOn(names, then));
+      world.after(3 * World.SECOND, () -> turnOn(world, member, names, then));
     }
   }
 

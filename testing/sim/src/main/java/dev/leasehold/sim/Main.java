@@ -95,6 +95,11 @@ public final class Main implements Callable<Integer> {
     add(Extra.INDEXES, on);
   }
 
+  @Option(names = "--mirrors", description = "Keep mirrors of a table, and have them catch up.")
+  void mirrors(boolean on) {
+    add(Extra.MIRRORS, on);
+  }
+
   @Option(
       names = "--stop",
       description =

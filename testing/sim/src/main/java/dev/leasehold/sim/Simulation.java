@@ -108,7 +108,8 @@ public final class Simulation {
     Trails.writeJson(extras.contains(Extra.INDEXES));
     world.trace(() -> "MIX " + mix);
     int gateways = seed % 6 == 3 ? world.random().nextInt(1, 4) : 0;
-    try (Cluster cluster = new Cluster(world, mix, gateways)) {
+    try (Cluster cluster = new Cluster(world, mix, gateways);
+        Mirrors mirrors = new Mirrors(cluster)) {
       boolean replacing = seed % 5 == 1 && !mix.gentle();
       boolean rebuilding = seed % 5 == 4 && !mix.gentle() && gateways == 0;
       Simulation simulation = new Simulation(cluster, replacing, rebuilding);
@@ -125,10 +126,14 @@ public final class Simulation {
       if (extras.contains(Extra.INDEXES) && gateways == 0) {
         searches.play();
       }
+      if (extras.contains(Extra.MIRRORS) && gateways == 0) {
+        mirrors.play();
+      }
       simulation.storm(seed % 3 == 2, extras.contains(Extra.STOP) && !mix.gentle());
       timers.stop();
       searches.stop();
       simulation.recover();
+      mirrors.check();
       if (consumers != null) {
         consumers.stop();
       }

@@ -46,6 +46,13 @@ class SimulationTest {
   }
 
   @Test
+  void aMirrorThatHasCaughtUpHasEveryAcknowledgedWriteAndNothingElse()
+      throws ReflectiveOperationException {
+    assertThat(Main.run("--seeds", seeds(150), "--mirrors")).isZero();
+    assertThat(Main.run("--first", "151", "--seeds", seeds(50), "--mirrors", "--expiry")).isZero();
+  }
+
+  @Test
   void everyTimerRunsOnceAndNoneEarly() throws ReflectiveOperationException {
     assertThat(Main.run("--seeds", seeds(400), "--timers")).isZero();
   }

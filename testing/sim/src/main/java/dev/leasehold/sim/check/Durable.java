@@ -111,7 +111,10 @@ public final class Durable {
         "versions",
         () -> key + " went from version " + past.version + " to " + row.version());
     past.version = row.version();
+    past.earlierCommittedNanos = past.committedNanos;
     past.committedNanos = world.now();
+    past.isAcknowledged = false;
+    past.lastRequests.clear();
     int kept = 0;
     if (trail != null && past.trail != null && trail[0] == past.trail[0]) {
       int[] old = past.trail;
@@ -130,6 +133,7 @@ public final class Durable {
         earlier.computeIfAbsent(request, k -> new ArrayList<>()).add(past.lastRequest);
       }
       past.lastRequest = request;
+      past.lastRequests.add(request);
       landings.putIfAbsent(request, position);
       world.require(first, "P6", () -> "#" + request + " landed twice on " + key);
     }
@@ -160,10 +164,31 @@ public final class Durable {
     return past(key).trails.size() - 1;
   }
 
-  /** Does the same, but leaves out a last commit that its owner may not be showing yet. */
+  /**
+   * Does the same, but leaves out a last commit that its owner may not be showing yet: one that is
+   * recent, and of which no caller has heard.
+   */
   public int commitsShown(int key) {
+    Past past = past(key);
     long hiddenNanos = Timing.surelyAfter(Timing.SHOW_OLD_VALUE_MILLIS * World.MILLISECOND);
-    return commits(key) - (past(key).committedNanos > world.now() - hiddenNanos ? 1 : 0);
+    boolean isRecent = past.committedNanos > world.now() - hiddenNanos;
+    return commits(key) - (isRecent && !past.isAcknowledged ? 1 : 0);
+  }
+
+  /**
+   * Hears that a caller has been told that a request left this state in a key. A deletion leaves no
+   * trace, so it counts if only the last commit can have been it.
+   */
+  void acknowledged(int key, int state, long calledNanos) {
+    Past past = past(key);
+    past.isAcknowledged |=
+        past.lastRequests.contains(state) || past.earlierCommittedNanos < calledNanos;
+  }
+
+  /** Whether a commit gave a key this version and value. */
+  public boolean hasCommitted(int key, long version, int @Nullable [] trail) {
+    Map<Long, int @Nullable []> trails = trailsByVersion(key);
+    return trails.containsKey(version) && Arrays.equals(trails.get(version), trail);
   }
 
   /** Returns the key's value after so many commits, and each one since. */
@@ -240,6 +265,12 @@ public final class Durable {
     long version;
     long replacedNanos = -1;
     long committedNanos = Long.MIN_VALUE;
+    long earlierCommittedNanos = Long.MIN_VALUE;
+
+    /** The requests that the last commit shows, and whether any of its callers has heard of it. */
+    final List<Integer> lastRequests = new ArrayList<>();
+
+    boolean isAcknowledged;
     boolean heldLargeValue;
   }
 }

@@ -181,6 +181,9 @@ public final class History {
       }
     }
     for (Step.Access access : accesses(request, answer)) {
+      if (access.wrote() != Step.NONE) {
+        durable.acknowledged(access.key(), access.wrote(), story.startNanos);
+      }
       for (int shown : new int[] {access.saw(), access.wrote()}) {
         Story writer = stories.get(shown);
         world.require(
