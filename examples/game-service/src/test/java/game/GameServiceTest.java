@@ -1,5 +1,6 @@
 package game;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -66,6 +67,48 @@ class GameServiceTest {
 
     assertShows("/players/ada", "{'gold':1020,'items':[]}");
     assertShows("/players/bo", "{'gold':950,'items':['" + sword + "']}");
+  }
+
+  @Test
+  void aSearchFindsTheOpenAuctionsOfOneKindCheapestFirst() {
+    List<String> items = List.of("harp:1", "harp:2", "harp:3", "drum:1");
+    players(member).put("sam", new Player(0, items));
+    signUp("tia");
+    for (int i = 0; i < items.size(); i++) {
+      String lot = "{'seller':'sam','item':'%s','seconds':86400}".formatted(items.get(i));
+      String bid = "{'bidder':'tia','gold':%d}".formatted(40 - 10 * i);
+      assertThat(post("/auctions/music-" + i, "offer-" + i, lot)).hasStatus(200);
+      assertThat(post("/auctions/music-" + i + "/bids", "bid-" + i, bid)).hasStatus(200);
+    }
+    assertThat(http.get().uri("/auctions?kind=harp&atMost=30"))
+        .bodyJson()
+        .extractingPath("$.items[*].name")
+        .isEqualTo(List.of("music-2", "music-1"));
+
+    member.table("auction", Codecs.json(Auction.class)).update("music-2", Auction::close);
+
+    assertThat(http.get().uri("/auctions?kind=harp"))
+        .bodyJson()
+        .extractingPath("$.items[*].name")
+        .isEqualTo(List.of("music-1", "music-0"));
+  }
+
+  @Test
+  void aGuildSeesItsNewRankRightAfterADeposit() {
+    players(member).put("rex", new Player(9_000_000, List.of()));
+    post("/players/rex/deposits", "first", "{'guild':'owls','gold':2000000}");
+    post("/players/rex/deposits", "second", "{'guild':'bats','gold':3000000}");
+    post("/players/rex/deposits", "third", "{'guild':'owls','gold':2000000}");
+
+    for (String path : List.of("/leaderboard/owls", "/leaderboard")) {
+      assertThat(http.get().uri(path))
+          .bodyJson()
+          .extractingPath("$[:2]")
+          .isEqualTo(
+              List.of(
+                  Map.of("rank", 1, "key", "owls", "score", 4_000_000),
+                  Map.of("rank", 2, "key", "bats", "score", 3_000_000)));
+    }
   }
 
   @Test

@@ -74,6 +74,11 @@ class RollingDeployTest {
             .as(name)
             .isEqualTo(players.gold.get(name));
       }
+      Map<String, Long> ranked = new HashMap<>();
+      players
+          .get("/leaderboard/north")
+          .forEach(place -> ranked.put(place.get("key").asString(), place.get("score").asLong()));
+      assertThat(ranked).isEqualTo(players.guildGold);
       audit(site);
     }
   }
