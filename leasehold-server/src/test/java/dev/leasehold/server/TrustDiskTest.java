@@ -1,5 +1,7 @@
 package dev.leasehold.server;
 
+import dev.leasehold.Table;
+import dev.leasehold.Ranking;
 import static dev.leasehold.server.inspect.TestCluster.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -54,6 +56,10 @@ class TrustDiskTest {
     start(cluster.servers().toArray(Address[]::new));
     servers.values().forEach(server -> server.ready().join());
     put("old");
+    awaitAllApplied();
+  }
+
+  private void awaitAllApplied() throws IOException {
     try (ReplicaClient client = cluster.client()) {
       until(
           () -> {
@@ -102,6 +108,41 @@ class TrustDiskTest {
     start(b, c);
     assertThat(trust(a)).as(() -> output).isZero();
     assertThat(get()).isEqualTo("new");
+  }
+
+  public record Lot(long price) {}
+
+  @Test
+  void anIndexAndARankingLoseExactlyTheWritesThatTheTableDoes() throws IOException {
+    try (Leasehold member = member()) {
+      Table<Lot> lots = member.table("lot", Codecs.json(Lot.class));
+      lots.changes().keepFor(Duration.ofHours(1));
+      lots.index("price").create();
+      lots.putAll(Map.of("axe", new Lot(1), "bow", new Lot(2)));
+    }
+    awaitAllApplied();
+    stop(c);
+    try (Leasehold member = member()) {
+      Table<Lot> lots = member.table("lot", Codecs.json(Lot.class));
+      lots.putAll(Map.of("axe", new Lot(9), "cap", new Lot(3)));
+      lots.delete("bow");
+    }
+    stop(a, b);
+    Folders.delete(data(b));
+    start(b, c);
+    assertThat(trust(c)).as(() -> output).isZero();
+
+    try (Leasehold member = member()) {
+      Table<Lot> lots = member.table("lot", Codecs.json(Lot.class));
+      lots.put("dart", new Lot(5));
+      until(lots.index("price")::isReady);
+      assertThat(lots.index("price").keys(null, 9).items()).containsExactly("axe", "bow", "dart");
+      Ranking board = lots.ranking("price");
+      board.catchUp().join();
+      assertThat(board.top(9))
+          .extracting(Ranking.Place::key)
+          .containsExactly("dart", "bow", "axe");
+    }
   }
 
   @Test

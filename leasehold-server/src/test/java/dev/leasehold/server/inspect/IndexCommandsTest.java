@@ -1,5 +1,7 @@
 package dev.leasehold.server.inspect;
 
+import java.time.Duration;
+import dev.leasehold.Ranking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -120,21 +122,60 @@ class IndexCommandsTest {
     checkUntil(runBeside("remove-shard", "shard-1"), round);
   }
 
+  @Test
+  void anIndexIsReadyAtEveryMomentOfAddingAShard() throws IOException {
+    writeAll(0);
+    Index<Lot> byPrice = lots.index("type", "price").create();
+    TestCluster.until(byPrice::isReady);
+    Address added = TestPorts.servers(1).get(0);
+    file().withShard(1, List.of(added)).overwrite(folder.resolve("cluster.properties"));
+    start(added);
+
+    CompletableFuture<Outcome> command = runBeside("add-shard", added.toString());
+    do {
+      // Unlike a query, this does not wait a moment for a shard that is building.
+      assertThat(byPrice.isReady()).isTrue();
+    } while (!command.isDone());
+    assertThat(command.join().status()).isZero();
+    assertThat(verify().out()).contains("has 3000 entries").contains("It agrees with the table");
+  }
+
+  @Test
+  void aRestoreBringsAnIndexAndARankingBackAsOfTheBackup(@TempDir Path other) throws IOException {
+    writeAll(0);
+    lots.index("type", "price").create();
+    lots.changes().keepFor(Duration.ofHours(1));
+    lots.put("k1", new Lot("sword", 7));
+    String backup = other.resolve("backup").toString();
+    assertThat(cluster.run("backup", backup).status()).isZero();
+    lots.put("k2", new Lot("sword", 8));
+
+    cluster.close();
+    cluster = new TestCluster(other, 1, Protection.LOOPBACK);
+    assertThat(cluster.run("restore", backup).status()).isZero();
+    lots = member();
+    lots.put("k3", new Lot("sword", 5));
+
+    Index<Lot> byPrice = lots.index("type", "price");
+    TestCluster.until(byPrice::isReady);
+    assertThat(byPrice.where("sword").keys(null, 9).items()).containsExactly("k3", "k1");
+    assertThat(verify().out()).contains("has 3000 entries").contains("It agrees with the table");
+    try (Ranking board = lots.ranking("price")) {
+      board.catchUp().join();
+      assertThat(board.top(2)).extracting(Ranking.Place::key).containsExactly("k1", "k3");
+    }
+  }
+
   /** Keys that no round writes must come once each, whichever shard has them. */
   private long checkUntil(CompletableFuture<Outcome> command, long first) {
     Index<Lot> byPrice = lots.index("type", "price");
     long round = first;
     do {
       writeAll(++round);
-      try {
-        assertThat(byPrice.where("still").keys(null, 1000).items()).hasSize(KEYS / 10);
-        assertThat(byPrice.where("axe").below(round).keys(null, 1000).items()).isEmpty();
-      } catch (NotAppliedException e) {
-        assertThat(e).hasMessageContaining("being built");
-      }
+      assertThat(byPrice.where("still").keys(null, 1000).items()).hasSize(KEYS / 10);
+      assertThat(byPrice.where("axe").below(round).keys(null, 1000).items()).isEmpty();
     } while (!command.isDone());
     assertThat(command.join().err()).isEmpty();
-    TestCluster.until(byPrice::isReady);
     assertThat(verify().out()).contains("It agrees with the table");
     return round;
   }

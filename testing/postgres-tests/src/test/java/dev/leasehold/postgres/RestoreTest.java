@@ -1,5 +1,7 @@
 package dev.leasehold.postgres;
 
+import java.util.Map;
+import dev.leasehold.Ranking;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -219,6 +221,30 @@ class RestoreTest {
     assertThat(gold(direct()).history().list("ada", null, 10).entries())
         .extracting(entry -> entry.after().value())
         .containsExactly(2L, 1L);
+  }
+
+  record Lot(long price) {}
+
+  @Test
+  void anIndexAndARankingGoBackWithTheValues() throws Exception {
+    try (Leasehold member = direct()) {
+      Table<Lot> lots = member.table("lot", Codecs.json(Lot.class));
+      lots.changes().keepFor(Duration.ofHours(1));
+      lots.index("price").create();
+      lots.putAll(Map.of("axe", new Lot(1), "bow", new Lot(2)));
+      SERVER.postgres.backUp(backup);
+      lots.putAll(Map.of("axe", new Lot(9), "cap", new Lot(3)));
+      lots.delete("bow");
+    }
+    restore();
+
+    Table<Lot> lots = direct().table("lot", Codecs.json(Lot.class));
+    lots.put("dart", new Lot(5));
+    TestServer.await(lots.index("price")::isReady);
+    assertThat(lots.index("price").keys(null, 9).items()).containsExactly("axe", "bow", "dart");
+    Ranking board = lots.ranking("price");
+    board.catchUp().join();
+    assertThat(board.top(9)).extracting(Ranking.Place::key).containsExactly("dart", "bow", "axe");
   }
 
   private History.Id deposit(String key) {
