@@ -10,7 +10,13 @@ import java.time.Instant;
  * @param leader who gets the item: the seller, until somebody bids
  */
 record Auction(
-    String seller, String item, String kind, String leader, long price, Instant closesAt, boolean closed) {
+    String seller,
+    String item,
+    String kind,
+    String leader,
+    long price,
+    Instant closesAt,
+    boolean closed) {
   static Auction of(String seller, String item, Instant closesAt) {
     return new Auction(seller, item, item.split(":", 2)[0], seller, 0, closesAt, false);
   }

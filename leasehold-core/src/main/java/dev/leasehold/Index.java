@@ -22,10 +22,12 @@ import java.util.List;
  *   <li>A key is left out if any of the fields is missing or null, or is an object or a list. That
  *       includes a value that was stored before its class got the field, until it is written again.
  *       It also includes a field that the mapper leaves out at its default.
- *   <li>Numbers sort by their exact value, so 5 equals 5.0, and their first 100 digits count. Text sorts by Unicode code point, so capitals come
- *       first, and only its first {@link Limits#MAX_INDEXED_TEXT_BYTES} bytes count. An enum is the
- *       text of its name. Dates and times sort by time, whatever their offsets. One with a pattern of your own sorts as that text, and one that
- *       the mapper writes as a list is left out. A {@code Duration} is refused; store its milliseconds.
+ *   <li>Numbers sort by their exact value, so 5 equals 5.0, and their first 100 digits count. Text
+ *       sorts by Unicode code point, so capitals come first, and only its first {@link
+ *       Limits#MAX_INDEXED_TEXT_BYTES} bytes count. An enum is the text of its name. Dates and
+ *       times sort by time, whatever their offsets. One with a pattern of your own sorts as that
+ *       text, and one that the mapper writes as a list is left out. A {@code Duration} is refused;
+ *       store its milliseconds.
  *   <li>A field may hold another type in some values. Booleans then come first, then numbers, and
  *       then text. A range finds only values of its own type, so 5 never matches "5".
  *   <li>Keys whose fields are all equal sort by their names.

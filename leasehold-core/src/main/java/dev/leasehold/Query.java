@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A value may be a number, a text, a boolean, an enum constant, a UUID, or a date or time. Each
  * call throws {@link IllegalArgumentException} for any other, and if the index has no field left. A
  * constant, a UUID or a time of the field's own type stands for what the table's codec stores for
- * it. A number, a text or a boolean is compared with the JSON as it is. A time that is stored in a pattern of your own is refused as a bound.
+ * it. A number, a text or a boolean is compared with the JSON as it is. A time that is stored in a
+ * pattern of your own is refused as a bound.
  */
 public interface Query<V> {
   /** Keeps the keys whose next fields have these values, in the order of the index's fields. */
@@ -49,7 +50,8 @@ public interface Query<V> {
 
   /**
    * As {@link #keys}, with each key's value as {@link Table#get} reads it. Every value matches the
-   * query, and the page is in the order of those values. A page ends early once its values pass about a megabyte, or half of the timeout has gone by.
+   * query, and the page is in the order of those values. A page ends early once its values pass
+   * about a megabyte, or half of the timeout has gone by.
    */
   Page<Page.Item<V>> page(@Nullable String after, int limit);
 

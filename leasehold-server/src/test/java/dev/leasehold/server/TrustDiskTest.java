@@ -1,13 +1,13 @@
 package dev.leasehold.server;
 
-import dev.leasehold.Table;
-import dev.leasehold.Ranking;
 import static dev.leasehold.server.inspect.TestCluster.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
+import dev.leasehold.Ranking;
+import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.server.config.ClusterFile;
@@ -139,9 +139,7 @@ class TrustDiskTest {
       assertThat(lots.index("price").keys(null, 9).items()).containsExactly("axe", "bow", "dart");
       Ranking board = lots.ranking("price");
       board.catchUp().join();
-      assertThat(board.top(9))
-          .extracting(Ranking.Place::key)
-          .containsExactly("dart", "bow", "axe");
+      assertThat(board.top(9)).extracting(Ranking.Place::key).containsExactly("dart", "bow", "axe");
     }
   }
 

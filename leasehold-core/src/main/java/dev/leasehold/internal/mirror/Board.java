@@ -12,8 +12,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries of a ranking. Its lock is taken for a few updates at a time, so no reader waits for a page
- * of them. While the table is read again, readers go on with the entries from before.
+ * The entries of a ranking. Its lock is taken for a few updates at a time, so no reader waits for a
+ * page of them. While the table is read again, readers go on with the entries from before.
  */
 public final class Board implements Sink {
   private final Definition order;

@@ -1,8 +1,8 @@
 package dev.leasehold.internal.mirror;
 
-import java.util.concurrent.locks.LockSupport;
 import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.Scan;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /**

@@ -1,6 +1,5 @@
 package dev.leasehold.server.index;
 
-import java.util.function.Function;
 import dev.leasehold.internal.index.SortedEntries;
 import dev.leasehold.store.IndexQuery;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,16 +1,16 @@
 package dev.leasehold.server.index;
 
-import java.util.Arrays;
-import java.util.function.Function;
-import dev.leasehold.internal.index.SortedEntries;
 import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.index.Pages;
+import dev.leasehold.internal.index.SortedEntries;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.IndexQuery;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package dev.leasehold.server.index;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
 import dev.leasehold.internal.index.SortedEntries;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,14 +1,14 @@
 package dev.leasehold.server.index;
 
-import java.util.Objects;
-import java.util.stream.IntStream;
-import dev.leasehold.internal.index.SortedEntries.Change;
 import dev.leasehold.internal.index.EntryMaker;
 import dev.leasehold.internal.index.SortedEntries;
+import dev.leasehold.internal.index.SortedEntries.Change;
 import dev.leasehold.store.IndexQuery;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of the keys that were written in some stretch of time, and their journals. */

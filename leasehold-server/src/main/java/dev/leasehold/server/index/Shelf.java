@@ -1,7 +1,7 @@
 package dev.leasehold.server.index;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Where a replica keeps the blocks of its indexes. Its snapshots hold them. */
 public interface Shelf {

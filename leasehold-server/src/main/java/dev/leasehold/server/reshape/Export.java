@@ -1,8 +1,5 @@
 package dev.leasehold.server.reshape;
 
-import dev.leasehold.server.reshape.MoveMessages.Define;
-import dev.leasehold.server.reshape.MoveMessages.Unready;
-import java.util.Arrays;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.ReplicaGroup;
@@ -11,6 +8,7 @@ import dev.leasehold.server.reshape.MoveMessages.Abandon;
 import dev.leasehold.server.reshape.MoveMessages.Adopt;
 import dev.leasehold.server.reshape.MoveMessages.Begin;
 import dev.leasehold.server.reshape.MoveMessages.BeginUnder;
+import dev.leasehold.server.reshape.MoveMessages.Define;
 import dev.leasehold.server.reshape.MoveMessages.Learn;
 import dev.leasehold.server.reshape.MoveMessages.Mark;
 import dev.leasehold.server.reshape.MoveMessages.Reopen;
@@ -20,9 +18,11 @@ import dev.leasehold.server.reshape.MoveMessages.Session;
 import dev.leasehold.server.reshape.MoveMessages.Shipment;
 import dev.leasehold.server.reshape.MoveMessages.Step;
 import dev.leasehold.server.reshape.MoveMessages.Strained;
+import dev.leasehold.server.reshape.MoveMessages.Unready;
 import dev.leasehold.server.reshape.MoveMessages.Unseal;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Predicate;
@@ -186,7 +186,8 @@ final class Export {
     }
     if (call == null && !Arrays.equals(defined, cargo.definitions())) {
       define();
-    } else if (call == null && from.outbox.bytes() >= (from.isScanned() ? 1 : LEAST_SHIPMENT_BYTES)) {
+    } else if (call == null
+        && from.outbox.bytes() >= (from.isScanned() ? 1 : LEAST_SHIPMENT_BYTES)) {
       List<Parcel> parcels = from.outbox.take();
       copied += parcels.stream().mapToLong(Parcel::count).sum();
       send(new Shipment(session, pages++, parcels));

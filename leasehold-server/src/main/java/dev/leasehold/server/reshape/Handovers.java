@@ -1,7 +1,5 @@
 package dev.leasehold.server.reshape;
 
-import dev.leasehold.server.reshape.MoveMessages.Define;
-import dev.leasehold.server.reshape.MoveMessages.Unready;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
@@ -15,12 +13,14 @@ import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.reshape.MoveMessages.Begin;
 import dev.leasehold.server.reshape.MoveMessages.BeginUnder;
+import dev.leasehold.server.reshape.MoveMessages.Define;
 import dev.leasehold.server.reshape.MoveMessages.Learn;
 import dev.leasehold.server.reshape.MoveMessages.Order;
 import dev.leasehold.server.reshape.MoveMessages.Seal;
 import dev.leasehold.server.reshape.MoveMessages.Shipment;
 import dev.leasehold.server.reshape.MoveMessages.Step;
 import dev.leasehold.server.reshape.MoveMessages.Strained;
+import dev.leasehold.server.reshape.MoveMessages.Unready;
 import dev.leasehold.server.reshape.PlanMessages.Report;
 import dev.leasehold.server.reshape.PlanMessages.Survey;
 import java.util.Collection;

@@ -1,6 +1,5 @@
 package dev.leasehold.server.reshape;
 
-import dev.leasehold.server.reshape.MoveMessages.Define;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
@@ -8,6 +7,7 @@ import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.reshape.MoveMessages.Abandon;
 import dev.leasehold.server.reshape.MoveMessages.Adopt;
 import dev.leasehold.server.reshape.MoveMessages.Begin;
+import dev.leasehold.server.reshape.MoveMessages.Define;
 import dev.leasehold.server.reshape.MoveMessages.Drop;
 import dev.leasehold.server.reshape.MoveMessages.Learn;
 import dev.leasehold.server.reshape.MoveMessages.Page;

@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import org.rocksdb.Holder;
 import dev.leasehold.server.store.Families.Pin;
 import dev.leasehold.server.store.Storage.Entry;
 import java.io.IOException;
@@ -24,6 +23,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactionJobInfo;
+import org.rocksdb.Holder;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;

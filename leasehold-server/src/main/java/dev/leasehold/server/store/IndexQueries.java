@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import java.util.ArrayList;
 import dev.leasehold.internal.shard.IndexMessages.IndexRead;
 import dev.leasehold.internal.shard.IndexMessages.ReadIndex;
 import dev.leasehold.server.index.LayeredIndex;
@@ -8,14 +7,15 @@ import dev.leasehold.server.index.Shelf;
 import dev.leasehold.store.IndexQuery;
 import dev.leasehold.store.Key;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a leader answers queries. Tables take turns. Blocks that are not in memory are fetched in
- * the background. Pages are read on the role's thread, so writes wait for no disk and for one batch.
+ * How a leader answers queries. Tables take turns. Blocks that are not in memory are fetched in the
+ * background. Pages are read on the role's thread, so writes wait for no disk and for one batch.
  */
 final class IndexQueries {
   private static final int MOST_IN_BATCH = 48;

@@ -1,10 +1,10 @@
 package dev.leasehold.server.store;
 
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.server.index.Shelf;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the blocks of indexes among a replica's own records. */
 final class IndexShelf implements Shelf {

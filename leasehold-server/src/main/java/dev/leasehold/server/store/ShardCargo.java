@@ -1,14 +1,14 @@
 package dev.leasehold.server.store;
 
-import java.util.List;
-import dev.leasehold.internal.wire.Wire;
-import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.reshape.Cargo;
 import dev.leasehold.server.reshape.Item;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Key;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;

@@ -1,13 +1,11 @@
 package dev.leasehold.server.inspect;
 
-import java.time.Duration;
-import dev.leasehold.Ranking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.Codecs;
 import dev.leasehold.Index;
-import dev.leasehold.NotAppliedException;
+import dev.leasehold.Ranking;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.TestPorts;
@@ -18,6 +16,7 @@ import dev.leasehold.server.process.Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,5 @@
 package dev.leasehold.postgres;
 
-import java.util.Map;
-import dev.leasehold.Ranking;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +7,7 @@ import dev.leasehold.Codecs;
 import dev.leasehold.History;
 import dev.leasehold.Leasehold;
 import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.Ranking;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.RequestOutcome;
@@ -25,6 +24,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

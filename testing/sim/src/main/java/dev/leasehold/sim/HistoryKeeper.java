@@ -1,6 +1,5 @@
 package dev.leasehold.sim;
 
-import java.util.function.Supplier;
 import dev.leasehold.History;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.history.KeyPast;
@@ -16,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,8 +74,7 @@ final class HistoryKeeper {
               then.run();
             }
           };
-      member.get()
-          .withStore(store -> store.setHistory(on, newest -> world.after(0, confirmed)));
+      member.get().withStore(store -> store.setHistory(on, newest -> world.after(0, confirmed)));
     }
     if (!names.isEmpty()) {
       world.after(3 * World.SECOND, () -> turnOn(world, member, names, then));

@@ -1,11 +1,11 @@
 package dev.leasehold.sim;
 
-import dev.leasehold.store.Feeds;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.world.World;
+import dev.leasehold.store.Feeds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
