@@ -91,7 +91,7 @@ class TableQuery<V> implements Query<V> {
   }
 
   private PreparedCall<IndexCall.Result, Page<String>> keysCall(@Nullable String after, int limit) {
-    return call(after, limit, false, IndexCall.Found::name);
+    return call(after, limit, false, this::nameOf);
   }
 
   private PreparedCall<IndexCall.Result, Page<Page.Item<V>>> pageCall(
@@ -100,7 +100,11 @@ class TableQuery<V> implements Query<V> {
         after,
         limit,
         true,
-        found -> new ScannedItem<>(found.name(), Objects.requireNonNull(found.value()), calls));
+        found -> new ScannedItem<>(nameOf(found), Objects.requireNonNull(found.value()), calls));
+  }
+
+  private String nameOf(IndexCall.Found found) {
+    return selection.index().nameIn(found.entry());
   }
 
   private <T> PreparedCall<IndexCall.Result, Page<T>> call(

@@ -33,8 +33,8 @@ public final class IndexCall extends Inquiry<IndexCall.Result> {
 
   private static final long FIRST_WAIT_NANOS = 40 * Timing.MILLISECOND_NANOS;
 
-  /** A key, its place, and its value if that was read. */
-  public record Found(String name, byte[] entry, byte @Nullable [] value) {}
+  /** A key's entry, and its value if that was read. */
+  public record Found(byte[] entry, byte @Nullable [] value) {}
 
   /** A page, and the entry after which the next begins, if there may be one. */
   public record Result(List<Found> found, byte @Nullable [] next) {}
@@ -86,7 +86,11 @@ public final class IndexCall extends Inquiry<IndexCall.Result> {
       return;
     }
     asked = null;
-    if (page.state() == IndexQuery.State.READY) {
+    if (page.state() == IndexQuery.State.READY && isTheAnswer(page)) {
+      List<Found> all = new ArrayList<>(page.entries().size());
+      page.entries().forEach(entry -> all.add(new Found(entry.bytes(), null)));
+      succeed(new Result(all, page.next()));
+    } else if (page.state() == IndexQuery.State.READY) {
       part = page;
       taken = 0;
       takeUp();
@@ -97,6 +101,19 @@ public final class IndexCall extends Inquiry<IndexCall.Result> {
     } else {
       fail(new IllegalStateException("There is no index " + index + ". Create it first"));
     }
+  }
+
+  /** Most pages of keys are the store's first answer as it is. */
+  private boolean isTheAnswer(IndexQuery.Page page) {
+    long dueMillis = router.context.env.clock().expiryMillis();
+    return !wantsValues
+        && found.isEmpty()
+        && (page.next() == null || page.entries().size() == whole.limit())
+        && page.entries().stream().noneMatch(entry -> isDue(entry, dueMillis));
+  }
+
+  private static boolean isDue(Entry entry, long dueMillis) {
+    return entry.expiresMillis() != 0 && entry.expiresMillis() <= dueMillis;
   }
 
   private void fail(RuntimeException failure) {
@@ -112,11 +129,11 @@ public final class IndexCall extends Inquiry<IndexCall.Result> {
       Entry entry = part.entries().get(taken++);
       byte[] bytes = entry.bytes();
       String name = index.nameIn(bytes);
-      if (wantsValues || (entry.expiresMillis() != 0 && entry.expiresMillis() <= dueMillis)) {
+      if (wantsValues || isDue(entry, dueMillis)) {
         likely += Math.max(table.likelyBytes(), MOST_BYTES / MOST_READS);
         read(name);
       } else {
-        found.put(name, new Found(name, bytes, null));
+        found.put(name, new Found(bytes, null));
       }
     }
     readEnded();
@@ -147,7 +164,7 @@ public final class IndexCall extends Inquiry<IndexCall.Result> {
     }
     byte[] entry = maker.read(value.bytes()).entry(0, name.getBytes(StandardCharsets.UTF_8));
     if (entry != null && whole.covers(entry)) {
-      found.put(name, new Found(name, entry, wantsValues ? value.bytes() : null));
+      found.put(name, new Found(entry, wantsValues ? value.bytes() : null));
       valueBytes += wantsValues ? value.size() : 0;
     }
   }

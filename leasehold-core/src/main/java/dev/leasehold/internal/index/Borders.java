@@ -48,7 +48,7 @@ class Borders<T> {
 
   /** Reads each cache line of what a search compares. */
   final int touch() {
-    long sum = shared.length + children.length;
+    long sum = (long) shared.length + children.length;
     for (int i = 0; i < size; i += Long.BYTES) {
       sum += digests[i];
     }

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.index;
 
+import java.util.Arrays;
 import dev.leasehold.store.IndexQuery;
 import dev.leasehold.store.IndexQuery.Entry;
 import dev.leasehold.store.IndexQuery.Page;
@@ -14,26 +15,41 @@ public final class Pages {
 
   /** The result ends where the first of them stopped looking. */
   public static Page merge(List<Page> parts, IndexQuery query) {
-    Comparator<byte[]> order = query.order();
     State worst = State.READY;
     byte[] end = null;
-    List<Entry> all = new ArrayList<>();
     for (Page part : parts) {
       worst = part.state().compareTo(worst) > 0 ? part.state() : worst;
-      all.addAll(part.entries());
       byte[] next = part.next();
-      end = next != null && (end == null || order.compare(next, end) < 0) ? next : end;
+      end = next != null && (end == null || precedes(next, end, query)) ? next : end;
     }
     if (worst != State.READY) {
       return Page.of(worst);
     }
-    all.sort(Comparator.comparing(Entry::bytes, order));
-    int count = 0;
-    while (count < all.size() && (end == null || order.compare(all.get(count).bytes(), end) <= 0)) {
-      count++;
+    List<Entry> merged = new ArrayList<>(query.limit());
+    int[] taken = new int[parts.size()];
+    while (true) {
+      Entry first = null;
+      int source = 0;
+      for (int i = 0; i < taken.length; i++) {
+        List<Entry> entries = parts.get(i).entries();
+        Entry head = taken[i] < entries.size() ? entries.get(taken[i]) : null;
+        if (head != null && (first == null || precedes(head.bytes(), first.bytes(), query))) {
+          first = head;
+          source = i;
+        }
+      }
+      if (first == null || (end != null && precedes(end, first.bytes(), query))) {
+        return new Page(worst, merged, end);
+      } else if (merged.size() == query.limit()) {
+        return new Page(worst, merged, merged.get(merged.size() - 1).bytes());
+      }
+      merged.add(first);
+      taken[source]++;
     }
-    return count > query.limit()
-        ? new Page(worst, all.subList(0, query.limit()), all.get(query.limit() - 1).bytes())
-        : new Page(worst, all.subList(0, count), end);
+  }
+
+  private static boolean precedes(byte[] one, byte[] other, IndexQuery query) {
+    int order = Arrays.compareUnsigned(one, other);
+    return query.backwards() ? order > 0 : order < 0;
   }
 }
