@@ -121,7 +121,7 @@ public final class IndexesCommand implements Callable<Integer> {
                 "x".repeat(100));
     Writer writer = writerOf("lot", Lot.class, lot);
     load(writer);
-    timeWrites("no index", rate, writer, processes);
+    Pace.run(memberCount, rate, 2 * WARM_SECONDS, Long.MAX_VALUE, skewed(writer)).join();
     Table<Lot> lots = members.get(memberCount).table("lot", Codecs.json(Lot.class));
     long startNanos = System.nanoTime();
     Index<Lot> byPrice = lots.index("type", "price");
@@ -158,7 +158,7 @@ public final class IndexesCommand implements Callable<Integer> {
         times.answered() * 2 / WARM_SECONDS, OtherCalls.show(writes.join()));
     boolean isRight = keys > 1_000_000 || new IndexAudit(byPrice).run().isEmpty();
 
-    // The first writes still paid for compiling and for grants, so they would flatter the indexes.
+    // Earlier writes would still pay for compiling and for grants, and so flatter the indexes.
     both.forEach(Index::drop);
     double without = timeWrites("dropped", rate, writer, processes);
     System.out.printf("two indexes cost %.0f%% more CPU%n", 100 * (with / without - 1));
