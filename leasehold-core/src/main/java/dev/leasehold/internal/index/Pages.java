@@ -1,12 +1,11 @@
 package dev.leasehold.internal.index;
 
-import java.util.Arrays;
 import dev.leasehold.store.IndexQuery;
 import dev.leasehold.store.IndexQuery.Entry;
 import dev.leasehold.store.IndexQuery.Page;
 import dev.leasehold.store.IndexQuery.State;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 
 /** Joins the pages that the parts of an index give for one query. */

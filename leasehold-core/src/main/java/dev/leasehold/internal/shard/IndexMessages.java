@@ -1,14 +1,14 @@
 package dev.leasehold.internal.shard;
 
-import java.util.List;
-import dev.leasehold.internal.wire.Wire;
-import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
+import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.IndexQuery;
 import dev.leasehold.store.Store;
+import java.util.List;
 
 /** How a member asks a shard or a gateway for its part of a {@link Store#readIndex}. */
 public final class IndexMessages {
