@@ -1,5 +1,8 @@
 package dev.leasehold.http;
 
+import java.util.stream.Collectors;
+import java.util.Collection;
+import dev.leasehold.Ranking;
 import dev.leasehold.Codec;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Procedure;
@@ -28,10 +31,19 @@ final class Catalog {
   final Leasehold member;
   final List<Offered<?, ?>> procedures;
 
+  /** The rankings that the program serves, by table and then by name. */
+  private final Map<String, Map<String, Ranking>> rankings;
+
   private final Map<String, Table<?>> views;
   private final Map<String, Served<?>> tables = new ConcurrentHashMap<>();
 
-  Catalog(Leasehold member, Map<String, Table<?>> views) {
+  Catalog(Leasehold member, Map<String, Table<?>> views, Collection<HttpRanking> served) {
+    rankings =
+        served.stream()
+            .collect(
+                Collectors.groupingBy(
+                    each -> each.table().name(),
+                    Collectors.toMap(HttpRanking::name, HttpRanking::ranking)));
     this.member = member;
     this.views = views;
     procedures = member.procedures().stream().<Offered<?, ?>>map(Offered::of).toList();
@@ -58,6 +70,19 @@ final class Catalog {
   private <V> Served<V> open(String name, Codec<V> codec) {
     Table<V> view = (Table<V>) views.get(name);
     return new Served<>(view != null ? view : member.table(name, codec), new ValueForm<>(codec));
+  }
+
+  Map<String, Ranking> rankingsOf(String table) {
+    return rankings.getOrDefault(table, Map.of());
+  }
+
+  Ranking ranking(String table, String name) {
+    Ranking ranking = rankingsOf(table).get(name);
+    if (ranking == null) {
+      throw Fault.NOT_SERVED.because(
+          "This member serves no ranking '%s' of the table '%s'".formatted(name, table));
+    }
+    return ranking;
   }
 
   Offered<?, ?> procedure(String name, String version) {

@@ -47,6 +47,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** So many connections past the limit are told why. Further ones are only closed. */
   private static final int MOST_TURNED_AWAY = 256;
 
+  private static final String UNROUTED = "none";
+
   /** What it waits for. */
   private enum State {
     HEAD,
@@ -62,6 +64,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final Routes routes;
   private final Capacity capacity;
+  private final LeaseholdHttp.Listener listener;
   private final Executor loop = this::onLoop;
 
   /** What has come while the connection was not ready for it. No more is read meanwhile. */
@@ -78,10 +81,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private HttpRequest head;
   private Call call;
+  private String callName = UNROUTED;
+  private long begunNanos;
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
   private @Nullable KeyEvents<?> events;
 
-  Connection(Routes routes, Capacity capacity) {
+  Connection(Routes routes, Capacity capacity, LeaseholdHttp.Listener listener) {
+    this.listener = listener;
     this.routes = routes;
     this.capacity = capacity;
   }
@@ -189,6 +195,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (state == State.END) {
       return;
     }
+    if (state == State.HEAD) {
+      callName = UNROUTED;
+      begunNanos = System.nanoTime();
+    }
     if (part.decoderResult().isFailure()) {
       turnAway(
           part.decoderResult().cause() instanceof TooLongFrameException
@@ -213,14 +223,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
     whenDone(routes.admit(request, loop), this::admitted);
   }
 
-  private void admitted(@Nullable Call admitted, @Nullable Throwable failure) {
+  private void admitted(Routes.@Nullable Admitted admitted, @Nullable Throwable failure) {
     if (state != State.TOKEN) {
       return;
     }
     if (admitted == null) {
       turnAway(Problem.of(Objects.requireNonNull(failure), false));
-    } else if (hasRoomFor(HttpUtil.getContentLength(head, 0L))) {
-      call = admitted;
+      return;
+    }
+    callName = admitted.name();
+    if (hasRoomFor(HttpUtil.getContentLength(head, 0L))) {
+      call = admitted.call();
       if (HttpUtil.is100ContinueExpected(head)) {
         context.writeAndFlush(Answer.empty(100).response);
       }
@@ -271,14 +284,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void answer(Answer answer) {
     if (answer.events != null) {
+      report(answer.response);
       follow(answer.response, answer.events);
     } else if (state == State.ANSWER) {
       int size = answer.response.content().readableBytes();
       boolean fits = size <= Capacity.SMALL_BYTES || call.writes() || !capacity.isFull();
       FullHttpResponse response = fits ? answer.response : tooManyBytes().answer().response;
       HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), !isLast);
+      report(response);
       state = State.DELIVERY;
       deliver(response, fits ? size : 0, this::awaitNext);
+    }
+  }
+
+  private void report(FullHttpResponse response) {
+    try {
+      listener.answered(callName, response.status().code(), System.nanoTime() - begunNanos);
+    } catch (RuntimeException e) {
+      LOG.warn("A listener to HTTP requests has failed", e);
     }
   }
 
@@ -311,8 +334,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Answers a request that has not been read to its end, so the connection can carry no other. */
   private void turnAway(Problem problem) {
     dropBody();
+    FullHttpResponse response = problem.answer().with("connection", "close").response;
+    report(response);
     context
-        .writeAndFlush(problem.answer().with("connection", "close").response)
+        .writeAndFlush(response)
         .addListener(sent -> ((DuplexChannel) context.channel()).shutdownOutput());
     await(State.END, LINGER);
   }

@@ -24,6 +24,7 @@ enum Fault {
   PRECONDITION_FAILED(412, Outcome.REFUSED, "The key does not meet the condition"),
   TOO_LARGE(413, Outcome.NOT_RUN, "The request or its answer is too large"),
   FAILED(422, Outcome.REFUSED, "The procedure failed"),
+  WRONG_TYPE(422, Outcome.NOT_RUN, "The procedure is for another class than the table's"),
   IDEMPOTENCY_KEY_REUSED(422, Outcome.NOT_RUN, "Another request has run under the Idempotency-Key"),
   BUSY(429, Outcome.NOT_RUN, "This member serves too many such requests"),
   HEAD_TOO_LARGE(431, Outcome.NOT_RUN, "The path or the headers are too long"),

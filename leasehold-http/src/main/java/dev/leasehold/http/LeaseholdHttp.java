@@ -1,5 +1,6 @@
 package dev.leasehold.http;
 
+import java.util.List;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Security;
 import dev.leasehold.Table;
@@ -47,11 +48,27 @@ public final class LeaseholdHttp implements AutoCloseable {
   private final ChannelGroup connections;
   private final Channel listener;
 
+  /** Hears of each answer, for metrics. It runs on a connection's thread, and must not block. */
+  @FunctionalInterface
+  public interface Listener {
+    /**
+     * Hears of one answer, just before it is sent.
+     *
+     * @param call one of {@code get}, {@code get-all}, {@code put}, {@code delete}, {@code run},
+     *     {@code query}, {@code rank}, {@code history}, {@code watch} and {@code openapi}, or
+     *     {@code none} if the request's head was refused
+     * @param nanos since that head arrived
+     */
+    void answered(String call, int status, long nanos);
+  }
+
   /** The settings of a server. */
   public static final class Builder {
     private final Leasehold member;
     private final Address address;
     private final Map<String, Table<?>> views = new HashMap<>();
+    private final Map<List<String>, HttpRanking> rankings = new HashMap<>();
+    private Listener listener = (call, status, nanos) -> {};
     private Security security = Security.loopbackOnly();
     private int maxConnections = 4096;
 
@@ -89,6 +106,21 @@ public final class LeaseholdHttp implements AutoCloseable {
       return this;
     }
 
+    /** Lets the clients that may read a table read a ranking of it. */
+    public Builder serve(HttpRanking ranking) {
+      List<String> path = List.of(ranking.table().name(), ranking.name());
+      if (rankings.putIfAbsent(path, ranking) != null) {
+        throw new IllegalArgumentException("Two rankings have the table and the name " + path);
+      }
+      return this;
+    }
+
+    /** Sets what hears of each answer. */
+    public Builder onAnswer(Listener value) {
+      listener = Objects.requireNonNull(value, "listener");
+      return this;
+    }
+
     /**
      * Starts to listen.
      *
@@ -109,7 +141,7 @@ public final class LeaseholdHttp implements AutoCloseable {
                 .formatted(address));
       }
       return new LeaseholdHttp(
-          new Catalog(member, Map.copyOf(views)), resolved, security, capacity);
+          new Catalog(member, Map.copyOf(views), rankings.values()), resolved, security, capacity, listener);
     }
   }
 
@@ -127,7 +159,7 @@ public final class LeaseholdHttp implements AutoCloseable {
   }
 
   private LeaseholdHttp(
-      Catalog catalog, InetSocketAddress address, Security security, Capacity capacity) {
+      Catalog catalog, InetSocketAddress address, Security security, Capacity capacity, Listener answers) {
     workers = new Workers(capacity.maxConnections);
     Routes routes = new Routes(catalog, workers);
     int threads = Math.min(MOST_LOOPS, Runtime.getRuntime().availableProcessors());
@@ -144,7 +176,7 @@ public final class LeaseholdHttp implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     security.sslContext().ifPresent(tls -> channel.pipeline().addLast(tls(tls)));
-                    channel.pipeline().addLast(codec(), new Connection(routes, capacity));
+                    channel.pipeline().addLast(codec(), new Connection(routes, capacity, answers));
                     all.add(channel);
                   }
                 })

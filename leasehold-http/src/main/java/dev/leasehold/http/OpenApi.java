@@ -1,5 +1,6 @@
 package dev.leasehold.http;
 
+import dev.leasehold.Limits;
 import static dev.leasehold.http.Json.object;
 import static dev.leasehold.http.Schemas.fields;
 import static dev.leasehold.http.Schemas.listOf;
@@ -49,6 +50,7 @@ final class OpenApi {
   private final Object problem;
   private @Nullable Object partner;
   private @Nullable Object query;
+  private @Nullable Object places;
 
   OpenApi(Catalog catalog, Token token) {
     this.catalog = catalog;
@@ -111,6 +113,9 @@ final class OpenApi {
       if (catalog.table(table).form().isJson()) {
         describeQuery(table, at, value);
       }
+      catalog.rankingsOf(table).keySet().stream()
+          .sorted()
+          .forEach(name -> describeRanking(table + " by " + name, at + "/rankings/" + name));
     }
     if (token.mayWrite(table)) {
       Object drop =
@@ -171,6 +176,29 @@ final class OpenApi {
     Object page = fields(List.of("items"), "items", items, "next", type("string"));
     Object found = answer("Keys in the index's order", schemas.named(table + " page", page));
     add("post", at + "/query", "query " + table, List.of(), query, "200", found);
+  }
+
+  private void describeRanking(String name, String at) {
+    if (places == null) {
+      Object place =
+          fields(
+              List.of("rank", "key", "score"),
+              "rank", type("integer"), "key", type("string"), "score", type("string"));
+      Object list = listOf(schemas.named("Place", place));
+      places =
+          schemas.named(
+              "Places", fields(List.of("places", "size"), "places", list, "size", type("integer")));
+    }
+    String most = ", up to " + Limits.MAX_INDEX_PAGE;
+    Object fresh =
+        optional("catch-up", "query", type("boolean"), "Waits to show every acknowledged write");
+    Object from = optional("from", "query", type("integer"), "The first rank. The best is 1");
+    Object limit =
+        optional("limit", "query", type("integer"), RankCall.USUAL_PLACES + " places" + most);
+    Object key = optional("key", "query", type("string"), "Its place, instead of from and limit");
+    Object around = optional("around", "query", type("integer"), "On each side of key" + most);
+    Object found = answer("The best first, and how many keys have a place", places);
+    add("get", at, "rank " + name, List.of(from, limit, key, around, fresh), null, "200", found);
   }
 
   private void describeHistory(String table, String at, Object value) {

@@ -1,5 +1,8 @@
 package dev.leasehold.http;
 
+import dev.leasehold.CodecException;
+import java.util.Objects;
+import java.util.stream.Stream;
 import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
@@ -24,6 +27,8 @@ record ProcedureCall<A, R>(
     implements Call {
   private static final String KEYS =
       "keys must list objects such as {\"table\":\"player\",\"key\":\"ada\"}";
+
+  private static final int MOST_CAUSES = 10;
 
   private record Named(String table, String key) {}
 
@@ -58,10 +63,11 @@ record ProcedureCall<A, R>(
     List<Named> named = keysIn(fields.get("keys"));
     List<String> tables = named.stream().map(Named::table).toList();
     String name = offered.procedure().name();
+    String right = name + ":" + String.join(",", tables);
     request.require(
         request.token.tablesFor(name).stream().anyMatch(granted -> covers(granted, tables)),
         "run",
-        name + ":" + String.join(",", tables));
+        right);
     List<TableKey<?>> keys =
         named.stream()
             .<TableKey<?>>map(each -> catalog.table(each.table).table().key(each.key))
@@ -73,11 +79,23 @@ record ProcedureCall<A, R>(
               if (failure == null) {
                 return applied(result);
               }
+              if (isMistypedValue(failure)) {
+                String mistake = "A value that it sets is not of its table's class. Mend the right run:";
+                return Fault.WRONG_TYPE.because(mistake + right).answer();
+              }
               return Problem.causeOf(failure) instanceof AlreadyAppliedException
                   ? Answer.of(Json.object("resultLost", true))
                   : Problem.of(failure, mayRead).answer();
             },
             workers.forValuesOf(offered.result(), loop));
+  }
+
+  /** A procedure's class of values is erased, so only a codec can find that it is another. */
+  private static boolean isMistypedValue(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .limit(MOST_CAUSES)
+        .dropWhile(each -> !(each instanceof CodecException))
+        .anyMatch(each -> each instanceof ClassCastException);
   }
 
   private Answer applied(@Nullable R result) {

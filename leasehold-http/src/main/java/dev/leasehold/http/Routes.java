@@ -1,5 +1,6 @@
 package dev.leasehold.http;
 
+import java.util.Locale;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.access.Token;
 import dev.leasehold.internal.access.TokenList;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Routes {
   private static final String BEARER = "Bearer ";
 
+  /** A call, and what a {@link LeaseholdHttp.Listener} is told that it is. */
+  record Admitted(String name, Call call) {}
+
   private final TokenTable tokens;
   private final Catalog catalog;
   private final Workers workers;
@@ -31,7 +35,7 @@ final class Routes {
   }
 
   /** Checks all that a request's head shows, so that a stranger's body is never kept. */
-  CompletableFuture<Call> admit(HttpRequest head, Executor loop) {
+  CompletableFuture<Admitted> admit(HttpRequest head, Executor loop) {
     List<String> given = head.headers().getAll(HttpHeaderNames.AUTHORIZATION);
     if (given.size() != 1 || !given.get(0).regionMatches(true, 0, BEARER, 0, BEARER.length())) {
       return CompletableFuture.failedFuture(
@@ -47,9 +51,22 @@ final class Routes {
               Request request = new Request(head, found);
               Call call = route(request, token);
               request.requireNoOtherParameter();
-              return call;
+              return new Admitted(nameOf(request), call);
             },
             loop);
+  }
+
+  /** Takes a request that has a route, so no client can make up names. */
+  private static String nameOf(Request request) {
+    if (!request.path.get(1).equals("tables")) {
+      return request.path.get(1).equals("procedures") ? "run" : "openapi";
+    }
+    return switch (request.path.get(3)) {
+      case "keys" -> request.method.toLowerCase(Locale.ROOT);
+      case "get" -> "get-all";
+      case "rankings" -> "rank";
+      default -> request.path.get(3);
+    };
   }
 
   private static Token find(@Nullable TokenList all, @Nullable Throwable failure, String secret) {
@@ -101,6 +118,14 @@ final class Routes {
         return request.path.get(3).equals("get")
             ? new KeyReads<>(served, workers).several()
             : new QueryCall<>(served, workers);
+      }
+      case "rankings" -> {
+        if (request.path.size() < 5) {
+          throw noRoute();
+        }
+        request.requireMethod("GET");
+        request.require(request.token.mayRead(table), "read", table);
+        return RankCall.of(request, catalog.ranking(table, request.path.get(4)));
       }
       case "history" -> {
         request.requireMethod("GET");

@@ -1,5 +1,6 @@
 package dev.leasehold.http;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -39,9 +40,12 @@ class OpenApiTest {
 
   @Test
   void aGeneratorMakesTypedClients() throws Exception {
+    game.players.changes().keepFor(Duration.ofMinutes(10));
+    HttpRanking gold = new HttpRanking(game.players, "gold", game.players.ranking("gold"));
+    Client client = game.serve(game.member, builder -> builder.serve(gold).start());
     Files.writeString(
         folder.resolve("api.json"),
-        game.admin.send("GET", "openapi.json", "").is(200).response().body());
+        client.send("GET", "openapi.json", "").is(200).response().body());
     assertThat(generator("validate", "-i", "api.json")).contains("No validation issues");
 
     generator("generate", "-i", "api.json", "-g", "typescript-fetch", "-o", "ts");
@@ -54,7 +58,7 @@ class OpenApiTest {
     assertThat(folder.resolve("ts/apis/LeaseholdApi.ts"))
         .content()
         .contains(
-            "async getPlayer(", "async putPlayer(", "async runSpendV1(", "idempotencyKey: string;");
+            "async getPlayer(", "async putPlayer(", "async runSpendV1(", "async rankPlayerByGold(", "idempotencyKey: string;");
 
     generator("generate", "-i", "api.json", "-g", "csharp", "-o", "cs");
     assertThat(folder.resolve("cs/src/Org.OpenAPITools/Model/Player.cs"))

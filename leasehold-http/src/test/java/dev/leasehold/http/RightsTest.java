@@ -1,5 +1,7 @@
 package dev.leasehold.http;
 
+import dev.leasehold.Leasehold;
+import dev.leasehold.Command;
 import static dev.leasehold.http.Client.KEY;
 import static dev.leasehold.http.Client.newKey;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -181,5 +183,33 @@ class RightsTest {
     }
     assertThatThrownBy(() -> game.tokens.add("a:b")).isInstanceOf(IllegalArgumentException.class);
     assertThatThrownBy(() -> game.tokens.add("admin")).hasMessageContaining("exists already");
+  }
+
+  @Test
+  void aRightOnATableOfAnotherTypeIsNotWorthARetry() {
+    Command<Long, Void, Void> fill =
+        new Command<>(
+            "fill",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (cell, none) -> {
+              cell.set(7L);
+              return null;
+            });
+    Leasehold member = game.cluster.member(builder -> builder.register(fill));
+    member.table("player", Codecs.json(Game.Player.class));
+    member.table("note", Codecs.string());
+    int port = game.serve(member, LeaseholdHttp.Builder::start).port();
+    Client client = new Client(port, game.tokens.add("odd", "run:fill:player", "run:fill:note"));
+
+    for (String table : List.of("player", "note")) {
+      String body = "{'keys':[{'table':'" + table + "','key':'new'}]}";
+      Client.Reply reply = client.send("POST", "procedures/fill/1", body, Client.KEY, Client.newKey());
+
+      assertThat(reply.is(422, "wrong-type").text()).contains("'retry':false", "run:fill:" + table);
+    }
+    assertThat(game.players.get("new")).isNull();
+    assertThat(game.notes.get("new")).isNull();
   }
 }

@@ -32,7 +32,7 @@ final class CallMeters implements CallListener {
   static final String OTHER = "(other)";
 
   /** The same in every member, so that they can be summed. The default timeout is 3 s. */
-  private static final Duration[] BUCKETS =
+  static final Duration[] BUCKETS =
       LongStream.of(
               250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 1_000_000,
               2_500_000, 5_000_000)

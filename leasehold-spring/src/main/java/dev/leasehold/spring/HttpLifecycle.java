@@ -1,5 +1,9 @@
 package dev.leasehold.spring;
 
+import org.springframework.beans.factory.BeanFactory;
+import io.micrometer.core.instrument.MeterRegistry;
+import dev.leasehold.micrometer.HttpMeters;
+import dev.leasehold.http.HttpRanking;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
 import dev.leasehold.http.LeaseholdHttp;
@@ -16,12 +20,15 @@ final class HttpLifecycle implements SmartLifecycle {
   private final LeaseholdProperties.@Nullable Http properties;
   private final ObjectProvider<Leasehold> members;
   private final ObjectProvider<Table<?>> views;
+  private final BeanFactory beans;
   private volatile @Nullable Runnable closing;
 
   HttpLifecycle(
       LeaseholdProperties.@Nullable Http properties,
       ObjectProvider<Leasehold> members,
-      ObjectProvider<Table<?>> views) {
+      ObjectProvider<Table<?>> views,
+      BeanFactory beans) {
+    this.beans = beans;
     this.properties = properties;
     this.members = members;
     this.views = views;
@@ -37,7 +44,7 @@ final class HttpLifecycle implements SmartLifecycle {
           "leasehold.http: add the dependency dev.leasehold:leasehold-http", null);
     }
     try {
-      closing = Server.start(properties, members.getObject(), views);
+      closing = Server.start(properties, members.getObject(), views, beans);
     } catch (IllegalArgumentException | IllegalStateException e) {
       throw new StartFailure("leasehold.http: " + e.getMessage(), e);
     }
@@ -60,13 +67,25 @@ final class HttpLifecycle implements SmartLifecycle {
   private static final class Server {
     /** Returns what closes it. */
     static Runnable start(
-        LeaseholdProperties.Http from, Leasehold member, Iterable<Table<?>> views) {
+        LeaseholdProperties.Http from, Leasehold member, Iterable<Table<?>> views, BeanFactory beans) {
       LeaseholdHttp.Builder to =
           LeaseholdHttp.builder(member, Settings.required("http.listen", from.listen()));
       Settings.setSecurity("http.", from.tls(), from.plaintext(), to::security);
       Settings.set("http.max-connections", from.maxConnections(), to::maxConnections);
       views.forEach(to::through);
+      beans.getBeanProvider(HttpRanking.class).forEach(to::serve);
+      if (ClassUtils.isPresent("io.micrometer.core.instrument.MeterRegistry", null)) {
+        Meters.add(to, beans);
+      }
       return to.start()::close;
+    }
+  }
+
+  private static final class Meters {
+    static void add(LeaseholdHttp.Builder to, BeanFactory beans) {
+      beans
+          .getBeanProvider(MeterRegistry.class)
+          .ifUnique(registry -> to.onAnswer(new HttpMeters(registry)));
     }
   }
 }

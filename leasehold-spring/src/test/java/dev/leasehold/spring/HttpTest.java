@@ -1,5 +1,8 @@
 package dev.leasehold.spring;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.core.instrument.MeterRegistry;
+import dev.leasehold.http.HttpRanking;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -55,6 +58,44 @@ class HttpTest {
               assertThat(sessions.get("ada")).isNull();
             });
     assertThatThrownBy(() -> put(port, secret)).isInstanceOf(ConnectException.class);
+  }
+
+  static class Scores {
+    record Score(long points) {}
+
+    @Bean
+    HttpRanking points(Leasehold member) {
+      Table<Score> scores = member.table("score", Codecs.json(Score.class));
+      scores.changes().keepFor(Duration.ofMinutes(10));
+      scores.put("ada", new Score(7));
+      return new HttpRanking(scores, "points", scores.ranking("points"));
+    }
+  }
+
+  @Test
+  void aRankingThatIsABeanIsServedAndRequestsAreTimed() {
+    int port = Ports.reserve();
+    String secret = new HttpTokens(cluster.member()).add("site", "read:score");
+    HttpRequest top =
+        HttpRequest.newBuilder(
+                URI.create(
+                    "http://127.0.0.1:" + port + "/v1/tables/score/rankings/points?catch-up=true"))
+            .header("Authorization", "Bearer " + secret)
+            .build();
+    runner
+        .withUserConfiguration(Scores.class)
+        .withBean(SimpleMeterRegistry.class)
+        .withPropertyValues("leasehold.http.listen=127.0.0.1:" + port)
+        .run(
+            context -> {
+              assertThat(HttpClient.newHttpClient().send(top, HttpResponse.BodyHandlers.ofString()).body())
+                  .contains("ada");
+              assertThat(put(port, secret)).isEqualTo(403);
+
+              assertThat(context.getBean(MeterRegistry.class).get("leasehold.http.requests").timers())
+                  .extracting(t -> t.getId().getTag("call") + " " + t.getId().getTag("status") + " " + t.count())
+                  .containsExactlyInAnyOrder("rank 200 1", "none 403 1");
+            });
   }
 
   private static int put(int port, String secret) throws IOException, InterruptedException {

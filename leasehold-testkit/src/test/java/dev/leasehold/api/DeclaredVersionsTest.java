@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.leasehold.Feed;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
@@ -475,7 +476,7 @@ class DeclaredVersionsTest {
         .containsExactlyInAnyOrderElementsOf(news);
   }
 
-  private static void emit(Leasehold member, Codec<Player> codec, Player event) {
+  private static <V> void emit(Leasehold member, Codec<V> codec, V event) {
     Command<Long, Void, Void> emit =
         new Command<>(
             "emit",
@@ -539,21 +540,71 @@ class DeclaredVersionsTest {
     assertThat(later.get("bo")).isEqualTo("20");
   }
 
+  /** Its function down leaves the wallet. */
+  private static final Codec<Player> LAZY =
+      with(DeclaredVersionsTest::up, json -> json.set("gold", json.get("wallet").get("gold")));
+
   @Test
-  void knownIssueAnEventOfVersion0CanHoldAFieldThatTheFunctionDownHasLeft() {
-    Consumer<ObjectNode> lazy = player -> player.set("gold", player.get("wallet").get("gold"));
-    member().events(new Topic<>("news", OLD));
-    Leasehold emitter = member();
+  void anEventOfVersion0IsHeldToTheFieldsOfTheBuildsWithoutVersions() {
+    Leasehold consumer = member();
+    consumer.events(new Topic<>("news", OLD));
 
-    assertThatCode(() -> emit(emitter, with(DeclaredVersionsTest::up, lazy), ADA))
-        .as("This is now refused, so take it off the known issues")
-        .doesNotThrowAnyException();
+    assertThatThrownBy(() -> emit(member(), LAZY, ADA))
+        .hasMessageContainingAll("Mend that function", "$.wallet");
+    consumer.close();
 
-    List<String> stored = new ArrayList<>();
-    emitter
-        .events(new Topic<>("news", Codecs.string()))
-        .forEach(event -> stored.add(event.value()));
-    assertThat(stored).singleElement().asString().contains("wallet").doesNotContain("leasehold.v");
+    assertThatThrownBy(() -> emit(member(), LAZY, ADA)).hasMessageContaining("$.wallet");
+    emit(member(), NEW, ADA);
+  }
+
+  @Test
+  void soIsATimersArgumentAlsoInARollback() {
+    try (Leasehold old = member(deliver(OLD))) {
+      announce(old.table("player", OLD), OLD, "ada", new Old("Ada", 100));
+      Table<Player> players = member(deliver(LAZY)).table("hero", LAZY);
+      assertThatThrownBy(() -> announce(players, LAZY, "bo", ADA))
+          .hasMessageContainingAll("$.wallet", "--timers deliver/1");
+    }
+    cluster.migrate(deliver(LAZY), 1);
+
+    assertThatThrownBy(() -> cluster.migrate(deliver(LAZY), 0))
+        .hasMessageContainingAll("player/ada", "$.wallet");
+  }
+
+  @Test
+  void aConsumerWithAClassOfItsOwnMayLackFieldsThatTheOldEmittersHave() {
+    record Named(String name) {}
+    announce(member(deliver(OLD)).table("player", OLD), OLD, "ada", new Old("Ada", 100));
+    Feed<Feed.Event<Named>> news = member().events(new Topic<>("news", Codecs.json(Named.class)));
+
+    emit(member(), NEW, ADA);
+
+    List<String> names = new ArrayList<>();
+    news.forEach(event -> names.add(event.value().name));
+    assertThat(names).containsExactly("Ada", "Ada");
+  }
+
+  @Test
+  void aBuildWithoutVersionsThatStartsLaterDoesNotPassOverWhatTheFunctionDownHasLeft() {
+    record Gift(String name, long gold) {}
+    Codec<Gift> plain = Codecs.json(Gift.class);
+    try (Leasehold old = member()) {
+      emit(old, plain, new Gift("old", 1));
+    }
+    Migration leaving =
+        Migration.json(
+            1,
+            gift -> gift.remove("gems"),
+            gift -> gift.put("gems", gift.get("gold").asLong() - 1));
+    Leasehold fresh = member();
+    emit(fresh, Codecs.versioned(plain, leaving), new Gift("no gems", 1));
+    emit(fresh, Codecs.versioned(plain, leaving), new Gift("gems", 5));
+
+    List<Feed.Event<Gift>> news = new ArrayList<>();
+    member().events(new Topic<>("news", plain)).forEach(news::add);
+
+    assertThat(news.get(1).value().name).isEqualTo("no gems");
+    assertThatThrownBy(news.get(2)::value).hasMessageContaining("gems");
   }
 
   @Test

@@ -110,6 +110,9 @@ final class OpenTables {
   void use(Gate gate, Subject subject, Codec<?> codec) {
     if (codec instanceof VersionedCodec<?> versioned) {
       var unused = admitted(gate, subject, versioned);
+    } else if (subject.kind() == Subject.Kind.TOPIC && codec instanceof JsonCodec<?> json) {
+      owned.schemas.versions.note(subject, codec);
+      owned.schemas.versions.noteFields(subject, json);
     } else {
       owned.schemas.versions.note(subject, codec);
     }

@@ -75,6 +75,18 @@ public final class ToolAccess implements ClusterAccess {
   }
 
   @Override
+  public List<Subject> versionedPayloads() {
+    List<Subject> all = new ArrayList<>();
+    readValues(
+        SchemaEntry.TABLE,
+        page -> {
+          page.forEach(entry -> Subject.ofPayloadsEntry(entry.name()).ifPresent(all::add));
+          return true;
+        });
+    return all;
+  }
+
+  @Override
   public Versions versionsOf(Subject subject) {
     return SchemaEntry.of(Patience.with(() -> storedEntry(subject.entry()))).versions();
   }

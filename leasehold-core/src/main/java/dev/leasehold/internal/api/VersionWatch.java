@@ -67,7 +67,29 @@ final class VersionWatch extends EntryWatch {
       return begun(known);
     }
     versions.require(use.subject, use.codec);
+    if (!isTable && versions.written() == 0 && survey == Survey.DUE) {
+      // Builds without versions may have come or changed since the entry began.
+      survey = Survey.IN_USE;
+      Daemons.of("leasehold-versions", this::resurvey).start();
+    }
     return known;
+  }
+
+  private void resurvey() {
+    try {
+      var unused = askUsers(new ToolAccess(List.of(gate)));
+    } catch (RuntimeException e) {
+      LOG.debug("This member could not ask who uses {}", use.subject, e);
+    }
+  }
+
+  /** The entry gets the fields of version 0 from them, for the check of a function down. */
+  private Users askUsers(ToolAccess cluster) {
+    Users users = new Users(cluster, use.subject);
+    users
+        .undeclaredLayout()
+        .ifPresent(layout -> cluster.change(use.subject, now -> now.withUndeclared(layout)));
+    return users;
   }
 
   private @Nullable SchemaEntry begun(SchemaEntry entry) {
@@ -85,7 +107,7 @@ final class VersionWatch extends EntryWatch {
     Survey found = Survey.DUE;
     try {
       ToolAccess cluster = new ToolAccess(List.of(gate));
-      Users users = new Users(cluster, use.subject);
+      Users users = askUsers(cluster);
       if (!users.haveSilent()) {
         boolean isLacked = users.obstacleTo(use.codec.range.newest(), use.codec.kind()).isPresent();
         found = isLacked || isStored(cluster) ? Survey.IN_USE : Survey.UNUSED;

@@ -39,6 +39,9 @@ public interface ClusterAccess {
   /** Returns what this member tells others that it uses. */
   OpenVersions open();
 
+  /** Returns the topics and timers that a build with versions has ever used. */
+  List<Subject> versionedPayloads();
+
   Versions versionsOf(Subject subject);
 
   /** Changes a subject's versions in one step, and returns them. The function may run again. */

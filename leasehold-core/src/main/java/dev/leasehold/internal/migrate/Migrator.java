@@ -97,6 +97,9 @@ public final class Migrator {
       all.get(0).users.companions().forEach(each -> all.add(new Migrator(cluster, each, order)));
     }
     all.forEach(Migrator::requireSoundOrder);
+    if (subject.kind() == Subject.Kind.TABLE) {
+      nameUnused(cluster, order);
+    }
     if (order.isDryRun) {
       return all.stream().map(Migrator::tryOut).toList();
     }
@@ -108,6 +111,20 @@ public final class Migrator {
       return all.stream().map(Migrator::sweep).toList();
     } finally {
       all.forEach(each -> cluster.open().forget(each.subject, each));
+    }
+  }
+
+  /** Only a member that uses a topic or a command's timers can say whose codec they have. */
+  private static void nameUnused(ClusterAccess cluster, Order order) {
+    for (Subject each : cluster.versionedPayloads()) {
+      Versions versions = cluster.versionsOf(each);
+      if ((versions.oldest() != order.version || versions.newest() != order.version)
+          && !new Users(cluster, each).haveDeclaring()) {
+        order.progress.accept(
+            ("Passing over %s, which no running member uses with versions. If this table's"
+                    + " class is stored there, run %s once one does.")
+                .formatted(each, each.command(order.version)));
+      }
     }
   }
 

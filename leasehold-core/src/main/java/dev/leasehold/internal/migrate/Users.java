@@ -87,6 +87,19 @@ public final class Users {
     return newestAt(version).map(Users::layoutOf).findFirst().orElse(null);
   }
 
+  /** Returns the fields of the builds without versions, if any has told them. */
+  public Optional<Layout> undeclaredLayout() {
+    return builds()
+        .filter(user -> user.range().equals(Range.NONE) && !user.usage.layout().isEmpty())
+        .map(Users::layoutOf)
+        .reduce(Layout::or);
+  }
+
+  /** Whether a member uses it with declared versions. */
+  boolean haveDeclaring() {
+    return declaring().findAny().isPresent();
+  }
+
   private static Layout layoutOf(User user) {
     return Layout.ofLines(user.usage.layout());
   }

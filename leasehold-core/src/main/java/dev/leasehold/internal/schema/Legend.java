@@ -53,6 +53,19 @@ public record Legend(int type, List<Fact> facts) {
   /** Stands in a shortened legend for the facts that some null, 0 or false is set. */
   static final Fact HAS_SET_ZEROS = new Fact(0, subjectOf("set zeros"), meaningOf("true"));
 
+  /** The only fact of a payload that a function down has made. Nothing is known of its parts. */
+  private static final List<Fact> LOWERED =
+      List.of(new Fact(0, subjectOf("lowered"), meaningOf("true")));
+
+  /** Returns the legend of what a function down has made of an object of some type. */
+  static Legend ofLowered(String type) {
+    return new Legend(typeOf(type), LOWERED);
+  }
+
+  boolean isLowered() {
+    return facts.equals(LOWERED);
+  }
+
   /** Returns the fact that the whole payload decodes to objects with some digest. */
   static Fact ofState(long digest) {
     return new Fact(0, subjectOf("state"), meaningOf(Long.toHexString(digest)));

@@ -128,6 +128,11 @@ public final class OpenSchemas implements Payloads {
   }
 
   @Override
+  public void writes(Subject subject, JsonCodec<?> codec) {
+    versions.noteFields(subject, codec);
+  }
+
+  @Override
   public Value shield(Value event) {
     return Legend.shield(event);
   }
@@ -192,7 +197,10 @@ public final class OpenSchemas implements Payloads {
   private <T> @Nullable T read(Codec<T> codec, Value payload, Source source, boolean isProcedures) {
     if (codec instanceof JsonCodec<T> json && needsDecoding(payload)) {
       Reading reading = new Reading(json, payload, isProcedures);
-      return reading.json.decode(json.withGuests(reading::guestsOf), source);
+      JsonCodec<T> passing = json.withGuests(reading::guestsOf);
+      return !isProcedures && reading.isLoweredFromOwnClass()
+          ? reading.json.decodeWhole(passing)
+          : reading.json.decode(passing, source);
     }
     return payload.decode(codec, source);
   }
@@ -223,9 +231,15 @@ public final class OpenSchemas implements Payloads {
       split = Legend.split(Objects.requireNonNull(payload.bytes()));
       json = Value.restore(split.json(), null, payload.traits());
       Legend legend = split.legend();
-      if (legend != null && !(legend.saysNothing() && PayloadType.of(codec).spellsAllOut)) {
+      if (legend != null && !legend.isLowered() && !(legend.saysNothing() && PayloadType.of(codec).spellsAllOut)) {
         check(legend).requireSameSense(OpenSchemas.this::admitsBoth);
       }
+    }
+
+    /** A field that this build lacks is then one that the function down should have removed. */
+    boolean isLoweredFromOwnClass() {
+      Legend legend = split.legend();
+      return legend != null && legend.isLowered() && legend.type() == PayloadType.of(codec).name;
     }
 
     private LegendCheck check(Legend legend) {

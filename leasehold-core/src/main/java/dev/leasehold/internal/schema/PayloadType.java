@@ -1,5 +1,6 @@
 package dev.leasehold.internal.schema;
 
+import dev.leasehold.internal.version.VersionedCodec;
 import dev.leasehold.Codec;
 import dev.leasehold.internal.codec.NumberedFields;
 import dev.leasehold.internal.codec.Setting;
@@ -83,6 +84,12 @@ public final class PayloadType {
     byte[] json = encoded.bytes();
     if (json != null && codec instanceof NumberedFields messages) {
       return Value.restore(messages.withEncodings(json), encoded.shared(), encoded.traits());
+    }
+    if (json != null
+        && codec instanceof VersionedCodec<?> versioned
+        && versioned.plain instanceof JsonCodec
+        && versioned.mark.versionOf(json) == 0) {
+      return encoded.followedBy(Legend.ofLowered(versioned.plain.toString()).toBytes());
     }
     if (json == null || !(codec instanceof JsonCodec<?> own)) {
       return encoded;

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.value;
 
+import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.Codec;
 import dev.leasehold.internal.codec.Source;
 import dev.leasehold.internal.version.Subject;
@@ -35,6 +36,9 @@ public interface Payloads {
   default @Nullable VersionUse use(Subject subject, VersionedCodec<?> codec) {
     return null;
   }
+
+  /** Hears that a codec without versions writes a topic's events or a command's timers. */
+  default void writes(Subject subject, JsonCodec<?> codec) {}
 
   /** Returns an event that has no legend as it is stored, so that no consumer cuts one off it. */
   default Value shield(Value event) {

@@ -80,11 +80,10 @@ final class RunContext {
 
   <E> void emit(int cell, Topic<E> topic, E event) {
     Value encoded = ScratchCells.encodePayload(topic.codec(), event);
-    if (topic.codec() instanceof VersionedCodec<E> versioned) {
-      encoded = cells.asStored(Subject.topic(topic.name()), versioned, encoded);
-    }
+    encoded = cells.asStored(Subject.topic(topic.name()), topic.codec(), encoded);
     Value sealed = seal(topic.codec(), event, encoded);
-    byte[] bytes = (topic.codec() instanceof JsonCodec ? sealed : cells.shield(sealed)).bytes();
+    boolean isJson = VersionedCodec.plainOf(topic.codec()) instanceof JsonCodec;
+    byte[] bytes = (isJson ? sealed : cells.shield(sealed)).bytes();
     Objects.requireNonNull(bytes, "An event must not be null");
     add(new Intent.Emit(cell, topic.name(), bytes));
   }
@@ -96,9 +95,7 @@ final class RunContext {
     if (encoded.size() > Limits.MAX_TIMER_ARGUMENT_BYTES) {
       encoded = Value.encode(command.argument(), argument); // It may fit without its defaults.
     }
-    if (command.argument() instanceof VersionedCodec<A> versioned) {
-      encoded = cells.asStored(Subject.timers(command), versioned, encoded);
-    }
+    encoded = cells.asStored(Subject.timers(command), command.argument(), encoded);
     if (encoded.size() > Limits.MAX_TIMER_ARGUMENT_BYTES) {
       throw new IllegalArgumentException(
           "A timer's argument may hold at most %d bytes, not %d"

@@ -122,8 +122,12 @@ public final class ScratchCells implements Cells {
   }
 
   /** Returns an event or a timer's argument in the version in which its subject is stored. */
-  Value asStored(Subject subject, VersionedCodec<?> codec, Value encoded) {
-    VersionUse use = payloads.use(subject, codec);
+  Value asStored(Subject subject, Codec<?> codec, Value encoded) {
+    if (codec instanceof JsonCodec<?> json) {
+      payloads.writes(subject, json);
+    }
+    VersionUse use =
+        codec instanceof VersionedCodec<?> versioned ? payloads.use(subject, versioned) : null;
     try {
       return use == null ? encoded : asStored(use, encoded, 0);
     } catch (CodecException e) {

@@ -108,6 +108,14 @@ public record Layout(SortedMap<String, String> kinds) {
     };
   }
 
+  /** Returns a layout that holds all that either does. Where they differ, it takes anything. */
+  public Layout or(Layout other) {
+    SortedMap<String, String> both = new TreeMap<>(kinds);
+    other.kinds.forEach(
+        (path, word) -> both.merge(path, word, (one, two) -> one.equals(two) ? one : "any"));
+    return new Layout(both);
+  }
+
   long digest() {
     return Digest.ofText(kinds.toString());
   }

@@ -1,5 +1,7 @@
 package dev.leasehold.internal.version;
 
+import dev.leasehold.Limits;
+import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.Codec;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * call it.
  */
 public final class OpenVersions {
+  /** A program may make up its topics' names as it runs. */
+  private static final int MOST_NOTED = 2 * Limits.MAX_TABLES;
+
   /** {@code user} is a codec, or a tool. */
   private record Opening(Subject subject, Object user) {}
 
@@ -43,7 +48,16 @@ public final class OpenVersions {
 
   /** Notes a codec without versions. */
   public void note(Subject subject, Codec<?> codec) {
-    others.putIfAbsent(new Opening(subject, codec), Usage.undeclared(codec.kind()));
+    others.putIfAbsent(new Opening(subject, codec), Usage.undeclared(codec.kind(), List.of()));
+  }
+
+  /** Notes one with its fields, which no entry lists for a topic or for timers. */
+  public void noteFields(Subject subject, JsonCodec<?> codec) {
+    Opening opening = new Opening(subject, codec);
+    Usage known = others.get(opening);
+    if (known == null ? others.size() < MOST_NOTED : known.layout().isEmpty()) {
+      others.put(opening, Usage.undeclared(codec.kind(), Layout.of(codec).lines()));
+    }
   }
 
   /** Notes the version in which a tool stores, or null before it has read the entry. */

@@ -1,5 +1,7 @@
 package dev.leasehold.internal.version;
 
+import java.util.stream.Stream;
+import java.util.Optional;
 import dev.leasehold.Procedure;
 
 /**
@@ -30,6 +32,14 @@ public record Subject(Kind kind, String name) {
 
   public static Subject timers(Procedure<?, ?> command) {
     return timers(command.name(), command.version());
+  }
+
+  /** Returns the topic or the timers that an entry's key stands for, if it does. */
+  public static Optional<Subject> ofPayloadsEntry(String key) {
+    return Stream.of(Kind.TOPIC, Kind.TIMERS)
+        .filter(kind -> key.startsWith(new Subject(kind, "").entry()))
+        .map(kind -> new Subject(kind, key.substring(key.indexOf('/') + 1)))
+        .findAny();
   }
 
   /** Returns the name of its entry's key. Stored data depends on it. */

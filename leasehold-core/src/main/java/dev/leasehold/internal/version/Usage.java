@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param kind the codec's
  * @param range null for a tool, which stores bytes that others have made
  * @param written the version in which it stores, or null if it has yet to find out
- * @param layout the {@linkplain Layout#lines lines} of its newest version
+ * @param layout the {@linkplain Layout#lines lines} of its newest version, or none if they are not known
  * @param companions the member's topics and timers that have the same codec
  */
 public record Usage(
@@ -19,8 +19,8 @@ public record Usage(
     List<String> layout,
     List<Subject> companions) {
   /** Returns that of a codec without declared versions. */
-  static Usage undeclared(String kind) {
-    return new Usage(kind, Range.NONE, 0, List.of(), List.of());
+  static Usage undeclared(String kind, List<String> layout) {
+    return new Usage(kind, Range.NONE, 0, layout, List.of());
   }
 
   /** Returns that of a tool. */

@@ -34,6 +34,15 @@ public record Versions(
     return new Versions(written, version, oldest, newest, changes + 1, layouts);
   }
 
+  /** Returns them with the fields of some builds without versions, which may differ. */
+  public Versions withUndeclared(Layout layout) {
+    SortedMap<Integer, Layout> all = new TreeMap<>(layouts);
+    all.merge(0, layout, Layout::or);
+    return all.equals(layouts)
+        ? this
+        : new Versions(written, target, oldest, newest, changes + 1, all);
+  }
+
   /** Takes the version's layout if any running build has that as its newest. */
   public Versions switchedTo(int version, @Nullable Layout layout) {
     SortedMap<Integer, Layout> all = new TreeMap<>(layouts);

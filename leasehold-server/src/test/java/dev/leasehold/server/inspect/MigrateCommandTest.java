@@ -1,5 +1,6 @@
 package dev.leasehold.server.inspect;
 
+import dev.leasehold.Topic;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -238,6 +239,26 @@ class MigrateCommandTest {
     assertThat(cluster.run("migrate", "aimed", "--to", "0").status()).isZero();
 
     assertThat(member().table("aimed", OLD).get("ada").gold).isEqualTo(5);
+  }
+
+  @Test
+  void aTopicThatNoRunningMemberUsesIsNamed() {
+    store("quiet", 5);
+    try (Leasehold old = member();
+        Leasehold fresh = member()) {
+      old.events(new Topic<>("rare", OLD));
+      fresh.events(new Topic<>("rare", NEW));
+    }
+    Leasehold running = member();
+    running.table("quiet", NEW);
+
+    assertThat(cluster.run("migrate", "quiet", "--to", "1").err())
+        .contains("Passing over the topic 'rare'", "leasehold migrate --topic rare --to 1");
+
+    running.events(new Topic<>("rare", NEW));
+    Outcome again = cluster.run("migrate", "quiet", "--to", "1");
+    assertThat(again.err()).doesNotContain("Passing over the topic 'rare'");
+    assertThat(again.out()).contains("the topic 'rare'");
   }
 
   @Test

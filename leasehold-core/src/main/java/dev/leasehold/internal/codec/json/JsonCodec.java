@@ -283,6 +283,9 @@ public final class JsonCodec<V> implements Schema<V> {
   /** Returns what a value's bytes would decode to, or null if only decoding them can tell. */
   @SuppressWarnings("unchecked") // The binding is of this type.
   public @Nullable V readBack(V value) {
+    if (type instanceof Class<?> own && !own.isPrimitive() && !own.isInstance(value)) {
+      throw failure("cannot hold it", new ClassCastException("It is a " + value.getClass().getName()));
+    }
     try {
       // A copy would keep this JVM's order of a default that is stored sorted.
       return binding.copies && !binding.hasUnorderedDefaults
