@@ -81,7 +81,7 @@ final class LinkTable {
     this.loop = loop;
     this.sockets = sockets;
     this.intake = new Intake(settings.halfReadBytes);
-    this.whereabouts = new Whereabouts(loop.poller, this::moved);
+    this.whereabouts = new Whereabouts(loop.poller, links, this::moved);
     this.aliases = new HashSet<>(settings.aliases);
     this.clusterId = settings.clusterId;
     sockets.onAccept((channel, read) -> adopt(channel, null, null, read));

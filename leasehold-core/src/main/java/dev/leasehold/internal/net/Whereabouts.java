@@ -1,5 +1,7 @@
 package dev.leasehold.internal.net;
 
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.socket.Dial;
 import dev.leasehold.internal.socket.KnownHosts;
@@ -20,7 +22,8 @@ import java.util.function.Consumer;
 /**
  * Keeps a node able to find its peers when names fail it. It looks servers up before they are
  * needed. And it asks a server where a peer is that cannot be reached: a service's JVM may keep an
- * old address for 30 s, which a library cannot change, but a server's keeps it for one.
+ * old address for 30 s, which a library cannot change, but a server's keeps it for one. The
+ * network's own DNS may be as late, so a server also tells from where that peer has dialled it.
  */
 final class Whereabouts {
   static final int MOST_FRAME_BYTES = 1024;
@@ -30,11 +33,13 @@ final class Whereabouts {
   private static final int MOST_QUESTIONS_AT_ONCE = 16;
 
   private final Poller poller;
+  private final Collection<Link> openLinks;
   private final Consumer<String> onMoved;
   private final Set<Address> servers = new HashSet<>();
 
   /** Gives {@code onMoved} each host for which a server has named another address. */
-  Whereabouts(Poller poller, Consumer<String> onMoved) {
+  Whereabouts(Poller poller, Collection<Link> openLinks, Consumer<String> onMoved) {
+    this.openLinks = openLinks;
     this.poller = poller;
     this.onMoved = onMoved;
   }
@@ -111,10 +116,22 @@ final class Whereabouts {
                           putAddress(out, link.localAddress());
                           Wire.putList(
                               out,
-                              found.stream().limit(MOST_ADDRESSES).toList(),
+                              Stream.concat(sourcesOf(host, link), found.stream()).distinct().limit(MOST_ADDRESSES).toList(),
                               Whereabouts::putAddress);
                         }),
                 poller);
+  }
+
+  /** A translation may hide the true one. The asker then goes on to the name's own addresses. */
+  private Stream<InetAddress> sourcesOf(String host, Link asker) {
+    return openLinks.stream()
+        .filter(link -> link.dialled == null && link.isUsable() && isFrom(host, link.peer()))
+        .map(Link::remoteAddress)
+        .filter(source -> !source.isLoopbackAddress() || asker.remoteAddress().isLoopbackAddress());
+  }
+
+  private static boolean isFrom(String host, @Nullable Address peer) {
+    return peer != null && peer.machine().equals(host);
   }
 
   private static void putAddress(Buffer out, InetAddress address) {

@@ -20,7 +20,7 @@ class FailingNamesTest {
   private static final String RIGHT_LINE = "127.0.0.2 s.invalid\n";
 
   @ParameterizedTest
-  @CsvSource({"unknown, 0", "hanging, 0", "stale, -1"})
+  @CsvSource({"unknown, 0", "hanging, 0", "stale, -1", "stale in the DNS, 0"})
   @Timeout(60)
   void aServerIsReachedThoughItsNameIs(String fault, int cacheSeconds, @TempDir Path folder)
       throws Exception {
@@ -50,8 +50,10 @@ class FailingNamesTest {
     String fault = System.getProperty("fault");
     boolean isStale = fault.startsWith("stale");
     Files.writeString(hosts, isStale ? "127.0.0.3 s.invalid\n" : RIGHT_LINE);
+    // Linux dials every loopback address from the first.
+    String real = fault.equals("stale in the DNS") ? "127.0.0.1" : "127.0.0.2";
     NodeSettings named =
-        Station.server().listen(new Address("127.0.0.2", 0)).advertise(new Address("s.invalid", 0));
+        Station.server().listen(new Address(real, 0)).advertise(new Address("s.invalid", 0));
     try (Station server = new Station(named);
         Station caller = new Station(Station.server())) {
       if (fault.equals("never looked up")) {
@@ -65,11 +67,17 @@ class FailingNamesTest {
       while (KnownHosts.SHARED.of("s.invalid").isEmpty()) {
         Thread.sleep(10);
       }
+      if (fault.equals("stale in the DNS")) {
+        server.send(askAnotherServer(hosts, caller), new Note(0));
+        sendUntilItArrives(caller, server);
+        return;
+      }
       Files.delete(hosts);
       if (isStale) {
         Files.writeString(hosts, RIGHT_LINE);
         if (fault.equals("stale")) {
-          anotherServerTellsTheWay(hosts, caller, server);
+          var unused = askAnotherServer(hosts, caller);
+          sendUntilItArrives(caller, server);
         } else {
           assertStillOutOfReach(caller, server);
         }
@@ -82,8 +90,8 @@ class FailingNamesTest {
     }
   }
 
-  private static void anotherServerTellsTheWay(Path hosts, Station caller, Station moved)
-      throws Exception {
+  /** Starts a server, which the caller then knows, and returns its address. */
+  private static Address askAnotherServer(Path hosts, Station caller) throws Exception {
     Process other =
         new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
@@ -95,7 +103,7 @@ class FailingNamesTest {
     Address address = Address.parse(other.inputReader().readLine());
     caller.node.env().execute(() -> caller.node.env().expect(address));
     caller.send(address, new Note(0));
-    sendUntilItArrives(caller, moved);
+    return address;
   }
 
   private static void sendUntilItArrives(Station caller, Station server) throws Exception {
