@@ -1,5 +1,6 @@
 package dev.leasehold.internal.migrate;
 
+import java.util.concurrent.CompletableFuture;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.Page;
 import dev.leasehold.Table;
@@ -22,10 +23,16 @@ public final class Clearing {
   public static long of(List<? extends Table<?>> views, LongConsumer progress) {
     PacedWrites writes = new PacedWrites();
     AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    Table<?> lister = views.get(0);
+    CompletableFuture<Page<String>> ahead = null;
     String after = null;
     do {
       String at = after;
-      Page<String> page = Patience.with(() -> views.get(0).keys("", at, Scan.MOST_KEYS));
+      Page<String> early = ahead == null ? null : ahead.exceptionally(e -> null).join();
+      Page<String> page =
+          early != null ? early : Patience.with(() -> lister.keys("", at, Scan.MOST_KEYS));
+      after = page.next();
+      ahead = after == null ? null : lister.async().keys("", after, Scan.MOST_KEYS);
       for (String key : page.items()) {
         Table<?> view = views.get(Math.floorMod(key.hashCode(), views.size()));
         writes.add(
@@ -33,7 +40,6 @@ public final class Clearing {
                 0, () -> view.async().delete(key).thenApply(unused -> true), failure::set));
       }
       progress.accept(writes.changed());
-      after = page.next();
     } while (after != null && failure.get() == null);
     writes.finish();
     Throwable last = failure.get();
