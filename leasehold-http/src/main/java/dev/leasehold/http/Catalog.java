@@ -1,16 +1,16 @@
 package dev.leasehold.http;
 
-import java.util.stream.Collectors;
-import java.util.Collection;
-import dev.leasehold.Ranking;
 import dev.leasehold.Codec;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Procedure;
+import dev.leasehold.Ranking;
 import dev.leasehold.Table;
 import dev.leasehold.internal.value.TableNames;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.leasehold.http;
 
-import java.util.List;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Security;
 import dev.leasehold.Table;
@@ -21,6 +20,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -141,7 +141,11 @@ public final class LeaseholdHttp implements AutoCloseable {
                 .formatted(address));
       }
       return new LeaseholdHttp(
-          new Catalog(member, Map.copyOf(views), rankings.values()), resolved, security, capacity, listener);
+          new Catalog(member, Map.copyOf(views), rankings.values()),
+          resolved,
+          security,
+          capacity,
+          listener);
     }
   }
 
@@ -159,7 +163,11 @@ public final class LeaseholdHttp implements AutoCloseable {
   }
 
   private LeaseholdHttp(
-      Catalog catalog, InetSocketAddress address, Security security, Capacity capacity, Listener answers) {
+      Catalog catalog,
+      InetSocketAddress address,
+      Security security,
+      Capacity capacity,
+      Listener answers) {
     workers = new Workers(capacity.maxConnections);
     Routes routes = new Routes(catalog, workers);
     int threads = Math.min(MOST_LOOPS, Runtime.getRuntime().availableProcessors());

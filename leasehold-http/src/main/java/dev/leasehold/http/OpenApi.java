@@ -1,6 +1,5 @@
 package dev.leasehold.http;
 
-import dev.leasehold.Limits;
 import static dev.leasehold.http.Json.object;
 import static dev.leasehold.http.Schemas.fields;
 import static dev.leasehold.http.Schemas.listOf;
@@ -9,6 +8,7 @@ import static dev.leasehold.http.Schemas.text;
 import static dev.leasehold.http.Schemas.type;
 
 import dev.leasehold.History;
+import dev.leasehold.Limits;
 import dev.leasehold.Procedure;
 import dev.leasehold.internal.access.Token;
 import dev.leasehold.internal.wire.Release;
@@ -183,7 +183,12 @@ final class OpenApi {
       Object place =
           fields(
               List.of("rank", "key", "score"),
-              "rank", type("integer"), "key", type("string"), "score", type("string"));
+              "rank",
+              type("integer"),
+              "key",
+              type("string"),
+              "score",
+              type("string"));
       Object list = listOf(schemas.named("Place", place));
       places =
           schemas.named(

@@ -1,9 +1,7 @@
 package dev.leasehold.http;
 
-import dev.leasehold.CodecException;
-import java.util.Objects;
-import java.util.stream.Stream;
 import dev.leasehold.AlreadyAppliedException;
+import dev.leasehold.CodecException;
 import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Limits;
@@ -14,9 +12,11 @@ import dev.leasehold.Transaction;
 import dev.leasehold.Transfer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +80,8 @@ record ProcedureCall<A, R>(
                 return applied(result);
               }
               if (isMistypedValue(failure)) {
-                String mistake = "A value that it sets is not of its table's class. Mend the right run:";
+                String mistake =
+                    "A value that it sets is not of its table's class. Mend the right run:";
                 return Fault.WRONG_TYPE.because(mistake + right).answer();
               }
               return Problem.causeOf(failure) instanceof AlreadyAppliedException

@@ -49,7 +49,8 @@ record RankCall(Ranking ranking, @Nullable String key, int from, int count, bool
   }
 
   private Answer answer() {
-    List<Ranking.Place> places = key == null ? ranking.from(from, count) : ranking.around(key, count);
+    List<Ranking.Place> places =
+        key == null ? ranking.from(from, count) : ranking.around(key, count);
     if (key != null && places.isEmpty()) {
       throw Fault.ABSENT.because("The key has no place in this ranking");
     }

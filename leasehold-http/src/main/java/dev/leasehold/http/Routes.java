@@ -1,6 +1,5 @@
 package dev.leasehold.http;
 
-import java.util.Locale;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.access.Token;
 import dev.leasehold.internal.access.TokenList;
@@ -9,6 +8,7 @@ import dev.leasehold.internal.wire.Text;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;

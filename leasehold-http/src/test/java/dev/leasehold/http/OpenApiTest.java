@@ -1,12 +1,12 @@
 package dev.leasehold.http;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -58,7 +58,11 @@ class OpenApiTest {
     assertThat(folder.resolve("ts/apis/LeaseholdApi.ts"))
         .content()
         .contains(
-            "async getPlayer(", "async putPlayer(", "async runSpendV1(", "async rankPlayerByGold(", "idempotencyKey: string;");
+            "async getPlayer(",
+            "async putPlayer(",
+            "async runSpendV1(",
+            "async rankPlayerByGold(",
+            "idempotencyKey: string;");
 
     generator("generate", "-i", "api.json", "-g", "csharp", "-o", "cs");
     assertThat(folder.resolve("cs/src/Org.OpenAPITools/Model/Player.cs"))

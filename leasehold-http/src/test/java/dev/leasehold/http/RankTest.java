@@ -62,7 +62,8 @@ class RankTest {
     ask("points?key=nobody").is(404, "absent");
     ask("other").is(501, "not-served");
     for (String bad :
-        List.of("?from=0", "?limit=100000", "?around=1", "?key=ada&from=1", "?catch-up=1", "?key=")) {
+        List.of(
+            "?from=0", "?limit=100000", "?around=1", "?key=ada&from=1", "?catch-up=1", "?key=")) {
       ask("points" + bad).is(400, "bad-request");
     }
 

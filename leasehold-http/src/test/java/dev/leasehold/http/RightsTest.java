@@ -1,7 +1,5 @@
 package dev.leasehold.http;
 
-import dev.leasehold.Leasehold;
-import dev.leasehold.Command;
 import static dev.leasehold.http.Client.KEY;
 import static dev.leasehold.http.Client.newKey;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.Codecs;
+import dev.leasehold.Command;
+import dev.leasehold.Leasehold;
 import dev.leasehold.http.Client.Reply;
 import dev.leasehold.http.Game.Player;
 import java.net.http.HttpRequest;
@@ -205,7 +205,8 @@ class RightsTest {
 
     for (String table : List.of("player", "note")) {
       String body = "{'keys':[{'table':'" + table + "','key':'new'}]}";
-      Client.Reply reply = client.send("POST", "procedures/fill/1", body, Client.KEY, Client.newKey());
+      Client.Reply reply =
+          client.send("POST", "procedures/fill/1", body, Client.KEY, Client.newKey());
 
       assertThat(reply.is(422, "wrong-type").text()).contains("'retry':false", "run:fill:" + table);
     }

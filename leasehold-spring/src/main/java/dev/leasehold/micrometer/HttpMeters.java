@@ -25,7 +25,9 @@ public final class HttpMeters implements LeaseholdHttp.Listener {
 
   @Override
   public void answered(String call, int status, long nanos) {
-    timers.computeIfAbsent(new Kind(call, status), this::register).record(nanos, TimeUnit.NANOSECONDS);
+    timers
+        .computeIfAbsent(new Kind(call, status), this::register)
+        .record(nanos, TimeUnit.NANOSECONDS);
   }
 
   private Timer register(Kind kind) {

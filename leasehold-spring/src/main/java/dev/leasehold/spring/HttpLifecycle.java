@@ -1,13 +1,13 @@
 package dev.leasehold.spring;
 
-import org.springframework.beans.factory.BeanFactory;
-import io.micrometer.core.instrument.MeterRegistry;
-import dev.leasehold.micrometer.HttpMeters;
-import dev.leasehold.http.HttpRanking;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
+import dev.leasehold.http.HttpRanking;
 import dev.leasehold.http.LeaseholdHttp;
+import dev.leasehold.micrometer.HttpMeters;
+import io.micrometer.core.instrument.MeterRegistry;
 import org.jspecify.annotations.Nullable;
+import org.springframework.beans.factory.BeanFactory;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.util.ClassUtils;
@@ -67,7 +67,10 @@ final class HttpLifecycle implements SmartLifecycle {
   private static final class Server {
     /** Returns what closes it. */
     static Runnable start(
-        LeaseholdProperties.Http from, Leasehold member, Iterable<Table<?>> views, BeanFactory beans) {
+        LeaseholdProperties.Http from,
+        Leasehold member,
+        Iterable<Table<?>> views,
+        BeanFactory beans) {
       LeaseholdHttp.Builder to =
           LeaseholdHttp.builder(member, Settings.required("http.listen", from.listen()));
       Settings.setSecurity("http.", from.tls(), from.plaintext(), to::security);

@@ -52,7 +52,8 @@ public final class LeaseholdAutoConfiguration {
   HttpLifecycle leaseholdHttp(
       LeaseholdProperties properties,
       ObjectProvider<Leasehold> members,
-      ObjectProvider<Table<?>> views, BeanFactory beans) {
+      ObjectProvider<Table<?>> views,
+      BeanFactory beans) {
     return new HttpLifecycle(properties.http(), members, views, beans);
   }
 

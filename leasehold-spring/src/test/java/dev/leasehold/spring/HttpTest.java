@@ -1,17 +1,17 @@
 package dev.leasehold.spring;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.micrometer.core.instrument.MeterRegistry;
-import dev.leasehold.http.HttpRanking;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
+import dev.leasehold.http.HttpRanking;
 import dev.leasehold.http.HttpTokens;
 import dev.leasehold.processes.Ports;
 import dev.leasehold.testkit.EmbeddedCluster;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -88,12 +88,22 @@ class HttpTest {
         .withPropertyValues("leasehold.http.listen=127.0.0.1:" + port)
         .run(
             context -> {
-              assertThat(HttpClient.newHttpClient().send(top, HttpResponse.BodyHandlers.ofString()).body())
+              assertThat(
+                      HttpClient.newHttpClient()
+                          .send(top, HttpResponse.BodyHandlers.ofString())
+                          .body())
                   .contains("ada");
               assertThat(put(port, secret)).isEqualTo(403);
 
-              assertThat(context.getBean(MeterRegistry.class).get("leasehold.http.requests").timers())
-                  .extracting(t -> t.getId().getTag("call") + " " + t.getId().getTag("status") + " " + t.count())
+              assertThat(
+                      context.getBean(MeterRegistry.class).get("leasehold.http.requests").timers())
+                  .extracting(
+                      t ->
+                          t.getId().getTag("call")
+                              + " "
+                              + t.getId().getTag("status")
+                              + " "
+                              + t.count())
                   .containsExactlyInAnyOrder("rank 200 1", "none 403 1");
             });
   }

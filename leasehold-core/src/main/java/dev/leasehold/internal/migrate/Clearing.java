@@ -1,11 +1,11 @@
 package dev.leasehold.internal.migrate;
 
-import java.util.concurrent.CompletableFuture;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.Page;
 import dev.leasehold.Table;
 import dev.leasehold.store.Scan;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;

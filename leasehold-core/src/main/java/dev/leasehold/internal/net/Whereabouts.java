@@ -1,7 +1,5 @@
 package dev.leasehold.internal.net;
 
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.socket.Dial;
 import dev.leasehold.internal.socket.KnownHosts;
@@ -18,6 +16,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a node able to find its peers when names fail it. It looks servers up before they are
@@ -116,7 +116,10 @@ final class Whereabouts {
                           putAddress(out, link.localAddress());
                           Wire.putList(
                               out,
-                              Stream.concat(sourcesOf(host, link), found.stream()).distinct().limit(MOST_ADDRESSES).toList(),
+                              Stream.concat(sourcesOf(host, link), found.stream())
+                                  .distinct()
+                                  .limit(MOST_ADDRESSES)
+                                  .toList(),
                               Whereabouts::putAddress);
                         }),
                 poller);

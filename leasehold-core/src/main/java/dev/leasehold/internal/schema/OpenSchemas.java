@@ -231,7 +231,9 @@ public final class OpenSchemas implements Payloads {
       split = Legend.split(Objects.requireNonNull(payload.bytes()));
       json = Value.restore(split.json(), null, payload.traits());
       Legend legend = split.legend();
-      if (legend != null && !legend.isLowered() && !(legend.saysNothing() && PayloadType.of(codec).spellsAllOut)) {
+      if (legend != null
+          && !legend.isLowered()
+          && !(legend.saysNothing() && PayloadType.of(codec).spellsAllOut)) {
         check(legend).requireSameSense(OpenSchemas.this::admitsBoth);
       }
     }

@@ -1,6 +1,5 @@
 package dev.leasehold.internal.schema;
 
-import dev.leasehold.internal.version.VersionedCodec;
 import dev.leasehold.Codec;
 import dev.leasehold.internal.codec.NumberedFields;
 import dev.leasehold.internal.codec.Setting;
@@ -11,6 +10,7 @@ import dev.leasehold.internal.codec.json.Takes;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.version.VersionedCodec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

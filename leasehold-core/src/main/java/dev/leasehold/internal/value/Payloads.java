@@ -1,8 +1,8 @@
 package dev.leasehold.internal.value;
 
-import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.Codec;
 import dev.leasehold.internal.codec.Source;
+import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.VersionUse;
 import dev.leasehold.internal.version.VersionedCodec;

@@ -1,8 +1,8 @@
 package dev.leasehold.internal.version;
 
+import dev.leasehold.Codec;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.codec.json.JsonCodec;
-import dev.leasehold.Codec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

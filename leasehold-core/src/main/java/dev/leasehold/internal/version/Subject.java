@@ -1,8 +1,8 @@
 package dev.leasehold.internal.version;
 
-import java.util.stream.Stream;
-import java.util.Optional;
 import dev.leasehold.Procedure;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Stored data whose version the cluster switches as one: a table's values, a topic's events, or the

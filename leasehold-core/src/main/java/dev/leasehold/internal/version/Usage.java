@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param kind the codec's
  * @param range null for a tool, which stores bytes that others have made
  * @param written the version in which it stores, or null if it has yet to find out
- * @param layout the {@linkplain Layout#lines lines} of its newest version, or none if they are not known
+ * @param layout the {@linkplain Layout#lines lines} of its newest version, or none if they are not
+ *     known
  * @param companions the member's topics and timers that have the same codec
  */
 public record Usage(

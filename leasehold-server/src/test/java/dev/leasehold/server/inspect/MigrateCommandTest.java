@@ -1,6 +1,5 @@
 package dev.leasehold.server.inspect;
 
-import dev.leasehold.Topic;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +12,7 @@ import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Migration;
 import dev.leasehold.Table;
+import dev.leasehold.Topic;
 import dev.leasehold.internal.api.RepairCheck;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.server.config.Protection;

@@ -284,7 +284,8 @@ public final class JsonCodec<V> implements Schema<V> {
   @SuppressWarnings("unchecked") // The binding is of this type.
   public @Nullable V readBack(V value) {
     if (type instanceof Class<?> own && !own.isPrimitive() && !own.isInstance(value)) {
-      throw failure("cannot hold it", new ClassCastException("It is a " + value.getClass().getName()));
+      throw failure(
+          "cannot hold it", new ClassCastException("It is a " + value.getClass().getName()));
     }
     try {
       // A copy would keep this JVM's order of a default that is stored sorted.
