@@ -19,6 +19,20 @@ import java.util.function.Function;
  * <p>The function down also checks the function up: a value is not read unless going up and down
  * again gives back all that it held. Without one, nothing checks that, a build cannot write until
  * {@code leasehold migrate} has switched to its version, and there is no rollback.
+ *
+ * <p>What a function down leaves in JSON is compared with the earlier version's fields, constants
+ * and subtypes. That has limits:
+ *
+ * <ul>
+ *   <li>The cluster does not know a version that it has never written, or one that is more than
+ *       three back.
+ *   <li>It learns version 0 of events and timers from the running builds without versions that have
+ *       written or consumed them. A field is refused only if all of those lack it. If none was
+ *       running, a timer with a field that the old build lacks waits for a new one. So does such an
+ *       event, unless its class has been renamed.
+ *   <li>Apart from a table's version 0, it does not compare a null, the form of a text, a text in
+ *       place of a number or the reverse, or a subtype whose id is outside its object.
+ * </ul>
  */
 public final class Migration {
   final Step step;

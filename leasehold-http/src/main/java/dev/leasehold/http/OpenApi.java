@@ -23,6 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The OpenAPI document of what one token may do at this member. It names nothing else. */
 final class OpenApi {
+  private static final String RULES =
+      """
+      Escape a key as UTF-8. URL libraries remove the keys . and .. from a path, so a key may also \
+      be given as ?key=KEY. An ETag stands for a value's contents, so a condition does not notice a \
+      change that has been undone. A field of 64 bits also takes a number up to 2^53 - 1. One with \
+      a serializer of its own keeps its numbers, and takes no larger whole one. A procedure answers \
+      resultLost if it took effect and this member cannot read its result. An entry of history \
+      leaves out a transaction's other keys, argument and request unless the token may read the \
+      history of all its tables. In a watch, an event named problem reports a failure.""";
   private static final Object KEY =
       object("name", "key", "in", "path", "required", true, "schema", type("string"));
   private static final Object IDEMPOTENCY_KEY =
@@ -57,13 +66,13 @@ final class OpenApi {
     this.token = token;
     String types =
         Stream.of(Fault.values())
-            .map(fault -> fault.type() + " (" + fault.status + ")")
-            .collect(Collectors.joining(", "));
+            .map(fault -> "\n- %s (%d, %s): %s".formatted(fault.type(), fault.status, Fault.word(fault.outcome), fault.title))
+            .collect(Collectors.joining());
     Object schema =
         fields(
             List.of("type", "title", "status", "detail", "outcome", "retry"),
             "type",
-            object("type", "string", "description", "One of " + types),
+            object("type", "string", "description", "One of these:\n" + types),
             "title",
             type("string"),
             "status",
@@ -95,7 +104,7 @@ final class OpenApi {
     catalog.procedures.forEach(this::describe);
     return object(
         "openapi", "3.0.3",
-        "info", object("title", "Leasehold", "version", Release.NAME),
+        "info", object("title", "Leasehold", "version", Release.NAME, "description", RULES),
         "security", List.of(object("token", List.of())),
         "paths", paths,
         "components",
