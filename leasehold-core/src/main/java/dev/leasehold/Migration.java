@@ -27,9 +27,9 @@ import java.util.function.Function;
  *   <li>The cluster does not know a version that it has never written, or one that is more than
  *       three back.
  *   <li>It learns version 0 of events and timers from the running builds without versions that have
- *       written or consumed them. A field is refused only if all of those lack it. If none was
- *       running, a timer with a field that the old build lacks waits for a new one. So does such an
- *       event, unless its class has been renamed.
+ *       written them, or that consume them with a class of the same name. If none was running, a
+ *       timer with a field that the old build lacks waits for a new build. So does such an event,
+ *       unless the consumer's class has another name.
  *   <li>Apart from a table's version 0, it does not compare a null, the form of a text, a text in
  *       place of a number or the reverse, or a subtype whose id is outside its object.
  * </ul>

@@ -546,19 +546,27 @@ class DeclaredVersionsTest {
 
   @Test
   void anEventOfVersion0IsHeldToTheFieldsOfTheBuildsWithoutVersions() {
-    Leasehold consumer = member();
-    consumer.events(new Topic<>("news", OLD));
+    Leasehold old = member();
+    emit(old, OLD, new Old("Ada", 1));
 
     assertThatThrownBy(() -> emit(member(), LAZY, ADA))
         .hasMessageContainingAll("Mend that function", "$.wallet");
-    consumer.close();
+    old.close();
 
     assertThatThrownBy(() -> emit(member(), LAZY, ADA)).hasMessageContaining("$.wallet");
     emit(member(), NEW, ADA);
   }
 
   @Test
-  void soIsATimersArgumentAlsoInARollback() {
+  void aConsumerOfTheSameClassIsSuchABuild() {
+    member().events(new Topic<>("news", Codecs.json(Player.class)));
+    Codec<Player> leaving = with(json -> json.remove("fame"), json -> json.put("fame", 1));
+
+    assertThatThrownBy(() -> emit(member(), leaving, ADA)).hasMessageContaining("$.fame");
+  }
+
+  @Test
+  void aTimersArgumentIsHeldToThemTooAlsoInARollback() {
     try (Leasehold old = member(deliver(OLD))) {
       announce(old.table("player", OLD), OLD, "ada", new Old("Ada", 100));
       Table<Player> players = member(deliver(LAZY)).table("hero", LAZY);
@@ -569,19 +577,6 @@ class DeclaredVersionsTest {
 
     assertThatThrownBy(() -> cluster.migrate(deliver(LAZY), 0))
         .hasMessageContainingAll("player/ada", "$.wallet");
-  }
-
-  @Test
-  void aConsumerWithAClassOfItsOwnMayLackFieldsThatTheOldEmittersHave() {
-    record Named(String name) {}
-    announce(member(deliver(OLD)).table("player", OLD), OLD, "ada", new Old("Ada", 100));
-    Feed<Feed.Event<Named>> news = member().events(new Topic<>("news", Codecs.json(Named.class)));
-
-    emit(member(), NEW, ADA);
-
-    List<String> names = new ArrayList<>();
-    news.forEach(event -> names.add(event.value().name));
-    assertThat(names).containsExactly("Ada", "Ada");
   }
 
   @Test
@@ -605,6 +600,34 @@ class DeclaredVersionsTest {
 
     assertThat(news.get(1).value().name).isEqualTo("no gems");
     assertThatThrownBy(news.get(2)::value).hasMessageContaining("gems");
+  }
+
+  @Test
+  void aConsumerWithAClassOfItsOwnHoldsNoEmitterBack() {
+    record Named(String name) {}
+    Feed<Feed.Event<Named>> news = member().events(new Topic<>("news", Codecs.json(Named.class)));
+
+    emit(member(), NEW, ADA);
+
+    List<String> names = new ArrayList<>();
+    news.forEach(event -> names.add(event.value().name));
+    assertThat(names).containsExactly("Ada");
+  }
+
+  @Test
+  void knownIssueAConsumerOfAnotherNameThatStartsLaterPassesOverWhatTheFunctionDownHasLeft() {
+    record Renamed(String name, long gold) {}
+    try (Leasehold old = member()) {
+      emit(old, OLD, new Old("Ada", 1));
+    }
+    emit(member(), LAZY, ADA);
+
+    List<Long> gold = new ArrayList<>();
+    member()
+        .events(new Topic<>("news", Codecs.json(Renamed.class)))
+        .forEach(event -> gold.add(event.value().gold));
+
+    assertThat(gold).as("If it fails, take it off the known issues").containsExactly(1L, 100L);
   }
 
   @Test

@@ -112,7 +112,7 @@ final class OpenTables {
       var unused = admitted(gate, subject, versioned);
     } else if (subject.kind() == Subject.Kind.TOPIC && codec instanceof JsonCodec<?> json) {
       owned.schemas.versions.note(subject, codec);
-      owned.schemas.versions.noteFields(subject, json);
+      owned.schemas.versions.noteFields(subject, json, false);
     } else {
       owned.schemas.versions.note(subject, codec);
     }

@@ -87,7 +87,7 @@ final class VersionWatch extends EntryWatch {
   private Users askUsers(ToolAccess cluster) {
     Users users = new Users(cluster, use.subject);
     users
-        .undeclaredLayout()
+        .undeclaredLayout(use.codec)
         .ifPresent(layout -> cluster.change(use.subject, now -> now.withUndeclared(layout)));
     return users;
   }

@@ -8,6 +8,7 @@ import dev.leasehold.internal.version.Layout;
 import dev.leasehold.internal.version.Range;
 import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.Usage;
+import dev.leasehold.internal.version.VersionedCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -87,10 +88,15 @@ public final class Users {
     return newestAt(version).map(Users::layoutOf).findFirst().orElse(null);
   }
 
-  /** Returns the fields of the builds without versions, if any has told them. */
-  public Optional<Layout> undeclaredLayout() {
+  /**
+   * Returns the fields of the builds without versions, if any has told them. A consumer whose class
+   * has another name than the codec's may have only those that it needs, and is left out.
+   */
+  public Optional<Layout> undeclaredLayout(VersionedCodec<?> codec) {
+    List<String> names = List.of("", codec.plain.toString());
     return builds()
         .filter(user -> user.range().equals(Range.NONE) && !user.usage.layout().isEmpty())
+        .filter(user -> names.contains(user.usage.consumedAs()))
         .map(Users::layoutOf)
         .reduce(Layout::or);
   }

@@ -129,7 +129,7 @@ public final class OpenSchemas implements Payloads {
 
   @Override
   public void writes(Subject subject, JsonCodec<?> codec) {
-    versions.noteFields(subject, codec);
+    versions.noteFields(subject, codec, true);
   }
 
   @Override

@@ -48,15 +48,18 @@ public final class OpenVersions {
 
   /** Notes a codec without versions. */
   public void note(Subject subject, Codec<?> codec) {
-    others.putIfAbsent(new Opening(subject, codec), Usage.undeclared(codec.kind(), List.of()));
+    others.putIfAbsent(new Opening(subject, codec), Usage.undeclared(codec.kind(), List.of(), ""));
   }
 
   /** Notes one with its fields, which no entry lists for a topic or for timers. */
-  public void noteFields(Subject subject, JsonCodec<?> codec) {
+  public void noteFields(Subject subject, JsonCodec<?> codec, boolean writes) {
     Opening opening = new Opening(subject, codec);
     Usage known = others.get(opening);
-    if (known == null ? others.size() < MOST_NOTED : known.layout().isEmpty()) {
-      others.put(opening, Usage.undeclared(codec.kind(), Layout.of(codec).lines()));
+    if (known == null
+        ? others.size() < MOST_NOTED
+        : known.layout().isEmpty() || (writes && !known.consumedAs().isEmpty())) {
+      String consumedAs = writes ? "" : codec.toString();
+      others.put(opening, Usage.undeclared(codec.kind(), Layout.of(codec).lines(), consumedAs));
     }
   }
 
@@ -92,7 +95,7 @@ public final class OpenVersions {
               .map(Opening::subject)
               .toList();
       all.add(
-          new Usage(codec.kind(), codec.range, use.written(), codec.layout.lines(), companions));
+          new Usage(codec.kind(), codec.range, use.written(), codec.layout.lines(), companions, ""));
     }
     return all;
   }

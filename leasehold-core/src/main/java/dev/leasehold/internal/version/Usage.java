@@ -12,20 +12,22 @@ import org.jspecify.annotations.Nullable;
  * @param layout the {@linkplain Layout#lines lines} of its newest version, or none if they are not
  *     known
  * @param companions the member's topics and timers that have the same codec
+ * @param consumedAs the codec's name if it has no versions and has only consumed, or else empty
  */
 public record Usage(
     String kind,
     @Nullable Range range,
     @Nullable Integer written,
     List<String> layout,
-    List<Subject> companions) {
+    List<Subject> companions,
+    String consumedAs) {
   /** Returns that of a codec without declared versions. */
-  static Usage undeclared(String kind, List<String> layout) {
-    return new Usage(kind, Range.NONE, 0, layout, List.of());
+  static Usage undeclared(String kind, List<String> layout, String consumedAs) {
+    return new Usage(kind, Range.NONE, 0, layout, List.of(), consumedAs);
   }
 
   /** Returns that of a tool. */
   public static Usage ofTool(@Nullable Integer written) {
-    return new Usage("", null, written, List.of(), List.of());
+    return new Usage("", null, written, List.of(), List.of(), "");
   }
 }
