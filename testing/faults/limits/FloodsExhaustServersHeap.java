@@ -11,8 +11,8 @@ import java.util.regex.*;
  * rows and write buffers. Sixteen members then write the largest values as fast as they may, also
  * while a replica is paused, and sixteen others read them all at once. No server may end.
  *
- * <p>With 0.11.1, a bulk load once ended both
- * followers with OutOfMemoryError. See journal/store/heap-under-load.md.
+ * <p>With 0.11.1, a bulk load once ended both followers with OutOfMemoryError. See
+ * journal/store/heap-under-load.md.
  */
 public class FloodsExhaustServersHeap {
   static final int MEMBERS = 16, LARGE_KEYS = 150;
@@ -26,7 +26,8 @@ public class FloodsExhaustServersHeap {
         args,
         a -> {
           Rig rig = new Rig(1, 3, 380);
-          String shipped = Files.readString(Path.of("leasehold-server/src/archive/conf/jvm.options"));
+          String shipped =
+              Files.readString(Path.of("leasehold-server/src/archive/conf/jvm.options"));
           String own = "-Xms2g\n-Xmx2g\n-XX:-UseZGC\n-XX:-AlwaysPreTouch\n-Xlog:gc\n";
           rig.heap = "@" + Files.writeString(rig.dir.resolve("jvm.options"), shipped + own);
           rig.up();
@@ -42,7 +43,14 @@ public class FloodsExhaustServersHeap {
           Rig.sh("kill -CONT " + rig.p[3].pid());
           writers.parallelStream().forEach(Leasehold::close);
           List<Leasehold> readers = members(rig);
-          flood(rig, "large reads", readers, 2 * LARGE_KEYS, LARGE_KEYS, 20, (t, n) -> t.get("l" + n % LARGE_KEYS));
+          flood(
+              rig,
+              "large reads",
+              readers,
+              2 * LARGE_KEYS,
+              LARGE_KEYS,
+              20,
+              (t, n) -> t.get("l" + n % LARGE_KEYS));
 
           for (int i = 1; i <= 3; i++) Rig.say("s" + i + ": " + collections(rig, i));
           return new Strain.Verdict(rig.dead() > 0, "every server runs", rig.state());

@@ -21,9 +21,9 @@ public final class HttpTokens {
    * Adds a token, and returns its secret, of which the cluster keeps only a digest.
    *
    * @param rights each is {@code read:TABLE}, {@code write:TABLE}, {@code history:TABLE}, or {@code
-   *     run:PROCEDURE:TABLES} with a table for each key, as in {@code run:deposit:player,guild}. The last
-   *     table stands for any further keys. That right covers all of the procedure's versions, and
-   *     lets the client see its results and refusals
+   *     run:PROCEDURE:TABLES} with a table for each key, as in {@code run:deposit:player,guild}.
+   *     The last table stands for any further keys. That right covers all of the procedure's
+   *     versions, and lets the client see its results and refusals
    * @throws IllegalArgumentException if the name or a right is malformed
    * @throws RefusedException if the token exists already
    */

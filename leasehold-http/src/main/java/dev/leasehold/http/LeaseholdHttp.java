@@ -36,8 +36,8 @@ import org.slf4j.Logger;
  * }</pre>
  *
  * <p>It serves every table that the member has opened or opens later, and every registered
- * procedure, but allows nothing until a token grants it. Close it before the member. Its
- * OpenAPI document, at {@code /v1/openapi.json}, describes the calls and their failures.
+ * procedure, but allows nothing until a token grants it. Close it before the member. Its OpenAPI
+ * document, at {@code /v1/openapi.json}, describes the calls and their failures.
  *
  * <p>It speaks HTTP/1.1, on Netty 4.1 or 4.2. A member's own {@link dev.leasehold.Limits} hold, and
  * these:
@@ -45,14 +45,14 @@ import org.slf4j.Logger;
  * <ul>
  *   <li>A body may have 6 MiB (413), and be 100 levels deep (400). The first line may have 8 KiB,
  *       and the headers 16 KiB (431).
- *   <li>One call may read 1,000 keys and 16 MiB (413), or 1,000 entries of history (400). Four reads
- *       of history run at once, and 64 wait (429).
- *   <li>Past {@link Builder#maxConnections}, 256 further connections get 429, and others are closed.
- *       So is one with over 128 pipelined requests.
+ *   <li>One call may read 1,000 keys and 16 MiB (413), or 1,000 entries of history (400). Four
+ *       reads of history run at once, and 64 wait (429).
+ *   <li>Past {@link Builder#maxConnections}, 256 further connections get 429, and others are
+ *       closed. So is one with over 128 pipelined requests.
  *   <li>Bodies and answers over 16 KiB may together take a sixteenth of the heap, or 64 MiB if that
  *       is more (429). A body counts eight times.
- *   <li>A client has 10 s for its first headers, for each body (408) and to take each answer, and 75
- *       s between requests. Its connection is then closed.
+ *   <li>A client has 10 s for its first headers, for each body (408) and to take each answer, and
+ *       75 s between requests. Its connection is then closed.
  *   <li>A cluster's tokens and their rights may take 64 KiB, which is about 300 tokens.
  * </ul>
  */

@@ -66,7 +66,11 @@ final class OpenApi {
     this.token = token;
     String types =
         Stream.of(Fault.values())
-            .map(fault -> "\n- %s (%d, %s): %s".formatted(fault.type(), fault.status, Fault.word(fault.outcome), fault.title))
+            .map(
+                fault ->
+                    "\n- %s (%d, %s): %s"
+                        .formatted(
+                            fault.type(), fault.status, Fault.word(fault.outcome), fault.title))
             .collect(Collectors.joining());
     Object schema =
         fields(

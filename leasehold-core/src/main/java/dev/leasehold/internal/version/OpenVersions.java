@@ -95,7 +95,8 @@ public final class OpenVersions {
               .map(Opening::subject)
               .toList();
       all.add(
-          new Usage(codec.kind(), codec.range, use.written(), codec.layout.lines(), companions, ""));
+          new Usage(
+              codec.kind(), codec.range, use.written(), codec.layout.lines(), companions, ""));
     }
     return all;
   }
