@@ -44,6 +44,7 @@ public final class Peers {
   private final Timer deferredTimer = Timer.of(unused -> sendAllDeferred());
   private long sequences;
   private long forgetNanos;
+  private long lastPingNanos = Long.MIN_VALUE;
 
   /** The engine's one estimate of how slow its peers are, from pongs, and when it was made. */
   private long roundTripNanos;
@@ -165,6 +166,11 @@ public final class Peers {
         .count();
   }
 
+  /** Whether any peer has lately been so late that it was pinged. */
+  public boolean doubtsAny(long nowNanos) {
+    return lastPingNanos > nowNanos - Tuning.RESEND_NANOS;
+  }
+
   /** Takes a pong, and returns whether that member was thought silent. */
   public boolean ponged(Peer peer, long member) {
     if (peer.pingedNanos != 0) {
@@ -231,6 +237,7 @@ public final class Peers {
     long gapNanos =
         Math.min(Tuning.LONGEST_PING_GAP_NANOS, Tuning.PING_NANOS + nowNanos - peer.pingedNanos);
     peer.nextPingNanos = nowNanos + roundTrip(nowNanos) + gapNanos;
+    lastPingNanos = nowNanos;
     context.env.send(peer.address, new PeerMessage.Ping());
   }
 

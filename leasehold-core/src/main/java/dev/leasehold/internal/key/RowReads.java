@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +98,14 @@ public final class RowReads {
       if (next.reply != null) {
         next.reply.accept(next.reading);
       }
+    }
+  }
+
+  /** Forgets a row whose owner may have written the key since. */
+  void forgetUnlessOrphan(Key key, LongPredicate isLost) {
+    Kept row = kept.get(key);
+    if (row != null && !isLost.test(row.reading.owner())) {
+      forget(key);
     }
   }
 

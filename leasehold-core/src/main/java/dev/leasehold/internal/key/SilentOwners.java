@@ -60,6 +60,11 @@ final class SilentOwners {
     return peers.isKnownSilent(member);
   }
 
+  /** Whether members may have been lost that have yet to be found silent. */
+  boolean mayBeComing() {
+    return peers.doubtsAny(context.now());
+  }
+
   /** Adds a key, which waits here unless {@link #movedToDirectory} follows. */
   void add(Member owner, KeyState state) {
     Objects.requireNonNull(state.taking()).silentOwner = owner;
@@ -79,7 +84,8 @@ final class SilentOwners {
     return atDirectory < most || renews(owner);
   }
 
-  private boolean renews(Member owner) {
+  /** Whether the coordinator has heard from an owner since keys began to wait for it. */
+  boolean renews(Member owner) {
     Awaited awaited = waiting.get(owner);
     return awaited != null && context.roster().hasRenewedSince(owner.id(), awaited.sinceNanos);
   }

@@ -115,21 +115,33 @@ public final class UnownedWrites {
     return keys > FEW_KEYS && expectsOrphans(nowNanos);
   }
 
-  /** Hears of a row that was read for a caller, and for no write. An orphan's is kept for one. */
+  /**
+   * Hears of a row that no write here has used. It is kept for one if the key may be an orphan,
+   * which is often known only after the write has been sent to the owner in vain.
+   */
   public void saw(Key key, Store.Reading reading) {
-    if (!context.joined() || !expectsOrphans(context.now())) {
+    long nowNanos = context.now();
+    if (!context.joined() || !(expectsOrphans(nowNanos) || silentOwners.mayBeComing())) {
       return;
     }
     Member owner = context.roster().find(reading.owner());
     if (owner != null
-        ? silentOwners.isKnownSilent(owner)
+        ? !context.isSelf(owner.address())
         : reading.owner() != Store.Reading.NOBODY && context.roster().isOver(reading)) {
       rows.keep(key, reading);
-      if (owner != null || context.roster().hasLatelyEnded(reading.owner(), context.now())) {
-        context.orphans.met(context.now());
-      }
     } else {
       rows.forget(key);
+    }
+    countIfOrphan(reading.owner());
+  }
+
+  /** Counts a key towards a burst, unless its owner lives or has long been gone. */
+  private void countIfOrphan(long member) {
+    Member owner = context.roster().find(member);
+    if (owner != null
+        ? silentOwners.isKnownSilent(owner) && !silentOwners.renews(owner)
+        : context.roster().hasLatelyEnded(member, context.now())) {
+      context.orphans.met(context.now());
     }
   }
 
@@ -141,7 +153,7 @@ public final class UnownedWrites {
   /** Makes a key that is only written wait for a silent owner, here or at the directory. */
   void await(KeyState state, Member owner, int calls) {
     silenceNanos = context.now();
-    context.orphans.met(silenceNanos);
+    countIfOrphan(owner.id());
     Ownership.taking(state).calls = calls;
     silentOwners.add(owner, state);
     if (silentOwners.belongsAtDirectory(owner, calls)
@@ -252,12 +264,18 @@ public final class UnownedWrites {
     return true;
   }
 
+  private boolean isLost(long member) {
+    Member owner = context.roster().find(member);
+    return owner != null ? silentOwners.isKnownSilent(owner) : context.roster().hasEnded(member);
+  }
+
   /** Reads the row, once. If a grant is wanted but does not come, that may show an ended epoch. */
   void read(KeyState state) {
     Taking taking = Ownership.taking(state);
     if (taking.read != null) {
       return;
     }
+    rows.forgetUnlessOrphan(state.key, this::isLost);
     taking.read =
         rows.read(
             state.key,
@@ -298,9 +316,7 @@ public final class UnownedWrites {
           && context.storeQueuedNanos() + context.env.queuedNanos() > Tuning.STARVED_NANOS) {
         recoveringNanos = context.now();
       }
-      if (context.roster().hasLatelyEnded(reading.owner(), context.now())) {
-        context.orphans.met(context.now());
-      }
+      countIfOrphan(reading.owner());
       state.table.vacant.tried(true);
       standIn(state, reading, false);
     } else if (silent != null) {
@@ -340,6 +356,7 @@ public final class UnownedWrites {
       ownership.redirectCalls(state, owner);
     } else {
       state.table.vacant.tried(false);
+      saw(state.key, reading);
       ownership.sendTo(state, owner);
     }
   }

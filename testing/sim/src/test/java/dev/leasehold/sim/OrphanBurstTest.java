@@ -8,16 +8,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.AsyncTable;
 import dev.leasehold.Codecs;
 import dev.leasehold.MovePolicy;
+import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.sim.world.Cores;
 import dev.leasehold.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A dead member's players all come to one survivor, whose engine waits long for each turn. */
+/** A dead member's players all come to one survivor. */
 class OrphanBurstTest {
   private static final int ORPHANS = 2000;
   private static final int OWN_KEYS = 100;
@@ -27,6 +31,7 @@ class OrphanBurstTest {
   private final Service victim = withUsualLimits(0);
   private final Service survivor = withUsualLimits(1);
   private final AsyncTable<Long> table = tableOf(survivor);
+  private final List<CompletableFuture<?>> calls = new ArrayList<>();
 
   private Service withUsualLimits(int seat) {
     cluster.maxInFlight = 32_768;
@@ -54,12 +59,16 @@ class OrphanBurstTest {
     cluster.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void noCallFails(boolean silently) {
+  @BeforeEach
+  void giveOutKeys() {
     give(victim, "orphan-", ORPHANS);
     give(survivor, "own-", OWN_KEYS);
     world.runFor(6 * SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noCallFailsThoughTheEngineWaitsLongForEachTurn(boolean silently) {
     Cores starved = new Cores(world, 1, 100 * MILLISECOND, 50 * MICROSECOND);
     survivor.machine().runOn(starved, 20 * SECOND);
     if (silently) {
@@ -67,20 +76,40 @@ class OrphanBurstTest {
     } else {
       victim.crash();
     }
-    world.runFor(200 * MILLISECOND);
 
-    List<CompletableFuture<?>> calls = new ArrayList<>();
+    reconnect();
+    for (int key = 0; key < OWN_KEYS; key++) {
+      calls.add(table.put("own-" + key, 1L));
+      world.runFor(30 * MILLISECOND);
+    }
+
+    allCallsSucceed();
+  }
+
+  @Test
+  void aRowThatWasReadBeforeItsOwnerWasFoundSilentIsNotReadAgain() {
+    AtomicInteger reads = new AtomicInteger();
+    cluster.network.watch(
+        packet -> reads.addAndGet(packet.body() instanceof ReadKey ? 1 : 0), 20 * SECOND);
+    victim.machine().pause(20 * SECOND);
+
+    reconnect();
+
+    allCallsSucceed();
+    assertThat(reads.get()).isLessThan(ORPHANS * 5 / 4);
+  }
+
+  private void reconnect() {
+    world.runFor(200 * MILLISECOND);
     for (int key = 0; key < ORPHANS; key++) {
       calls.add(table.get("orphan-" + key));
       calls.add(table.put("orphan-" + key, 1L));
       world.runFor(300 * MICROSECOND);
     }
-    for (int key = 0; key < OWN_KEYS; key++) {
-      calls.add(table.put("own-" + key, 1L));
-      world.runFor(30 * MILLISECOND);
-    }
-    world.runFor(4 * SECOND);
+  }
 
+  private void allCallsSucceed() {
+    world.runFor(4 * SECOND);
     assertThat(calls.stream().filter(CompletableFuture::isCompletedExceptionally).count()).isZero();
     assertThat(calls).allMatch(CompletableFuture::isDone);
   }
