@@ -72,7 +72,8 @@ class GameServiceTest {
   @Test
   void aSearchFindsTheOpenAuctionsOfOneKindCheapestFirst() {
     List<String> items = List.of("harp:1", "harp:2", "harp:3", "drum:1");
-    players(member).put("sam", new Player(0, items));
+    signUp("sam");
+    items.forEach(item -> players(member).update("sam", player -> player.gain(item)));
     signUp("tia");
     for (int i = 0; i < items.size(); i++) {
       String lot = "{'seller':'sam','item':'%s','seconds':86400}".formatted(items.get(i));
@@ -95,7 +96,7 @@ class GameServiceTest {
 
   @Test
   void aGuildSeesItsNewRankRightAfterADeposit() {
-    players(member).put("rex", new Player(9_000_000, List.of()));
+    players(member).put("rex", Player.NEW.earn(9_000_000));
     post("/players/rex/deposits", "first", "{'guild':'owls','gold':2000000}");
     post("/players/rex/deposits", "second", "{'guild':'bats','gold':3000000}");
     post("/players/rex/deposits", "third", "{'guild':'owls','gold':2000000}");
