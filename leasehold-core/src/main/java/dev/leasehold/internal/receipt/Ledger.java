@@ -42,7 +42,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The value's {@link Margins} follow the receipts, if it has any, so that a borrower or the next
  * owner can send a patch too. A ledger that lacks them costs one whole write.
  *
- * <p>The key's {@linkplain #life life} comes last, once the key has been erased.
+ * <p>The key's {@linkplain #life life} comes next, once the key has been erased. Last is a mark for
+ * the library's own ids, if that is below the other. They are seldom archived, so a write that has
+ * waited behind others' newer names needs no look-up.
  */
 public final class Ledger {
   private static final int FORMAT = 1;
@@ -88,6 +90,10 @@ public final class Ledger {
   /** As {@link #archivedUpToMillis}, for the receipts that {@link #archive} has not seen. */
   private long archivedEarlierMillis;
 
+  /** The same two for the library's own ids alone. */
+  private long generatedUpToMillis;
+
+  private long generatedEarlierMillis;
   private @Nullable ArchiveCache archive;
 
   /** The callers' ids that the next commit must check, and whether the last one had any. */
@@ -106,7 +112,7 @@ public final class Ledger {
   /** Returns the ledger of a row that has none: its past is known only as far as the store's. */
   public static byte[] blank(long horizonMillis) {
     Ledger ledger = new Ledger();
-    ledger.archivedUpToMillis = horizonMillis;
+    ledger.raiseMarksTo(horizonMillis);
     return ledger.encode(Value.ABSENT);
   }
 
@@ -121,8 +127,13 @@ public final class Ledger {
     }
     Value value = Value.of(row.value());
     Ledger ledger = decode(row.ledger(), value);
-    ledger.archivedUpToMillis = Math.max(ledger.archivedUpToMillis, horizonMillis);
+    ledger.raiseMarksTo(horizonMillis);
     return new Row(row.version(), row.newestRequestMillis(), ledger.encode(value), row.value());
+  }
+
+  private void raiseMarksTo(long millis) {
+    archivedUpToMillis = Math.max(archivedUpToMillis, millis);
+    generatedUpToMillis = Math.max(generatedUpToMillis, millis);
   }
 
   /** Returns a receipt that is in the row. None of a caller's id ever is. */
@@ -162,8 +173,7 @@ public final class Ledger {
     RequestId id = stamp.id();
     long fromMillis = IssueTimes.bindsFrom(id, wallMillis, retentionMillis);
     boolean possible =
-        fromMillis <= archivedEarlierMillis
-            || (archive != null && archive.mayHaveDropped(id, fromMillis))
+        fromMillis <= (id.generated() ? generatedEarlierMillis : archivedEarlierMillis) || (archive != null && archive.mayHaveDropped(id, fromMillis))
             || (stamp.supplied() && id.issuedAtMillis() < wallMillis - IssueTimes.FRESH_MILLIS);
     return possible && (archive == null || !archive.knownAbsent(id));
   }
@@ -279,6 +289,7 @@ public final class Ledger {
   public void learnFrom(Ledger same) {
     archive = same.archive;
     archivedEarlierMillis = same.archivedEarlierMillis;
+    generatedEarlierMillis = same.generatedEarlierMillis;
   }
 
   public ArchiveCache archive() {
@@ -426,15 +437,15 @@ public final class Ledger {
       packed.put(out);
     }
     boolean anyLarge = largeUpdates != null && !largeUpdates.isEmpty();
-    if (margins.bytes() > 0 || anyLarge || life != 0) {
+    boolean hasTwoMarks = generatedUpToMillis < archivedUpToMillis;
+    boolean hasLife = life != 0 || hasTwoMarks;
+    if (margins.bytes() > 0 || anyLarge || hasLife) {
       Encodings.putMargins(out, margins);
     }
-    if (anyLarge || life != 0) {
+    if (anyLarge || hasLife) {
       putLargeUpdates(out);
     }
-    if (life != 0) {
-      Wire.putNumber(out, life);
-    }
+    if (hasLife) { Wire.putNumber(out, life); } if (hasTwoMarks) { Wire.putNumber(out, generatedUpToMillis); }
   }
 
   public static Ledger decode(byte[] bytes, Value value) {
@@ -454,17 +465,24 @@ public final class Ledger {
       ledger.inRow.put(receipt.id(), isValue ? withResult(receipt, value.bytes()) : receipt);
     }
     ledger.margins = in.isReadable() ? Encodings.getMargins(in) : Margins.NONE;
-    if (in.isReadable()) {
+    int positionBytes = in.isReadable() ? Wire.getCount(in) : 0;
+    if (positionBytes > 0) {
       List<RequestId> ids = List.copyOf(ledger.inRow.keySet());
-      BitSet.valueOf(Wire.getBytes(in)).stream().forEach(at -> ledger.noteLargeUpdate(ids.get(at)));
+      BitSet.valueOf(in.readBytes(positionBytes)).stream().forEach(at -> ledger.noteLargeUpdate(ids.get(at)));
     }
     ledger.life = in.isReadable() ? Wire.getNumber(in) : 0;
+    ledger.generatedUpToMillis = in.isReadable() ? Wire.getNumber(in) : ledger.archivedUpToMillis;
+    ledger.generatedEarlierMillis = ledger.generatedUpToMillis;
     ledger.sealedLife = ledger.life;
     ledger.storedLife = ledger.life;
     return ledger;
   }
 
   private void putLargeUpdates(Buffer out) {
+    if (largeUpdates == null) {
+      Wire.putNumber(out, 0);
+      return;
+    }
     BitSet positions = new BitSet(inRow.size());
     int position = 0;
     for (Receipt receipt : inRow.values()) {
@@ -475,6 +493,9 @@ public final class Ledger {
 
   private void toArchive(Receipt receipt) {
     archivedUpToMillis = Math.max(archivedUpToMillis, receipt.id().issuedAtMillis());
+    if (receipt.id().generated()) {
+      raiseMarksTo(receipt.id().issuedAtMillis());
+    }
     archive().add(receipt);
   }
 

@@ -61,6 +61,34 @@ class LedgerTest {
     return Ledger.decode(write.row().ledger(), VALUE);
   }
 
+  @Test
+  void namesThatWereArchivedCostTheLibrarysEarlierIdsNoLookUp() {
+    ledger.add(supplied("order", NOW, 1), true, Value.ABSENT);
+    Ledger woken = reload(commit(NOW));
+
+    assertThat(needsLookup(woken, generated(1, NOW - 50).id(), NOW)).isFalse();
+    assertThat(needsLookup(woken, supplied("other", NOW - 50, 1).id(), NOW)).isTrue();
+  }
+
+  @Test
+  void theLibrarysIdsAreLookedUpAsFarAsAnyWasArchivedOrMayBeLost() {
+    ledger.add(generated(1, NOW - 50), true, Value.ABSENT);
+    ledger.add(supplied("order", NOW, 1), true, Value.ABSENT);
+    Commit.Write write = commit(NOW);
+    Ledger restored = Ledger.decode(Ledger.underHorizon(write.row(), NOW - 20).ledger(), VALUE);
+
+    assertThat(needsLookup(reload(write), generated(1, NOW - 50).id(), NOW)).isTrue();
+    assertThat(needsLookup(reload(write), generated(2, NOW - 20).id(), NOW)).isFalse();
+    assertThat(needsLookup(restored, generated(2, NOW - 20).id(), NOW)).isTrue();
+  }
+
+  @Test
+  void aLedgerWithOneMarkHasItForAllIds() {
+    Ledger earlier = Ledger.decode(HexFormat.of().parseHex(ERASED), Value.ABSENT);
+
+    assertThat(needsLookup(earlier, generated(1, NOW).id(), NOW)).isTrue();
+  }
+
   /** Enough members and calls that the row packs them, with gaps, disorder and large results. */
   @Test
   void aBusyKeyHasEachReceiptUntilItIsSettledOrArchived() {
