@@ -38,6 +38,9 @@ public final class Arrival {
 
   @Nullable Ran ran;
 
+  /** The loans that came with it, once it has been about to run on them. */
+  List<Borrowed> loans = List.of();
+
   /** Makes one for a call that comes now. */
   public Arrival(Context context, Address from, Forward forward, boolean isLocal) {
     this.from = from;
@@ -50,6 +53,10 @@ public final class Arrival {
       leftMillis = Math.min(leftMillis, forward.startByMillis() - context.recentSteadyMillis());
     }
     expiresNanos = nanos + Math.max(0, leftMillis) * Timing.MILLISECOND_NANOS;
+  }
+
+  public List<Borrowed> loans() {
+    return loans;
   }
 
   public boolean hasJob() {

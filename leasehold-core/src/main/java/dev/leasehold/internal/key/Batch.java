@@ -1,5 +1,7 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.LongMap;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.ByteBudget;
@@ -61,7 +63,6 @@ public final class Batch {
 
   @Nullable Call call;
   long sentNanos;
-
   private long bytes;
 
   /** Those of its jobs and of their series. */
@@ -85,49 +86,72 @@ public final class Batch {
   private @Nullable ByteBudget budget;
   private long budgetBytes;
 
-  /** The ids of its first {@link #indexed} jobs. It is filled only when a request comes again. */
+  /** The ids of its calls. Null until a request comes again. */
   private @Nullable Set<RequestId> ids;
 
-  private int indexed;
-
-  /** How many calls of the next job are among them. Only the last job's series can grow. */
-  private int indexedOfNext;
+  /** Each member's last job. Null while all are of one member. */
+  private @Nullable LongMap<Job> lastJobs;
 
   /** Whether a request gets its result with this batch. */
   boolean answers(RequestId id) {
     if (ids == null) {
       ids = new HashSet<>();
-    }
-    for (; indexed < jobs.size(); indexed++) {
-      List<Forward> more = jobs.get(indexed).calls(indexedOfNext);
-      for (Forward call : more) {
-        ids.add(((Ask.Write) call.ask()).stamp().id());
-      }
-      if (indexed == jobs.size() - 1) {
-        indexedOfNext += more.size();
-        break;
-      }
-      indexedOfNext = 0;
+      jobs.forEach(this::index);
     }
     return ids.contains(id);
   }
 
+  private void index(Job job) {
+    if (ids != null) {
+      job.calls(0).forEach(this::index);
+    }
+  }
+
+  private void index(Forward call) {
+    if (ids != null) {
+      ids.add(((Ask.Write) call.ask()).stamp().id());
+    }
+  }
+
   void add(Job job) {
-    jobs.add(job);
+    list(job);
     calls++;
   }
 
-  /** Takes in the keys of a call that joins the series of its last job. */
-  void grow(Stamp stamp, long resultBytes, List<KeyState> states, Budgets budgets) {
+  private void list(Job job) {
+    if (lastJobs == null && !jobs.isEmpty() && lastJobOf(job.forward.fromMember()) == null) {
+      lastJobs = new LongMap<>();
+      lastJobs.put(lastJob().forward.fromMember(), lastJob());
+    }
+    if (lastJobs != null) {
+      lastJobs.put(job.forward.fromMember(), job);
+    }
+    jobs.add(job);
+    index(job);
+  }
+
+  /** Returns the job whose answer is the last that a member gets from this batch. */
+  @Nullable Job lastJobOf(long member) {
+    if (lastJobs != null) {
+      return lastJobs.get(member);
+    }
+    return lastJob().forward.fromMember() == member ? lastJob() : null;
+  }
+
+  /** Takes in the keys of a call that joins a job's series. */
+  void grow(Job series, Arrival call, long resultBytes, List<KeyState> states, Budgets budgets) {
     calls++;
-    addReceipts(stamp, resultBytes, states.size() - 1);
+    index(call.forward);
+    Stamp stamp = ((Ask.Write) call.forward.ask()).stamp();
+    addReceipts(stamp, resultBytes, states.size() + call.loans.size() - 1);
     for (int i = 0; i < states.size(); i++) {
       carry(states.get(i));
     }
-    count(lastJob().shard, budgets);
+    carry(call.loans, call.from);
+    count(series.shard, budgets);
   }
 
-  Job lastJob() {
+  private Job lastJob() {
     return jobs.get(jobs.size() - 1);
   }
 
@@ -142,12 +166,7 @@ public final class Batch {
     for (int i = 0; i < job.partners().size(); i++) {
       carry(job.partners().get(i));
     }
-    for (int i = 0; i < job.loans().size(); i++) {
-      Borrowed borrowed = job.loans().get(i);
-      carry(borrowed);
-      borrowed.uses++;
-      borrowed.foreignUses += borrowed.lender.equals(job.from) ? -1 : 1;
-    }
+    carry(job.loans(), job.from);
     if (job.isTransaction()) {
       job.gathering().loans = List.of();
     }
@@ -182,6 +201,15 @@ public final class Batch {
     int valueBytes = Math.max(draft.value.size(), draft.records.isEmpty() ? 0 : state.entry.size());
     largestBytes = Math.max(largestBytes, valueBytes);
     weigh(draft, valueBytes + (owned.get(0) == state ? 0 : rowBytes(draft, state.entry.ledger)));
+  }
+
+  private void carry(List<Borrowed> used, Address caller) {
+    for (int i = 0; i < used.size(); i++) {
+      Borrowed borrowed = used.get(i);
+      carry(borrowed);
+      borrowed.uses++;
+      borrowed.foreignUses += borrowed.lender.equals(caller) ? -1 : 1;
+    }
   }
 
   /** The batch is one user of a loan, however many of its jobs were. */
@@ -230,7 +258,7 @@ public final class Batch {
     for (int i = 0; i < other.keyCount(); i++) {
       other.draft(i).open = this;
     }
-    jobs.addAll(other.jobs);
+    other.jobs.forEach(this::list);
     calls += other.calls;
     other.jobs.forEach(job -> job.batch = job.batch == other ? this : job.batch);
     owned.addAll(other.owned);

@@ -56,11 +56,12 @@ public final class Borrowed {
   /** The row of its last commit that has landed; null if none has. */
   @Nullable Row landed;
 
-  Borrowed(Address lender, Loan loan, Job first, long nowNanos) {
+  /** {@code first} is null if a call with no job has it first, whose lead is then served here. */
+  Borrowed(Address lender, Loan loan, @Nullable Job first, long nowNanos) {
     this.lender = lender;
     this.loan = loan;
-    soleLead = first.soleLead();
-    leadIsBorrowed = first.borrowsAll();
+    soleLead = first == null ? null : first.soleLead();
+    leadIsBorrowed = first != null && first.borrowsAll();
     sinceNanos = nowNanos;
     stored = Value.of(loan.row().value());
     sent = stored;

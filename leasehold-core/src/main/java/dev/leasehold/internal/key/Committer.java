@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import java.util.BitSet;
 import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.history.Recorder;
 import dev.leasehold.internal.member.Budgets;
@@ -128,7 +129,7 @@ public final class Committer {
 
   /**
    * Returns the job in whose {@link Series} a call could commit, or null if it needs one of its
-   * own. That is the last in the one batch that the call would join.
+   * own. That is its member's last in the one batch that the call would join.
    */
   public @Nullable Job seriesFor(Arrival call, List<Draft> drafts, KeyState lead) {
     Batch batch = null;
@@ -147,19 +148,23 @@ public final class Committer {
     if (batch == null || Batch.inTheWayOf(drafts) != null || lacksRoom(lead) != null) {
       return null;
     }
-    Job last = batch.lastJob();
-    return last.batch == batch && last.mayStandFor(call, context.recentNanos()) ? last : null;
+    Job last = batch.lastJobOf(call.forward.fromMember());
+    return last != null && last.batch == batch && last.mayStandFor(call, context.recentNanos())
+        ? last
+        : null;
   }
 
   /** Adds a call that has run to the series that {@link #seriesFor} has just named. */
-  public void add(Job series, Forward call, List<KeyState> states, Effect effect, long addedBytes) {
-    Stamp stamp = ((Ask.Write) call.ask()).stamp();
-    Objects.requireNonNull(series.batch).grow(stamp, addedBytes, states, budgets);
+  public void add(Job series, Arrival call, List<KeyState> states, Effect effect, long addedBytes) {
+    for (int i = 0; i < call.loans.size(); i++) {
+      jobs.loans.keep(call.loans.get(i));
+    }
+    Objects.requireNonNull(series.batch).grow(series, call, addedBytes, states, budgets);
     int valueBytes = 0;
-    for (int i = 0; i < states.size(); i++) {
+    for (int i = 0; i < effect.values().size(); i++) {
       valueBytes = Math.max(valueBytes, effect.values().get(i).size());
     }
-    jobs.addToSeries(series, call, effect, valueBytes);
+    jobs.addToSeries(series, call.forward, effect, valueBytes);
   }
 
   /**
@@ -193,7 +198,8 @@ public final class Committer {
 
   /**
    * Whether a write may share a commit with others that have none of its keys. A shard that is down
-   * locks every key of its unfinished commits, so the write must need every shard by itself.
+   * locks every key of its unfinished commits. So the write must need every shard by itself, or its
+   * lead must keep sharing such commits anyway, and the store must be answering.
    */
   private boolean mayCrowd(List<Draft> drafts, @Nullable Entry lead) {
     return drafts.size() > 1
@@ -201,15 +207,22 @@ public final class Committer {
         && lead.traffic != null
         && lead.traffic.hasBusyCompany()
         && !lead.standsIn()
-        && needsEveryShard(drafts);
+        && ((lead.traffic.hasSpanningCompany() && !isCrowdLate()) || needsEveryShard(drafts));
+  }
+
+  private boolean isCrowdLate() {
+    return crowd != null
+        && crowd.isOpen
+        && context.recentNanos() - crowd.jobs.get(0).arrivedNanos > Tuning.SHARD_HEARD_NANOS;
   }
 
   private boolean needsEveryShard(List<Draft> drafts) {
     int shards = context.shards.count();
-    return shards == 1
-        || (shards <= drafts.size()
-            && drafts.stream().mapToInt(draft -> context.shards.of(draft.key)).distinct().count()
-                == shards);
+    BitSet needed = new BitSet();
+    for (int i = 0; i < drafts.size() && shards > 1 && shards <= drafts.size(); i++) {
+      needed.set(context.shards.of(drafts.get(i).key));
+    }
+    return shards == 1 || needed.cardinality() == shards;
   }
 
   /** Sends what waits for no commit. It comes last in a turn, so that the turn's writes fold in. */

@@ -346,12 +346,12 @@ public final class Job extends Timer {
 
   /**
    * Whether a call that has run until now may join it in its batch. That call is told this job's
-   * times, so both must have come together and run together.
+   * times, so both must have come at about the same time, and run at about the same time.
    */
   boolean mayStandFor(Arrival call, long nowNanos) {
-    return forward.fromMember() == call.forward.fromMember()
-        && Math.abs(call.nanos - arrivedNanos) < Spent.LEAST_NANOS
-        && nowNanos - (arrivedNanos + waitedNanos - ranNanos) < Spent.LEAST_NANOS
+    return Math.abs(call.nanos - arrivedNanos) < Series.LONGEST_NANOS
+        && nowNanos - (arrivedNanos + waitedNanos) < Series.LONGEST_NANOS
+        && ranNanos < Spent.LEAST_NANOS
         && leavesReceipt
         && result instanceof Result.Done done
         && done.result().size() <= Series.MOST_RESULT_BYTES

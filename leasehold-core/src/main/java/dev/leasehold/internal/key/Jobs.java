@@ -146,8 +146,11 @@ public final class Jobs {
       follow(job, forward.alsoAfter().get(i));
     }
     if (job.ask() instanceof Ask.Run run && !run.loans().isEmpty()) {
-      for (Loan loan : run.loans()) {
-        Borrowed borrowed = loans.receive(call.from, loan, job);
+      for (int i = 0; i < run.loans().size(); i++) {
+        Borrowed borrowed =
+            call.loans.isEmpty()
+                ? loans.receive(call.from, run.loans().get(i), job)
+                : loans.keep(call.loans.get(i));
         addLoan(job, borrowed);
         loans.release(borrowed);
       }
@@ -259,7 +262,7 @@ public final class Jobs {
   /**
    * Whether a call with no job passes both of those tests, and so may run now.
    *
-   * @param entries those of its keys
+   * @param entries those of its keys that are owned here
    */
   public boolean mayRunAtOnce(PeerMessage.Forward call, List<Entry> entries) {
     for (int i = 0; i < call.alsoAfter().size(); i++) {

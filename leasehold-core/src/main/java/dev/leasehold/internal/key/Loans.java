@@ -48,13 +48,33 @@ public final class Loans {
 
   /** Takes a loan for a job's key. The caller is its first user, and must {@link #release} it. */
   public Borrowed receive(Address lender, Loan loan, Job job) {
+    return keep(open(lender, loan, job));
+  }
+
+  /**
+   * Opens the loans that came with a call, which may then run on them. It must next join a series,
+   * or get a job.
+   */
+  public void openFor(Arrival call, List<Loan> lent) {
+    call.loans = new ArrayList<>(lent.size());
+    for (int i = 0; i < lent.size(); i++) {
+      call.loans.add(open(call.from, lent.get(i), null));
+    }
+  }
+
+  private Borrowed open(Address lender, Loan loan, @Nullable Job job) {
     Borrowed borrowed = new Borrowed(lender, loan, job, context.recentNanos());
-    borrowed.users = 1;
     Borrowed last = returned.isEmpty() ? null : returned.remove(loan.key());
     if (last != null && last.version() == loan.row().version()) {
       borrowed.draft.ledger.learnFrom(last.draft.ledger);
     }
-    newest.put(loan.key(), borrowed);
+    return borrowed;
+  }
+
+  /** Does the rest of what {@link #receive} does, for a loan that is open. */
+  Borrowed keep(Borrowed borrowed) {
+    borrowed.users = 1;
+    newest.put(borrowed.loan.key(), borrowed);
     if (!reminder.isSet()) {
       context.timers.set(reminder, borrowed.sinceNanos + Tuning.PING_NANOS);
     }

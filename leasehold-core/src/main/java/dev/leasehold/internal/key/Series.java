@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.peer.PeerMessage.Response;
 import dev.leasehold.internal.peer.PeerMessage.Responses;
@@ -9,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The calls of one member that have run straight after a {@link Job} of that member, and into its
+ * The calls of one member that have run soon after a {@link Job} of that member, and into its
  * batch. They have no jobs of their own: that one stands for them until the commit ends, and they
  * are answered with it. Their answers are encoded as they run, so that nothing of theirs has to be
  * fetched from memory again.
@@ -17,6 +18,9 @@ import java.util.List;
 public final class Series {
   /** A larger result is sent alone. */
   public static final int MOST_RESULT_BYTES = 2 << 10;
+
+  /** Its calls come within this time, which is about that of a commit. */
+  static final long LONGEST_NANOS = 5 * Timing.MILLISECOND_NANOS;
 
   private static final int MOST_ANSWER_BYTES = 32 << 10;
 

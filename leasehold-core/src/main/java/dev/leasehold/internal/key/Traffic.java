@@ -74,6 +74,11 @@ public final class Traffic {
   /** The most that any key had which it met there, halved likewise. */
   private int company;
 
+  /** The same two for the meetings of keys that are on different shards. */
+  private int spanningMeetings;
+
+  private int spanningCompany;
+
   /** Transactions that have asked for it, as their lead or for a loan, halved each second. */
   private byte transactions;
 
@@ -98,6 +103,8 @@ public final class Traffic {
     out.writeBoolean(shared).writeByte(quickWrites).writeByte(overtime);
     Wire.putNumber(out, meetings);
     Wire.putNumber(out, company);
+    Wire.putNumber(out, spanningMeetings);
+    Wire.putNumber(out, spanningCompany);
     out.writeByte(transactions).writeByte(drawn).writeBoolean(callers != null);
     for (int i = 0; callers != null && i < callers.length; i++) {
       Wire.putNumber(out, callers[i]);
@@ -122,6 +129,8 @@ public final class Traffic {
     traffic.overtime = in.readByte();
     traffic.meetings = (int) Wire.getNumber(in);
     traffic.company = (int) Wire.getNumber(in);
+    traffic.spanningMeetings = (int) Wire.getNumber(in);
+    traffic.spanningCompany = (int) Wire.getNumber(in);
     traffic.transactions = in.readByte();
     traffic.drawn = in.readByte();
     if (in.readBoolean()) {
@@ -152,6 +161,22 @@ public final class Traffic {
     other.company = Math.max(other.company, busier);
     voteToStay(1);
     other.voteToStay(1);
+  }
+
+  /** Follows {@link #ranWith}, and says whether the two keys are on different shards. */
+  public void spanned(Traffic other, boolean areApart) {
+    if (areApart) {
+      spanningMeetings++;
+      other.spanningMeetings++;
+    }
+    int busier = Math.max(spanningMeetings, other.spanningMeetings);
+    spanningCompany = Math.max(spanningCompany, busier);
+    other.spanningCompany = Math.max(other.spanningCompany, busier);
+  }
+
+  /** Whether it has lately met a key whose every commit needed another shard. */
+  boolean hasSpanningCompany() {
+    return spanningCompany >= BUSY_COMPANY / 2;
   }
 
   /**
@@ -216,6 +241,8 @@ public final class Traffic {
       meetings >>= halvings;
       transactions = (byte) (transactions >> halvings);
       company >>= halvings;
+      spanningMeetings >>= halvings;
+      spanningCompany >>= halvings;
       bar = MOVE_COST + ((bar - MOVE_COST) >> halvings);
       halvedNanos = nowNanos;
     }

@@ -99,13 +99,17 @@ final class SeriesWriter {
     if (procedure == null || entries == null) {
       return false;
     } else if (jobs.mayRunAtOnce(call.forward, entries)) {
+      if (!run.loans().isEmpty()) {
+        jobs.loans.openFor(call, run.loans());
+      }
       return runs(call, run, procedure, open(run, procedure, entries));
     }
-    Job awaited = jobs.awaitedBy(call.forward);
+    // Only a job can give a loan back when its lender wants it.
+    Job awaited = run.loans().isEmpty() ? jobs.awaitedBy(call.forward) : null;
     // One that needs a look-up makes it while it waits.
     return awaited != null
         && (!run.stamp().supplied()
-            || !repeats.wouldLookUp(run.stamp(), draftsOf(open(run, procedure, entries))))
+            || !repeats.wouldLookUp(run.stamp(), draftsOf(call, run, open(run, procedure, entries))))
         && jobs.followers.add(call, awaited);
   }
 
@@ -113,7 +117,6 @@ final class SeriesWriter {
     return !call.hasJob()
         && !call.forward.retry()
         && run.logic() == null
-        && run.loans().isEmpty()
         && run.stamp().timer() == null
         && !run.stamp().isFromRecord()
         && context.recentNanos() < call.expiresNanos
@@ -123,46 +126,69 @@ final class SeriesWriter {
         && jobs.hasRoomOnEveryShard();
   }
 
-  /** Returns the entries of a call's keys, in its order, or null if it would wait for any. */
+  /** Returns the entries of a call's keys that it has not brought, in its order, or null if it would wait for any. */
   private static @Nullable List<Entry> freeEntries(
       Forward forward, Ask.Run run, Procedures.Bound procedure) {
     List<Entry> entries = new ArrayList<>(run.keys().size());
     for (int i = 0; i < run.keys().size(); i++) {
       Key key = run.keys().get(i);
+      if (isLent(run, i, entries.size())) {
+        continue;
+      }
       Entry entry = procedure.table(i).entries.get(key.name());
       if (entry == null || !entry.takesWriteAtOnce(key.equals(forward.key()))) {
         return null;
       }
       entries.add(entry);
     }
-    return entries;
+    return entries.size() + run.loans().size() == run.keys().size() ? entries : null;
+  }
+
+  /** Whether the next loan is of this key. A caller lends keys in the order of the call's. */
+  private static boolean isLent(Ask.Run run, int cell, int ownedBefore) {
+    int next = cell - ownedBefore;
+    return next < run.loans().size() && run.loans().get(next).key().equals(run.keys().get(cell));
   }
 
   private List<KeyState> open(Ask.Run run, Procedures.Bound procedure, List<Entry> entries) {
     List<KeyState> states = new ArrayList<>(entries.size());
-    for (int i = 0; i < entries.size(); i++) {
-      KeyState state = entries.get(i).state();
+    for (int i = 0; i < run.keys().size(); i++) {
+      if (isLent(run, i, states.size())) {
+        recorder.expect(run.keys().get(i));
+        continue;
+      }
+      Entry entry = entries.get(states.size());
+      KeyState state = entry.state();
       if (state == null || state.open() == null) {
         recorder.expect(run.keys().get(i));
-        state = agenda.open(run.keys().get(i), procedure.table(i), entries.get(i));
+        state = agenda.open(run.keys().get(i), procedure.table(i), entry);
       }
       states.add(state);
     }
     return states;
   }
 
-  private static List<Draft> draftsOf(List<KeyState> states) {
-    List<Draft> drafts = new ArrayList<>(states.size());
-    for (int i = 0; i < states.size(); i++) {
-      drafts.add(states.get(i).draft());
+  private static List<Draft> draftsOf(Arrival call, Ask.Run run, List<KeyState> states) {
+    List<Draft> drafts = new ArrayList<>(run.keys().size());
+    for (int i = 0, owned = 0; i < run.keys().size(); i++) {
+      drafts.add(
+          isLent(run, i, owned) ? call.loans().get(i - owned).draft : states.get(owned++).draft());
     }
     return drafts;
   }
 
+  private static KeyState leadOf(Arrival call, List<KeyState> states) {
+    int at = 0;
+    while (at < states.size() - 1 && !states.get(at).key.equals(call.forward.key())) {
+      at++;
+    }
+    return states.get(at);
+  }
+
   private boolean runs(
       Arrival call, Ask.Run run, Procedures.Bound procedure, List<KeyState> states) {
-    KeyState lead = states.get(run.keys().indexOf(call.forward.key()));
-    List<Draft> drafts = draftsOf(states);
+    KeyState lead = leadOf(call, states);
+    List<Draft> drafts = draftsOf(call, run, states);
     Job series = committer.seriesFor(call, drafts, lead);
     if (series == null || !repeats.isFirstRunAtOnce(run.stamp(), drafts)) {
       return false;
@@ -196,10 +222,10 @@ final class SeriesWriter {
     for (int i = 0; i < states.size(); i++) {
       states.get(i).overwritten();
     }
-    if (states.size() > 1) {
-      meetings.ran(call.from, call.forward, lead, states);
+    if (drafts.size() > 1) {
+      meetings.ran(call.from, call.forward, lead, states, call.loans());
     }
-    committer.add(series, call.forward, states, effect, addedBytes);
+    committer.add(series, call, states, effect, addedBytes);
     return true;
   }
 

@@ -384,7 +384,7 @@ final class Writer {
       job.partners().get(i).overwritten();
     }
     if (state != null && job.isTransaction()) {
-      meetings.ran(job, state);
+      meetings.ran(job.from, job.forward, state, job.partners(), job.loans());
     }
     committer.add(job, result, addedBytes, state);
   }

@@ -57,34 +57,39 @@ public final class Meetings {
     loanUses = new Heat(context.now());
   }
 
-  /** Hears of a transaction that has just run here, and still has its keys. */
-  public void ran(Job job, KeyState lead) {
-    Traffic traffic = ran(job.from, job.forward, lead, job.partners());
+  /**
+   * Hears of a transaction that has just run here, and still has its keys.
+   *
+   * @param partners may have the lead among them, if all of its loans are its caller's
+   */
+  public void ran(
+      Address from,
+      PeerMessage.Forward call,
+      KeyState lead,
+      List<KeyState> partners,
+      List<Borrowed> loans) {
+    Traffic traffic = ran(from, call, lead, partners);
     if (traffic == null) {
       return;
     }
     long nowNanos = context.recentNanos();
-    for (int i = 0; i < job.loans().size(); i++) {
-      Borrowed loan = job.loans().get(i);
-      boolean isCallers = loan.lender.equals(job.from);
+    for (int i = 0; i < loans.size(); i++) {
+      Borrowed loan = loans.get(i);
+      boolean isCallers = loan.lender.equals(from);
       if (traffic.hasBusyCompany()) {
-        markets.met(loan.draft.key, job.from, isCallers, nowNanos);
+        markets.met(loan.draft.key, from, isCallers, nowNanos);
       }
       if (!isCallers) {
-        if (i == 0 && job.partners().isEmpty()) {
-          traffic.ranApart(context.isSelf(job.from));
+        if (i == 0 && partners.isEmpty()) {
+          traffic.ranApart(context.isSelf(from));
         }
         used(loan, lead, traffic, nowNanos);
       }
     }
   }
 
-  /**
-   * The same for its keys that are owned here. Returns the lead's traffic, unless it is private.
-   *
-   * @param partners may have the lead among them
-   */
-  public @Nullable Traffic ran(
+  /** Counts its keys that are owned here. Returns the lead's traffic, unless it is private. */
+  private @Nullable Traffic ran(
       Address from, PeerMessage.Forward call, KeyState lead, List<KeyState> partners) {
     long nowNanos = context.recentNanos();
     Traffic traffic = lead.entry.traffic;
@@ -102,6 +107,7 @@ public final class Meetings {
       other.written(context.settings.readsBeforeCopies(), nowNanos);
       other.partnerFor(call.fromMember());
       traffic.ranWith(other, nowNanos);
+      traffic.spanned(other, partners.get(i).shard != lead.shard);
       if (traffic.hasBusyCompany()) {
         markets.met(partners.get(i).key, from, false, nowNanos);
       }
