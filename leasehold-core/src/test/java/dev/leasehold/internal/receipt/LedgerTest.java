@@ -253,6 +253,43 @@ class LedgerTest {
   }
 
   @Test
+  void aLookupStillCountsIfOnlyOtherReceiptsWereDroppedUntilThoseAreForgotten() {
+    ledger.add(supplied("earlier", NOW, 1), true, VALUE);
+    Ledger woken = reload(commit(NOW));
+    RequestId id = supplied("order", NOW, 1).id();
+    woken.archive().noteAbsent(id, woken.archive().mark());
+
+    for (int i = 1; i <= 3 * IdFilter.GENERATION_IDS; i++) {
+      woken.add(supplied("other-" + i, NOW, 1), true, VALUE);
+      if (i % 1000 == 0) {
+        var unused = woken.seal(KEY, 1, 1, null, VALUE, NOW);
+        woken.committed();
+      }
+      if (i == IdFilter.GENERATION_IDS) {
+        assertThat(needsLookup(woken, id, NOW)).isFalse();
+      }
+    }
+    assertThat(needsLookup(woken, id, NOW)).isTrue();
+  }
+
+  @Test
+  void everyReceiptIsFoundUntilItIsDurableHoweverManyComeAfterIt() {
+    List<Receipt> all = new ArrayList<>();
+    for (int i = 0; i < 3 * IdFilter.GENERATION_IDS; i++) {
+      all.add(supplied("order-" + i, NOW + i, 1));
+      ledger.add(all.get(i), true, VALUE);
+      if (i == 5) {
+        commit(NOW);
+      }
+      ledger.committed();
+    }
+
+    for (int i = 6; i < all.size(); i += 997) {
+      assertThat(ledger.find(all.get(i).id(), NOW, DAY)).isSameAs(all.get(i));
+    }
+  }
+
+  @Test
   void anOldReceiptLeavesTheRowForTheArchive() {
     Receipt old = generated(1, NOW);
     long later = NOW + TimeUnit.MINUTES.toMillis(11);

@@ -95,6 +95,18 @@ class MarketTest {
     assertThat(total(Stats::loans) - loans).isLessThan(tookNanos.size() / 12);
   }
 
+  @Test
+  void coolKeysOfOneShardShareTheCommitsOfAMarketThatSpansShards() {
+    start(8, Kind.RELEASE);
+    for (int second = 0; second < 4; second++) {
+      startASecond(1.1, (call, rank) -> rank);
+    }
+    long commits = total(Stats::commits);
+    offer(1.1, (call, rank) -> rank);
+
+    assertThat(total(Stats::commits) - commits).isLessThan(tookNanos.size() / 25);
+  }
+
   @ParameterizedTest
   @CsvSource({"PREFER", "RELEASE"})
   void playersWhoPayIntoABusyBankStayWithTheirProcesses(Kind placing) {
