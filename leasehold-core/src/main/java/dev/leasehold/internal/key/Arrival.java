@@ -27,6 +27,9 @@ public final class Arrival {
   /** About when it reached the socket. */
   final long reachedNanos;
 
+  /** How long it has waited for turns that took other calls. */
+  long backlogNanos;
+
   /** The job that it waits behind as one of the {@link Followers}, if it does. */
   @Nullable Job behind;
 
@@ -53,6 +56,11 @@ public final class Arrival {
       leftMillis = Math.min(leftMillis, forward.startByMillis() - context.recentSteadyMillis());
     }
     expiresNanos = nanos + Math.max(0, leftMillis) * Timing.MILLISECOND_NANOS;
+  }
+
+  /** Hears when the last turn that did not take it has ended, if there was one. */
+  public void waitedUntil(long untilNanos) {
+    backlogNanos = untilNanos > nanos ? untilNanos - nanos : 0;
   }
 
   public List<Borrowed> loans() {

@@ -207,7 +207,9 @@ public final class Batch {
     for (int i = 0; i < used.size(); i++) {
       Borrowed borrowed = used.get(i);
       carry(borrowed);
-      borrowed.uses++;
+      if (borrowed.uses++ == 0) {
+        borrowed.keepOnlyBytes();
+      }
       borrowed.foreignUses += borrowed.lender.equals(caller) ? -1 : 1;
     }
   }

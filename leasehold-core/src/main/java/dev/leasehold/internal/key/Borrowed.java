@@ -74,6 +74,13 @@ public final class Borrowed {
         && (soleLead == null ? job.soleLead() == null : soleLead.equals(job.key()));
   }
 
+  /** Most loans are used once, and their objects would only be copied by a collection. */
+  void keepOnlyBytes() {
+    stored = stored.undecoded();
+    sent = stored;
+    draft.value = draft.value.undecoded();
+  }
+
   /** Returns the version that the store has. */
   long version() {
     return (landed == null ? loan.row() : landed).version();

@@ -270,6 +270,12 @@ public final class Entry {
             || (!standsIn() && state.takesPassersBy() && (!isLead || state.queue.isEmpty())));
   }
 
+  /** Whether it is free, and writes wait only for its open batch to be sent. */
+  public boolean awaitsRoomInBatch() {
+    Batch open = state == null || standsIn() || !state.takesPassersBy() ? null : state.open();
+    return open != null && open.isFull();
+  }
+
   /** Returns null if the key is idle. */
   public @Nullable KeyState state() {
     return state;

@@ -35,6 +35,9 @@ public final class Job extends Timer {
   /** How long it had waited when it ran or was turned away. */
   long waitedNanos;
 
+  /** How much of that was behind a backlog of calls, in turns before the one that took it. */
+  final long backlogNanos;
+
   /** The shard that it is counted for. */
   final int shard;
 
@@ -119,6 +122,7 @@ public final class Job extends Timer {
     forward = call.forward;
     expiresNanos = call.expiresNanos;
     arrivedNanos = call.nanos;
+    backlogNanos = call.backlogNanos;
     watch = new Stopwatch(Phase.OWNER_BUSY, call.reachedNanos);
     if (call.heldNanos != 0) {
       watch.enter(Phase.EARLIER_WRITE, call.heldNanos);

@@ -424,7 +424,7 @@ public final class Jobs {
       onMiss.accept(job);
     }
     PeerMessage.Response response =
-        context.response(job.from, job.forward.call(), result, job.waitedNanos, spentOn(job));
+        context.response(job.from, job.forward.call(), result, job.waitedNanos, job.backlogNanos, spentOn(job));
     context.send(
         job.from,
         job.series != null && result.isOutcome() ? job.series.answersAfter(response) : response);

@@ -171,16 +171,20 @@ public final class Context {
 
   /** Answers a forward. Another member also learns this one's clock, for its next deadline. */
   public void respond(Address to, long call, Result result) {
-    send(to, response(to, call, result, 0, null));
+    send(to, response(to, call, result, 0, 0, null));
   }
 
-  /** Returns such an answer. A call that has been a job knows how long it waited and for what. */
+  /**
+   * Returns such an answer. A call that has been a job knows how long it waited and for what.
+   *
+   * @param backlogNanos the part of that wait in which turns took other calls
+   */
   public PeerMessage.Response response(
-      Address to, long call, Result result, long waitedNanos, @Nullable Spent spent) {
+      Address to, long call, Result result, long waitedNanos, long backlogNanos, @Nullable Spent spent) {
     boolean own = isSelf(to);
     long clockMillis = own ? 0 : recentSteadyMillis();
     long busyNanos = own ? 0 : recentQueuedNanos();
-    long queuedNanos = storeQueuedNanos() + busyNanos;
+    long queuedNanos = storeQueuedNanos() + busyNanos + backlogNanos;
     return new PeerMessage.Response(
         call,
         result,

@@ -42,9 +42,9 @@ import dev.leasehold.internal.txn.Borrower;
 import dev.leasehold.internal.txn.Lender;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
-import java.util.ArrayDeque;
+
 import java.util.List;
-import java.util.Queue;
+
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -80,11 +80,7 @@ public final class Host implements Directory.Listener {
   private final Recorder recorder;
   private final SeriesWriter seriesWriter;
 
-  /**
-   * The calls that have come while sockets were being read, where no {@linkplain TurnGuard
-   * function} may run, from the first procedure on.
-   */
-  private final Queue<Arrival> arrivals = new ArrayDeque<>();
+  private final Arrivals arrivals;
 
   private boolean leaving;
 
@@ -105,6 +101,7 @@ public final class Host implements Directory.Listener {
     keys.ringOnChange(alarms);
     agenda = new Agenda(context, keys);
     jobs = new Jobs(context, keys, agenda, peers);
+    arrivals = new Arrivals(context, jobs.followers);
     ownership = new Ownership(context, keys, agenda, jobs, peers, hints, budgets, alarms);
 
     lender = new Lender(context, keys, agenda, ownership, peers);
@@ -198,7 +195,7 @@ public final class Host implements Directory.Listener {
       return;
     }
     Arrival call = new Arrival(context, from, forward, local);
-    if (forward.ask().reads() || (!(forward.ask() instanceof Ask.Run) && !hasArrivals())) {
+    if (forward.ask().reads() || (!(forward.ask() instanceof Ask.Run) && !arrivals.hasAnyBefore(call))) {
       admit(call);
     } else {
       arrivals.add(call);
@@ -208,21 +205,19 @@ public final class Host implements Directory.Listener {
     }
   }
 
-  private boolean hasArrivals() {
-    return !arrivals.isEmpty() || jobs.followers.hasReleased();
-  }
+  
 
   /** Takes the calls that wait for the end of the turn, and returns whether there were any. */
   public boolean takeArrivals() {
     boolean any = false;
-    for (Arrival call = nextArrival(); call != null; call = nextArrival()) {
+    for (Arrival call = arrivals.next(); call != null; call = arrivals.next()) {
       any = true;
       if (call.isAnswered()
           || (takesCall(call.forward, call.isLocal) && seriesWriter.takes(call))) {
         continue;
       }
       admit(call);
-      if (call.forward.ask() instanceof Ask.Run && hasArrivals()) {
+      if (call.forward.ask() instanceof Ask.Run && !arrivals.isEmpty()) {
         // If it stayed in its key's queue, all that come for that key would have to join it there.
         dispatcher.advance();
       }
@@ -230,10 +225,7 @@ public final class Host implements Directory.Listener {
     return any;
   }
 
-  private @Nullable Arrival nextArrival() {
-    Arrival released = jobs.followers.nextReleased();
-    return released != null ? released : arrivals.poll();
-  }
+  
 
   /** Answers a read of a value that may be shown, which needs no job and no room. */
   private boolean showsAtOnce(
@@ -456,7 +448,7 @@ public final class Host implements Directory.Listener {
   }
 
   public void receive(PeerMessage.WantedBack wanted) {
-    jobs.loans.wantedBack(wanted);
+    arrivals.afterOthers(() -> jobs.loans.wantedBack(wanted));
   }
 
   public void receive(PeerMessage.KeepReserved keep, long nowNanos) {
@@ -469,6 +461,10 @@ public final class Host implements Directory.Listener {
   }
 
   public void receive(PeerMessage.TurnOver over) {
+    arrivals.afterOthers(() -> endTurnOf(over));
+  }
+
+  private void endTurnOf(PeerMessage.TurnOver over) {
     Entry entry = keys.get(over.key());
     KeyState state = entry == null ? null : entry.state();
     if (state != null) {
@@ -547,7 +543,8 @@ public final class Host implements Directory.Listener {
   /** Sends the turn's commits, and evicts if memory is short. */
   public void endTurn(long nowNanos) {
     committer.sendDue();
-    if (dispatcher.hasWorkDue() || hasArrivals()) {
+    arrivals.endTurn();
+    if (dispatcher.hasWorkDue() || !arrivals.isEmpty()) {
       // What waited for a batch to be sent runs in a turn of its own, while that commit is out.
       context.env.execute(() -> {});
     }
@@ -575,6 +572,6 @@ public final class Host implements Directory.Listener {
   }
 
   public boolean hasJobs() {
-    return !jobs.isEmpty() || hasArrivals();
+    return !jobs.isEmpty() || !arrivals.isEmpty();
   }
 }

@@ -98,7 +98,7 @@ final class SeriesWriter {
     List<Entry> entries = procedure == null ? null : freeEntries(call.forward, run, procedure);
     if (procedure == null || entries == null) {
       return false;
-    } else if (jobs.mayRunAtOnce(call.forward, entries)) {
+    } else if (jobs.mayRunAtOnce(call.forward, entries) ) {
       if (!run.loans().isEmpty()) {
         jobs.loans.openFor(call, run.loans());
       }
@@ -126,7 +126,7 @@ final class SeriesWriter {
         && jobs.hasRoomOnEveryShard();
   }
 
-  /** Returns the entries of a call's keys that it has not brought, in its order, or null if it would wait for any. */
+  /** Returns the entries of a call's keys that it has not brought, in its order, or null if it would wait for any but a batch. */
   private static @Nullable List<Entry> freeEntries(
       Forward forward, Ask.Run run, Procedures.Bound procedure) {
     List<Entry> entries = new ArrayList<>(run.keys().size());
@@ -136,7 +136,8 @@ final class SeriesWriter {
         continue;
       }
       Entry entry = procedure.table(i).entries.get(key.name());
-      if (entry == null || !entry.takesWriteAtOnce(key.equals(forward.key()))) {
+      if (entry == null
+          || !(entry.takesWriteAtOnce(key.equals(forward.key())) || entry.awaitsRoomInBatch())) {
         return null;
       }
       entries.add(entry);

@@ -275,6 +275,11 @@ public final class Value {
     return shared != null && Contents.arePlain(shared) ? shared : of(bytes).decode(codec);
   }
 
+  /** Returns the same value with no shared decoding. */
+  public Value undecoded() {
+    return decoded == null ? this : restore(bytes, null, traits());
+  }
+
   /** Returns the decoding that all share, if there is one yet. */
   public @Nullable Object shared() {
     return decoded;

@@ -12,7 +12,10 @@ class IdFilterTest {
   private final IdFilter filter = new IdFilter();
 
   IdFilterTest() {
-    IntStream.range(0, IDS).forEach(i -> filter.add(id(1, i)));
+    for (int i = 0; i < IDS; i++) {
+      filter.add(IdFilter.hash(id(1, i)), id(1, i).issuedAtMillis());
+      filter.age(i);
+    }
   }
 
   /** Ids are issued 100 to the millisecond, and not quite in order. */
@@ -21,7 +24,7 @@ class IdFilterTest {
   }
 
   private boolean mayHave(RequestId id) {
-    return filter.mayHave(id, id.issuedAtMillis());
+    return filter.hasForgottenFrom(id.issuedAtMillis()) || filter.mayHave(IdFilter.hash(id), 0, id.issuedAtMillis());
   }
 
   @Test
@@ -31,8 +34,8 @@ class IdFilterTest {
 
   @Test
   void itDeniesNearlyAllOtherIdsOfItsLastGenerations() {
-    int recent = IdFilter.GENERATION_IDS * 3 / 2;
+    int recent = IdFilter.GENERATION_IDS * 5 / 4;
     assertThat(IntStream.range(IDS - recent, IDS).filter(i -> mayHave(id(2, i))).count())
-        .isLessThan(recent / 50);
+        .isLessThan(recent / 5000);
   }
 }
