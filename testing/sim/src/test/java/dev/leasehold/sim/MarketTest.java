@@ -101,6 +101,7 @@ class MarketTest {
     for (int second = 0; second < 4; second++) {
       startASecond(1.1, (call, rank) -> rank);
     }
+    world.runFor(SECOND / 2);
     long commits = total(Stats::commits);
     offer(1.1, (call, rank) -> rank);
 
