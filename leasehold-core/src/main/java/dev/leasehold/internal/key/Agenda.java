@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.internal.receipt.RestedNames;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.key.Transition.Phase;
 import dev.leasehold.internal.member.ByteBudget;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Agenda {
   private static final int SHORT_LEDGER_BYTES = 512;
 
+  public final RestedNames restedNames = new RestedNames();
   final Observer observer;
   private final Context context;
   private final OwnedKeys keys;
@@ -161,6 +163,9 @@ public final class Agenda {
   public void rest(KeyState state) {
     state.rest();
     if (state.hasDraft()) {
+      if (state.entry.traffic != null && state.entry.traffic.hasBusyCompany()) {
+        restedNames.add(state.key, state.draft().ledger);
+      }
       keys.setLedger(state.entry, state.draft().ledger.encode(state.entry.committed()));
     }
     end(state);

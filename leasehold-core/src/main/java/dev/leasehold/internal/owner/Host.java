@@ -116,7 +116,7 @@ public final class Host implements Directory.Listener {
     recorder = new Recorder(context);
     timers = new TimerChanges(context);
     committer = new Committer(context, keys, agenda, jobs, ownership, budgets, recorder);
-    Repeats repeats = new Repeats(context, jobs, committer, mover, ownership.doubted);
+    Repeats repeats = new Repeats(context, jobs, committer, mover, ownership.doubted, agenda.restedNames);
     Effects effects = new Effects(recorder, timers);
     Writer writer =
         new Writer(

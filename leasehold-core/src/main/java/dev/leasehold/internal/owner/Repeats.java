@@ -1,5 +1,6 @@
 package dev.leasehold.internal.owner;
 
+import dev.leasehold.internal.receipt.RestedNames;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.key.Batch;
 import dev.leasehold.internal.key.Committer;
@@ -45,9 +46,11 @@ final class Repeats {
   private final Committer committer;
   private final Mover mover;
   private final DoubtedKeys doubted;
+  private final RestedNames rested;
 
-  Repeats(Context context, Jobs jobs, Committer committer, Mover mover, DoubtedKeys doubted) {
+  Repeats(Context context, Jobs jobs, Committer committer, Mover mover, DoubtedKeys doubted, RestedNames rested) {
     this.doubted = doubted;
+    this.rested = rested;
     this.mover = mover;
     this.context = context;
     this.jobs = jobs;
@@ -195,7 +198,7 @@ final class Repeats {
     for (int i = 0; i < drafts.size(); i++) {
       Draft draft = drafts.get(i);
       if (doubted.contains(draft.key, context.recentNanos())
-          || (!draft.ledger.isLikelyNew(stamp.id(), wallMillis, context.retentionMillis())
+          || (!draft.ledger.isLikelyNew(draft.key, stamp.id(), rested, wallMillis, context.retentionMillis())
               && needsLookUp(draft, stamp, wallMillis))) {
         return false;
       }

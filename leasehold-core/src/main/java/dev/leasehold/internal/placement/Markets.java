@@ -57,7 +57,11 @@ public final class Markets {
 
   /** Counts a key, other than the lead, of a transaction that has run here in busy company. */
   void met(Key key, Address caller, boolean lentByCaller, long nowNanos) {
-    Tally tally = tallies.computeIfAbsent(key.table(), unused -> new Tally());
+    Tally tally = tallies.get(key.table());
+    if (tally == null) {
+      tally = new Tally();
+      tallies.put(key.table(), tally);
+    }
     if (tally.keys++ == 0) {
       tally.sinceNanos = nowNanos;
     }

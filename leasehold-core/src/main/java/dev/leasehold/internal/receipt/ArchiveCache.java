@@ -135,6 +135,14 @@ public final class ArchiveCache {
     return last(id, false) != null || mayHaveDropped(id, fromMillis);
   }
 
+  /** Gives a filter the ids that it still has, and returns a time up to which it may lack some. */
+  long copyNamesTo(IdFilter filter) {
+    for (long number = dropped; number < added; number++) {
+      filter.add(hashes[slotOf(number)], addedUpToMillis);
+    }
+    return droppedUpToMillis;
+  }
+
   /** Keeps only the ids and outcomes, as the store will. */
   void erase() {
     bytes = 0;

@@ -138,6 +138,9 @@ public final class Ledger {
 
   /** Returns a receipt that is in the row. None of a caller's id ever is. */
   @Nullable Receipt inRow(RequestId id) {
+    if (id.issuedAtMillis() > newestMillis) {
+      return null;
+    }
     Receipt receipt = packed == null ? null : packed.find(id);
     return receipt != null || inRow.isEmpty() ? receipt : inRow.get(id);
   }
@@ -179,16 +182,16 @@ public final class Ledger {
   }
 
   /**
-   * Whether a caller's id is fresh, and later than all that {@link #find} does not know. Its name
+   * Whether a caller's id is fresh, and later than all that this member does not know. Its name
    * can then be in the archive only if the caller has not kept the time of its first try.
    */
-  public boolean isLikelyNew(RequestId id, long wallMillis, long retentionMillis) {
+  public boolean isLikelyNew(
+      Key key, RequestId id, RestedNames rested, long wallMillis, long retentionMillis) {
     long fromMillis = IssueTimes.unrounded(id);
     return !id.generated()
         && id.issuedAtMillis()
             >= wallMillis - Math.min(IssueTimes.FRESH_MILLIS, retentionMillis / 2)
-        && fromMillis > archivedEarlierMillis
-        && (archive == null || !archive.mayKnowName(id, fromMillis));
+        && (fromMillis > archivedEarlierMillis || rested.lack(key, this, id)) && (archive == null || !archive.mayKnowName(id, fromMillis));
   }
 
   /** Has the next commit rejected if the id's name is in the archive. */
@@ -290,6 +293,18 @@ public final class Ledger {
     archive = same.archive;
     archivedEarlierMillis = same.archivedEarlierMillis;
     generatedEarlierMillis = same.generatedEarlierMillis;
+  }
+
+  long archivedUpToMillis() {
+    return archivedUpToMillis;
+  }
+
+  long archivedEarlierMillis() {
+    return archivedEarlierMillis;
+  }
+
+  @Nullable ArchiveCache archiveIfAny() {
+    return archive;
   }
 
   public ArchiveCache archive() {
@@ -462,6 +477,7 @@ public final class Ledger {
     for (int left = Wire.getCount(in); left > 0; left--) {
       boolean isValue = in.readBoolean();
       Receipt receipt = Encodings.getReceipt(in);
+      ledger.newestMillis = Math.max(ledger.newestMillis, receipt.id().issuedAtMillis());
       ledger.inRow.put(receipt.id(), isValue ? withResult(receipt, value.bytes()) : receipt);
     }
     ledger.margins = in.isReadable() ? Encodings.getMargins(in) : Margins.NONE;

@@ -80,8 +80,9 @@ final class PackedReceipts {
   List<Receipt> takeBefore(long millis) {
     List<Receipt> taken = new ArrayList<>(0);
     for (OfMember queue : members) {
-      for (int at = queue.first; at < queue.end; at++) {
-        if (queue.issuedMillis[at] < millis && queue.issuedMillis[at] != GONE) {
+      // A member's times rise with its numbers, so none is much older than its first.
+      for (int at = queue.first; at < queue.end && queue.issuedMillis[at] < millis; at++) {
+        if (queue.issuedMillis[at] != GONE) {
           taken.add(queue.get(at));
           queue.remove(at);
         }

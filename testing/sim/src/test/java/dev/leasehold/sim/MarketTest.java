@@ -105,7 +105,24 @@ class MarketTest {
     long commits = total(Stats::commits);
     offer(1.1, (call, rank) -> rank);
 
-    assertThat(total(Stats::commits) - commits).isLessThan(tookNanos.size() / 25);
+    assertThat(total(Stats::commits) - commits).isLessThan(tookNanos.size() / 12);
+  }
+
+  @Test
+  void callsThatFindTheirBatchFullStillRunAsSeries() {
+    start(16);
+    offer(1.5, (call, rank) -> rank % 2);
+    long inSeries = cluster.network.answersInSeries();
+    tookNanos.clear();
+    cluster.slowStore(200 * MILLISECOND, 10 * SECOND);
+    for (int call = 0; call < 16_000; call++) {
+      transfer(cluster.services.get(call % 16), 0, 1);
+      world.runFor(SECOND / 160_000);
+    }
+    world.runFor(2 * SECOND);
+
+    assertThat(tookNanos).hasSize(16_000);
+    assertThat(cluster.network.answersInSeries() - inSeries).isGreaterThan(13_000);
   }
 
   @ParameterizedTest

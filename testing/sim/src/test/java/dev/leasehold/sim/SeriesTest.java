@@ -257,6 +257,20 @@ class SeriesTest extends Stage {
   }
 
   @Test
+  void theFirstCallsOfABacklogCommitBeforeTheLastHaveRun() {
+    theSizeOfResultsIsKnown();
+    cluster.slowStore(100 * MILLISECOND, 10 * SECOND);
+    for (int i = 0; i < 500; i++) {
+      transfer(Temper.REFUSING);
+    }
+    world.runFor(160 * MILLISECOND);
+    assertThat(answers.stream().filter(answer -> !answer.isEmpty()).count()).isBetween(2L, 300L);
+    world.runFor(SECOND);
+
+    eachHasItsOwnOutcome();
+  }
+
+  @Test
   void aFunctionThatLosesTheTurnInASeriesKeepsItsPlace() {
     a.hangFunction(CALLS / 2, 800 * MILLISECOND);
     transfers();
