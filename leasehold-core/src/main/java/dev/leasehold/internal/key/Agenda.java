@@ -1,6 +1,5 @@
 package dev.leasehold.internal.key;
 
-import dev.leasehold.internal.receipt.RestedNames;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.key.Transition.Phase;
 import dev.leasehold.internal.member.ByteBudget;
@@ -9,6 +8,7 @@ import dev.leasehold.internal.member.Observer;
 import dev.leasehold.internal.member.Quota;
 import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.receipt.Ledger;
+import dev.leasehold.internal.receipt.RestedNames;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;

@@ -1,8 +1,8 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.LongMap;
-import dev.leasehold.RequestId;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.peer.Ask;

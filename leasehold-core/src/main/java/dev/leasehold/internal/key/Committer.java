@@ -1,6 +1,5 @@
 package dev.leasehold.internal.key;
 
-import java.util.BitSet;
 import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.history.Recorder;
 import dev.leasehold.internal.member.Budgets;
@@ -9,15 +8,14 @@ import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
-import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.peer.Result;
-import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Commit;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -9,7 +9,6 @@ import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Quota;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
-import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Spent;
@@ -424,7 +423,8 @@ public final class Jobs {
       onMiss.accept(job);
     }
     PeerMessage.Response response =
-        context.response(job.from, job.forward.call(), result, job.waitedNanos, job.backlogNanos, spentOn(job));
+        context.response(
+            job.from, job.forward.call(), result, job.waitedNanos, job.backlogNanos, spentOn(job));
     context.send(
         job.from,
         job.series != null && result.isOutcome() ? job.series.answersAfter(response) : response);

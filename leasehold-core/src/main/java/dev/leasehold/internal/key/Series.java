@@ -1,9 +1,9 @@
 package dev.leasehold.internal.key;
 
-import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.peer.PeerMessage.Response;
 import dev.leasehold.internal.peer.PeerMessage.Responses;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.wire.Buffer;
 import java.util.ArrayList;

@@ -180,7 +180,12 @@ public final class Context {
    * @param backlogNanos the part of that wait in which turns took other calls
    */
   public PeerMessage.Response response(
-      Address to, long call, Result result, long waitedNanos, long backlogNanos, @Nullable Spent spent) {
+      Address to,
+      long call,
+      Result result,
+      long waitedNanos,
+      long backlogNanos,
+      @Nullable Spent spent) {
     boolean own = isSelf(to);
     long clockMillis = own ? 0 : recentSteadyMillis();
     long busyNanos = own ? 0 : recentQueuedNanos();

@@ -42,9 +42,7 @@ import dev.leasehold.internal.txn.Borrower;
 import dev.leasehold.internal.txn.Lender;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
-
 import java.util.List;
-
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -116,7 +114,8 @@ public final class Host implements Directory.Listener {
     recorder = new Recorder(context);
     timers = new TimerChanges(context);
     committer = new Committer(context, keys, agenda, jobs, ownership, budgets, recorder);
-    Repeats repeats = new Repeats(context, jobs, committer, mover, ownership.doubted, agenda.restedNames);
+    Repeats repeats =
+        new Repeats(context, jobs, committer, mover, ownership.doubted, agenda.restedNames);
     Effects effects = new Effects(recorder, timers);
     Writer writer =
         new Writer(
@@ -195,7 +194,8 @@ public final class Host implements Directory.Listener {
       return;
     }
     Arrival call = new Arrival(context, from, forward, local);
-    if (forward.ask().reads() || (!(forward.ask() instanceof Ask.Run) && !arrivals.hasAnyBefore(call))) {
+    if (forward.ask().reads()
+        || (!(forward.ask() instanceof Ask.Run) && !arrivals.hasAnyBefore(call))) {
       admit(call);
     } else {
       arrivals.add(call);
@@ -204,8 +204,6 @@ public final class Host implements Directory.Listener {
       }
     }
   }
-
-  
 
   /** Takes the calls that wait for the end of the turn, and returns whether there were any. */
   public boolean takeArrivals() {
@@ -224,8 +222,6 @@ public final class Host implements Directory.Listener {
     }
     return any;
   }
-
-  
 
   /** Answers a read of a value that may be shown, which needs no job and no room. */
   private boolean showsAtOnce(

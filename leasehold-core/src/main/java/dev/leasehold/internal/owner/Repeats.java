@@ -1,6 +1,5 @@
 package dev.leasehold.internal.owner;
 
-import dev.leasehold.internal.receipt.RestedNames;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.key.Batch;
 import dev.leasehold.internal.key.Committer;
@@ -25,6 +24,7 @@ import dev.leasehold.internal.receipt.Archived;
 import dev.leasehold.internal.receipt.DoubtedKeys;
 import dev.leasehold.internal.receipt.Finding;
 import dev.leasehold.internal.receipt.Receipts;
+import dev.leasehold.internal.receipt.RestedNames;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
@@ -48,7 +48,13 @@ final class Repeats {
   private final DoubtedKeys doubted;
   private final RestedNames rested;
 
-  Repeats(Context context, Jobs jobs, Committer committer, Mover mover, DoubtedKeys doubted, RestedNames rested) {
+  Repeats(
+      Context context,
+      Jobs jobs,
+      Committer committer,
+      Mover mover,
+      DoubtedKeys doubted,
+      RestedNames rested) {
     this.doubted = doubted;
     this.rested = rested;
     this.mover = mover;
@@ -198,7 +204,8 @@ final class Repeats {
     for (int i = 0; i < drafts.size(); i++) {
       Draft draft = drafts.get(i);
       if (doubted.contains(draft.key, context.recentNanos())
-          || (!draft.ledger.isLikelyNew(draft.key, stamp.id(), rested, wallMillis, context.retentionMillis())
+          || (!draft.ledger.isLikelyNew(
+                  draft.key, stamp.id(), rested, wallMillis, context.retentionMillis())
               && needsLookUp(draft, stamp, wallMillis))) {
         return false;
       }

@@ -98,7 +98,7 @@ final class SeriesWriter {
     List<Entry> entries = procedure == null ? null : freeEntries(call.forward, run, procedure);
     if (procedure == null || entries == null) {
       return false;
-    } else if (jobs.mayRunAtOnce(call.forward, entries) ) {
+    } else if (jobs.mayRunAtOnce(call.forward, entries)) {
       if (!run.loans().isEmpty()) {
         jobs.loans.openFor(call, run.loans());
       }
@@ -109,7 +109,8 @@ final class SeriesWriter {
     // One that needs a look-up makes it while it waits.
     return awaited != null
         && (!run.stamp().supplied()
-            || !repeats.wouldLookUp(run.stamp(), draftsOf(call, run, open(run, procedure, entries))))
+            || !repeats.wouldLookUp(
+                run.stamp(), draftsOf(call, run, open(run, procedure, entries))))
         && jobs.followers.add(call, awaited);
   }
 
@@ -126,7 +127,10 @@ final class SeriesWriter {
         && jobs.hasRoomOnEveryShard();
   }
 
-  /** Returns the entries of a call's keys that it has not brought, in its order, or null if it would wait for any but a batch. */
+  /**
+   * Returns the entries of a call's keys that it has not brought, in its order, or null if it would
+   * wait for any but a batch.
+   */
   private static @Nullable List<Entry> freeEntries(
       Forward forward, Ask.Run run, Procedures.Bound procedure) {
     List<Entry> entries = new ArrayList<>(run.keys().size());

@@ -176,14 +176,15 @@ public final class Ledger {
     RequestId id = stamp.id();
     long fromMillis = IssueTimes.bindsFrom(id, wallMillis, retentionMillis);
     boolean possible =
-        fromMillis <= (id.generated() ? generatedEarlierMillis : archivedEarlierMillis) || (archive != null && archive.mayHaveDropped(id, fromMillis))
+        fromMillis <= (id.generated() ? generatedEarlierMillis : archivedEarlierMillis)
+            || (archive != null && archive.mayHaveDropped(id, fromMillis))
             || (stamp.supplied() && id.issuedAtMillis() < wallMillis - IssueTimes.FRESH_MILLIS);
     return possible && (archive == null || !archive.knownAbsent(id));
   }
 
   /**
-   * Whether a caller's id is fresh, and later than all that this member does not know. Its name
-   * can then be in the archive only if the caller has not kept the time of its first try.
+   * Whether a caller's id is fresh, and later than all that this member does not know. Its name can
+   * then be in the archive only if the caller has not kept the time of its first try.
    */
   public boolean isLikelyNew(
       Key key, RequestId id, RestedNames rested, long wallMillis, long retentionMillis) {
@@ -191,7 +192,8 @@ public final class Ledger {
     return !id.generated()
         && id.issuedAtMillis()
             >= wallMillis - Math.min(IssueTimes.FRESH_MILLIS, retentionMillis / 2)
-        && (fromMillis > archivedEarlierMillis || rested.lack(key, this, id)) && (archive == null || !archive.mayKnowName(id, fromMillis));
+        && (fromMillis > archivedEarlierMillis || rested.lack(key, this, id))
+        && (archive == null || !archive.mayKnowName(id, fromMillis));
   }
 
   /** Has the next commit rejected if the id's name is in the archive. */
@@ -460,7 +462,12 @@ public final class Ledger {
     if (anyLarge || hasLife) {
       putLargeUpdates(out);
     }
-    if (hasLife) { Wire.putNumber(out, life); } if (hasTwoMarks) { Wire.putNumber(out, generatedUpToMillis); }
+    if (hasLife) {
+      Wire.putNumber(out, life);
+    }
+    if (hasTwoMarks) {
+      Wire.putNumber(out, generatedUpToMillis);
+    }
   }
 
   public static Ledger decode(byte[] bytes, Value value) {
@@ -484,7 +491,8 @@ public final class Ledger {
     int positionBytes = in.isReadable() ? Wire.getCount(in) : 0;
     if (positionBytes > 0) {
       List<RequestId> ids = List.copyOf(ledger.inRow.keySet());
-      BitSet.valueOf(in.readBytes(positionBytes)).stream().forEach(at -> ledger.noteLargeUpdate(ids.get(at)));
+      BitSet.valueOf(in.readBytes(positionBytes)).stream()
+          .forEach(at -> ledger.noteLargeUpdate(ids.get(at)));
     }
     ledger.life = in.isReadable() ? Wire.getNumber(in) : 0;
     ledger.generatedUpToMillis = in.isReadable() ? Wire.getNumber(in) : ledger.archivedUpToMillis;

@@ -24,7 +24,8 @@ class IdFilterTest {
   }
 
   private boolean mayHave(RequestId id) {
-    return filter.hasForgottenFrom(id.issuedAtMillis()) || filter.mayHave(IdFilter.hash(id), 0, id.issuedAtMillis());
+    return filter.hasForgottenFrom(id.issuedAtMillis())
+        || filter.mayHave(IdFilter.hash(id), 0, id.issuedAtMillis());
   }
 
   @Test

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Answer.Outcome;
+import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
-import dev.leasehold.sim.game.Answer;
-import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.world.World;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,7 +37,8 @@ class SeriesWithLoansTest {
   @BeforeEach
   void placeTheKeys() {
     for (int key = 0; key <= PLAYERS; key++) {
-      cluster.await(key == BANK ? owner : home, cluster.request(Kind.PREFER, Temper.WILLING, key), null);
+      cluster.await(
+          key == BANK ? owner : home, cluster.request(Kind.PREFER, Temper.WILLING, key), null);
     }
     for (int player = 1; player <= PLAYERS; player++) {
       cluster.await(home, cluster.request(Kind.TRANSFER, Temper.WILLING, player, BANK), null);
