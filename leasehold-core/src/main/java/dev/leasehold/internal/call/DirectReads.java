@@ -12,6 +12,7 @@ import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.owner.Host;
 import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
@@ -62,7 +63,8 @@ final class DirectReads {
       Value value = Value.of(reading.row().value());
       long nowNanos = context.now();
       long queuedNanos = context.storeQueuedNanos();
-      shard.answeredRead(queuedNanos, nowNanos);
+      long gapNanos = context.store() instanceof ShardedStore sharded ? sharded.gapNanos(key) : 0;
+      shard.answeredRead(queuedNanos + gapNanos, nowNanos);
       context.reach.heard(context.shards.of(key));
       if (Budgets.isLarge(value.size())) {
         largeCameNanos = nowNanos;

@@ -68,6 +68,7 @@ public final class LeaseKeeper implements Actor {
   private String clusterId = "";
   private boolean hasShards;
   private long lastMember;
+  private int fleetSize;
   private @Nullable Held held;
   private @Nullable Call waiting;
   private Call givingBack = () -> {};
@@ -97,7 +98,7 @@ public final class LeaseKeeper implements Actor {
   public LeaseKeeper(
       Env env, List<Address> coordinators, Address memberAddress, Membership membership) {
     this.env = env;
-    this.rpc = new Rpc(env);
+    this.rpc = Rpc.renewing(env, () -> fleetSize);
     this.memberAddress = memberAddress;
     this.membership = membership;
     this.givenCoordinators = coordinators;
@@ -285,6 +286,7 @@ public final class LeaseKeeper implements Actor {
               } else if (renewing != null && reply instanceof Standing standing) {
                 if (standing.renewed()) {
                   renewing.lease.renewed(sentNanos, sentWallMillis);
+                  fleetSize = renewing.lease.roster().size();
                   renewing.lease.renewalTimes().add(tookNanos);
                   membership.renewed(renewing.lease);
                 } else {

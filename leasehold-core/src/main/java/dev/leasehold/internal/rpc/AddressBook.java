@@ -40,6 +40,11 @@ public final class AddressBook {
   private volatile long stamp;
   private volatile boolean bound;
 
+  /** The last answer of {@link #update}, which a coordinator needs for most of its messages. */
+  private @Nullable Layout updated;
+
+  private @Nullable Layout lastAsked;
+
   /** Where coordinators have been. The first stay, since settings and cluster files name those. */
   private final Set<Address> everCoordinators = new LinkedHashSet<>();
 
@@ -105,7 +110,22 @@ public final class AddressBook {
   }
 
   /** Returns the layout with the present addresses. */
-  public Layout update(Layout layout) {
+  public synchronized Layout update(Layout layout) {
+    if (updated == null || !layout.equals(lastAsked)) {
+      updated = withPresentAddresses(layout);
+      lastAsked = layout;
+    }
+    return updated;
+  }
+
+  private synchronized void note(Servers servers) {
+    List<Address> replicas = List.copyOf(servers.replicas());
+    if (!replicas.equals(heard.put(servers.group(), replicas))) {
+      updated = null;
+    }
+  }
+
+  private Layout withPresentAddresses(Layout layout) {
     return new Layout(
         layout.clusterId(),
         of(GroupId.LEASES, layout.coordinators()),
@@ -131,7 +151,7 @@ public final class AddressBook {
     for (Servers servers : news.groups()) {
       if (!servers.replicas().isEmpty()
           && (news.isAll() || servers.group().equals(GroupId.LEASES))) {
-        heard.put(servers.group(), List.copyOf(servers.replicas()));
+        note(servers);
       }
     }
     noteCoordinators(of(GroupId.LEASES, List.of()));
@@ -144,7 +164,7 @@ public final class AddressBook {
   public void takeReport(ServersAre report, Layout layout) {
     for (Servers servers : report.groups()) {
       if (belongs(servers, layout)) {
-        heard.put(servers.group(), List.copyOf(servers.replicas()));
+        note(servers);
       }
     }
   }

@@ -56,7 +56,8 @@ public record GroupId(int code) {
     return code % 2 == 0 ? Tier.SHARDS : Tier.PARTITIONS;
   }
 
-  private int number() {
+  /** Returns a shard's or a partition's number. */
+  public int number() {
     return (code - FIRST_SHARD) / 2;
   }
 

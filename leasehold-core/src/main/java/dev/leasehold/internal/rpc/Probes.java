@@ -24,6 +24,7 @@ final class Probes {
     long nextNanos = Long.MIN_VALUE;
   }
 
+  private final Rpc rpc;
   private final Env env;
   private final GroupId group;
 
@@ -34,10 +35,11 @@ final class Probes {
   private final Map<Address, Pace> paces = new HashMap<>();
 
   /** The gap between probes that may have been lost doubles up to {@code longestGapNanos}. */
-  Probes(Env env, GroupId group, long unusedId, long longestGapNanos) {
-    this.env = env;
+  Probes(Rpc rpc, GroupId group, long longestGapNanos) {
+    this.rpc = rpc;
+    this.env = rpc.env;
     this.group = group;
-    this.baseId = unusedId / 2;
+    this.baseId = rpc.nextId() / 2;
     this.longestGapNanos = longestGapNanos;
   }
 
@@ -60,9 +62,18 @@ final class Probes {
     pace.owedSinceNanos = Math.min(pace.owedSinceNanos, nowNanos);
     // One that was prompt until it fell silent is down or cut off, and probes cost it nothing.
     boolean mayBeStarved = pace.roundTrip.patienceNanos() + env.queuedNanos() > PROMPT_NANOS;
-    long gapNanos = mayBeStarved ? Math.min(nowNanos - pace.owedSinceNanos, longestGapNanos) : 0;
+    long longestNanos = Math.max(mayBeStarved ? longestGapNanos : 0, longestFleetGapNanos());
+    long gapNanos = Math.min(nowNanos - pace.owedSinceNanos, longestNanos);
     pace.nextNanos = nowNanos + Math.max(gapNanos, patienceNanos(pace));
     env.send(replica, new Probe(idAt(nowNanos), group));
+  }
+
+  /**
+   * A replica that was only stalled finds all of a fleet's probes waiting. A member calls many
+   * groups on each machine, but has only one lease, which runs out if its group is found late.
+   */
+  private long longestFleetGapNanos() {
+    return (rpc.yields() ? 8 : 2) * rpc.fleetGapNanos();
   }
 
   /** Asks those whose turn has come, and returns whether there were any. */

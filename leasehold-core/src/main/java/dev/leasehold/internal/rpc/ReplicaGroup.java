@@ -50,6 +50,9 @@ public final class ReplicaGroup {
   /** Coordinators that have restarted listen for witnesses for only a second. */
   private static final long TELL_ALL_GAP_NANOS = 200 * Timing.MILLISECOND_NANOS;
 
+  /** A {@link Convoy} with such gaps has met a queue, which probes and resends would lengthen. */
+  private static final long LEAST_EXPLAINING_GAP_NANOS = 20 * Timing.MILLISECOND_NANOS;
+
   private static final int MOST_DOUBLINGS = 5;
 
   private final Rpc rpc;
@@ -103,7 +106,7 @@ public final class ReplicaGroup {
     this.id = id;
     this.replicas = new Replicas(rpc.book, id, replicas);
     this.window = new Window(rpc.leastWindow);
-    this.probes = new Probes(rpc.env, id, rpc.nextId(), longestSearchGapNanos());
+    this.probes = new Probes(rpc, id, longestSearchGapNanos());
     List<Address> present = rpc.book.of(id, replicas);
     this.leader = present.get(0);
     this.anyReplica = present.get(rpc.env.random().nextInt(present.size()));
@@ -141,6 +144,11 @@ public final class ReplicaGroup {
   /** Whether the leader has reported a queue that is too long, and has not caught up since. */
   boolean isOverrun() {
     return window.overrunNanos(rpc.now()) > 0;
+  }
+
+  /** Returns how far apart a queue on the way to the leader has its requests sent. */
+  long gapNanos() {
+    return rpc.gapNanos(leader);
   }
 
   /** Hears that a replica has just acted as the leader, which saves looking for it. */
@@ -277,7 +285,7 @@ public final class ReplicaGroup {
     long lostNanos =
         switch (call.kind) {
           case LEADER -> Math.max(LOST_NANOS, 4 * usualReplyNanos);
-          case ANY -> Math.max(SILENCE_NANOS, anyRoundTrip.patienceNanos());
+          case ANY -> Math.max(Math.max(SILENCE_NANOS, 4 * rpc.fleetGapNanos()), anyRoundTrip.patienceNanos());
           case PARKED -> PARKED_LOST_NANOS;
         };
     call.sentNanos = now;
@@ -292,7 +300,7 @@ public final class ReplicaGroup {
     LogMark seen = rpc.book.sightings().of(id);
     call.shown = seen;
     Request request = seen == null ? plain : new Request(plain.call(), id, plain.body(), seen);
-    rpc.send(to, request, call.kind == Kind.PARKED);
+    rpc.send(to, call, request, now);
   }
 
   private static long backOff(long nanos, int tries) {
@@ -335,6 +343,9 @@ public final class ReplicaGroup {
         long tookNanos = Math.min(now - call.sentNanos, LONGEST_PAUSE_NANOS / 4);
         if (call.tries == 1) {
           overtakingNanos = Math.max(overtakingNanos, call.sentNanos);
+        }
+        if (gapNanos() >= LEAST_EXPLAINING_GAP_NANOS) {
+          allowFor(gapNanos() + 2 * tookNanos, now);
         }
         // The reply to a resent call may be to its first copy, so it proves only a lower bound.
         if (call.tries == 1 || tookNanos > usualReplyNanos) {
@@ -587,8 +598,8 @@ public final class ReplicaGroup {
   }
 
   private long probeNanos() {
-    return Math.max(
-        wantedProbeNanos(), Math.max(triedNanos + SEARCH_NANOS, probes.nextNanos(replicas.all())));
+    long soonestNanos = triedNanos + Math.max(SEARCH_NANOS, rpc.fleetGapNanos());
+    return Math.max(wantedProbeNanos(), Math.max(soonestNanos, probes.nextNanos(replicas.all())));
   }
 
   private long wantedProbeNanos() {

@@ -25,6 +25,10 @@ public final class RoundTrip {
     lastNanos = tookNanos;
   }
 
+  long nanos() {
+    return nanos;
+  }
+
   /** Returns after how long an answer is overdue. */
   public long patienceNanos() {
     return PATIENCE * nanos;

@@ -30,6 +30,9 @@ public final class Routes {
 
   private static final long LONGEST_ASK_GAP_NANOS = Timing.SECOND_NANOS;
 
+  /** A shard that is slow is so for the whole fleet at once, and the answer is a whole map. */
+  private static final int FLEET_GAPS_PER_ASK = 16;
+
   private final Rpc rpc;
   private final Tier tier;
   private final List<Address> coordinators;
@@ -103,6 +106,12 @@ public final class Routes {
     return group != null && group.isOverrun();
   }
 
+  /** Returns how long a request for a key may be held back; see {@link Convoy}. */
+  public long gapNanos(Key key) {
+    ReplicaGroup group = groupOf(key);
+    return group == null ? 0 : group.gapNanos();
+  }
+
   /** Hears that a replica has just acted as the leader for a key. */
   public void heardFromLeader(Key key, Address replica) {
     ReplicaGroup group = groupOf(key);
@@ -151,7 +160,7 @@ public final class Routes {
         now - nextAskNanos > LONGEST_ASK_GAP_NANOS
             ? FIRST_ASK_GAP_NANOS
             : Math.min(LONGEST_ASK_GAP_NANOS, 2 * askGapNanos);
-    nextAskNanos = now + askGapNanos;
+    nextAskNanos = now + Math.max(askGapNanos, FLEET_GAPS_PER_ASK * rpc.fleetGapNanos());
     if (coordinator == null) {
       coordinator = rpc.group(GroupId.LEASES, coordinators);
     }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,9 @@ public final class Rpc implements Actor {
 
   private static final long PAUSE_NANOS = 10 * Timing.MILLISECOND_NANOS;
 
+  private static final long GAP_NANOS_PER_MEMBER = Timing.SECOND_NANOS / 4000;
+  private static final long LONGEST_FLEET_GAP_NANOS = 250 * Timing.MILLISECOND_NANOS;
+
   final Env env;
   final AddressBook book;
   final int leastWindow;
@@ -43,6 +47,7 @@ public final class Rpc implements Actor {
   boolean closed;
   long replyQueuedNanos;
   Spent replySpent = Spent.NONE;
+  private final IntSupplier fleetSize;
   private final Set<Address> shunned = new LinkedHashSet<>();
   private final Map<Address, Convoy> convoys = new HashMap<>();
   private @Nullable Lookout lookout;
@@ -63,7 +68,7 @@ public final class Rpc implements Actor {
 
   /** Makes calls that go by a book, which another part of the process keeps up to date. */
   public Rpc(Env env, AddressBook book) {
-    this(env, book, Window.MOST);
+    this(env, book, Window.MOST, () -> 0);
   }
 
   /** Makes the calls of a gateway or a command, which keeps its own book up to date. */
@@ -84,11 +89,17 @@ public final class Rpc implements Actor {
   }
 
   /** Makes the calls of one member among many, which asks less of a group that is busy. */
-  public static Rpc yielding(Env env, AddressBook book) {
-    return new Rpc(env, book, Window.LEAST);
+  public static Rpc yielding(Env env, AddressBook book, IntSupplier fleetSize) {
+    return new Rpc(env, book, Window.LEAST, fleetSize);
   }
 
-  private Rpc(Env env, AddressBook book, int leastWindow) {
+  /** Makes the calls that keep a member's lease, which are never held back. */
+  public static Rpc renewing(Env env, IntSupplier fleetSize) {
+    return new Rpc(env, new AddressBook(), Window.MOST, fleetSize);
+  }
+
+  private Rpc(Env env, AddressBook book, int leastWindow, IntSupplier fleetSize) {
+    this.fleetSize = fleetSize;
     this.book = book;
     this.leastWindow = leastWindow;
     this.env = env;
@@ -146,11 +157,14 @@ public final class Rpc implements Actor {
     if (closed || !(message instanceof Answer answer)) {
       return;
     }
+    WaitingCall call = waiting.get(answer.call());
     Convoy convoy = convoys.get(from);
     if (convoy != null) {
-      convoy.answered(answer.call());
+      if (call != null && call.isTimedBy(from) && answer instanceof Reply reply) {
+        convoy.time(call, reply, now());
+      }
+      convoy.heard();
     }
-    WaitingCall call = waiting.get(answer.call());
     if (call != null) {
       boolean followsLoss =
           answer instanceof Reply reply
@@ -170,10 +184,27 @@ public final class Rpc implements Actor {
     }
   }
 
-  void send(Address to, Request request, boolean parked) {
-    boolean yields = leastWindow < Window.MOST;
-    if (yields && request.group().isPartition()) {
-      convoys.computeIfAbsent(to, replica -> new Convoy(this, replica)).send(request, parked);
+  /**
+   * Returns how far apart each member's packets to a server must be, for the whole fleet to send it
+   * 4,000 a second. So what is paced by this costs a small fleet no time.
+   */
+  long fleetGapNanos() {
+    return Math.min(LONGEST_FLEET_GAP_NANOS, fleetSize.getAsInt() * GAP_NANOS_PER_MEMBER);
+  }
+
+  boolean yields() {
+    return leastWindow < Window.MOST;
+  }
+
+  /** Returns how far apart the requests to a replica are being sent. */
+  long gapNanos(@Nullable Address replica) {
+    Convoy convoy = convoys.get(replica);
+    return convoy == null ? 0 : convoy.gapNanos();
+  }
+
+  void send(Address to, WaitingCall call, Request request, long nowNanos) {
+    if (yields() && (request.group().isShard() || request.group().isPartition())) {
+      convoys.computeIfAbsent(to, replica -> new Convoy(this, replica)).send(call, request, nowNanos);
     } else {
       env.send(to, request);
     }

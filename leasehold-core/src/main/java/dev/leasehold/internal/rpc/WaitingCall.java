@@ -30,6 +30,9 @@ final class WaitingCall implements Call {
   long resendNanos;
   int tries;
 
+  /** When its {@link Convoy} let the last copy go. */
+  long leftNanos;
+
   /** When the leader first had no room for it, and how long it has waited for that reason. */
   long heldNanos = Long.MAX_VALUE;
 
@@ -44,6 +47,11 @@ final class WaitingCall implements Call {
     this.kind = kind;
     this.request = request;
     this.reply = reply;
+  }
+
+  /** Whether an answer from this replica shows how long a round trip to it takes. */
+  boolean isTimedBy(Address replica) {
+    return kind != Kind.PARKED && sentNanos == firstSentNanos && replica.equals(sentTo);
   }
 
   @Override

@@ -80,6 +80,9 @@ public final class Engine implements Actor {
 
   private @Nullable DirectoryLink directory;
 
+  /** As last known. A member that has lost its lease goes on reading the store. */
+  private int lastFleetSize;
+
   /** One incarnation's calls to the directory, which end with it. */
   private record DirectoryLink(Rpc rpc, Directory client) {}
 
@@ -90,7 +93,7 @@ public final class Engine implements Actor {
     watches = new Watches(context, router);
     timers = new TimerRunner(context, router);
     copies = new Copies(context, keys);
-    lastingRpc = Rpc.yielding(context.env, book);
+    lastingRpc = Rpc.yielding(context.env, book, this::fleetSize);
     context.timeRepliesWith(lastingRpc::queuedNanos, lastingRpc::spent);
   }
 
@@ -279,7 +282,7 @@ public final class Engine implements Actor {
     } else {
       locator.startOver(layout);
     }
-    Rpc rpc = Rpc.yielding(context.env, lastingRpc.book());
+    Rpc rpc = Rpc.yielding(context.env, lastingRpc.book(), this::fleetSize);
     directory = new DirectoryLink(rpc, new Directory(rpc, layout, lease.member(), host));
     lastingRpc.findLeaders();
     rpc.findLeaders();
@@ -287,6 +290,11 @@ public final class Engine implements Actor {
     router.expiry.joined(lastingRpc, layout);
     router.fleet.joined(lastingRpc, layout);
     timers.joined();
+  }
+
+  private int fleetSize() {
+    lastFleetSize = context.joined() ? context.roster().size() : lastFleetSize;
+    return lastFleetSize;
   }
 
   void rosterChanged() {

@@ -40,6 +40,11 @@ public final class ShardedStore extends RemoteStore {
     return shards.lacksLeader(key);
   }
 
+  /** See {@link Routes#gapNanos}. */
+  public long gapNanos(Key key) {
+    return shards.gapNanos(key);
+  }
+
   /** See {@link Routes#isOverrun}. */
   public boolean isOverrun(Key key) {
     return shards.isOverrun(key);

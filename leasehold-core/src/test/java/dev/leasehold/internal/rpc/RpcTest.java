@@ -9,6 +9,8 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.SlowCall.Phase;
+import dev.leasehold.internal.protocol.Spent;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.wire.Buffer;
@@ -62,6 +64,7 @@ class RpcTest implements Env, Clock {
     long replyMillis;
     long lateMillis;
     int queuedMillis;
+    Spent spent = Spent.NONE;
     int toLose;
     int requests;
     int probes;
@@ -84,7 +87,7 @@ class RpcTest implements Env, Clock {
         } else if (busy) {
           answer(0, new Busy(request.call()));
         } else {
-          answer(replyMillis, new Reply(request.call(), reply, null, queuedMillis));
+          answer(replyMillis, new Reply(request.call(), reply, null, queuedMillis, spent));
         }
       }
     }
@@ -370,7 +373,7 @@ class RpcTest implements Env, Clock {
 
   @Test
   void aMemberOffersABusyLeaderFewCallsAndAllOfThemOnceItHasRoom() {
-    rpc = Rpc.yielding(this, new AddressBook());
+    rpc = Rpc.yielding(this, new AddressBook(), () -> 1);
     group = rpc.group(GroupId.LEASES, List.copyOf(replicas.keySet()));
     a.busy = true;
     for (int i = 0; i < 4000; i++) {
@@ -387,7 +390,7 @@ class RpcTest implements Env, Clock {
 
   @Test
   void aMemberDoesNotGreetANewLeaderWithItsWholeBacklog() {
-    rpc = Rpc.yielding(this, new AddressBook());
+    rpc = Rpc.yielding(this, new AddressBook(), () -> 1);
     group = rpc.group(GroupId.LEASES, List.copyOf(replicas.keySet()));
     a.killed = true;
     for (int i = 0; i < 4000; i++) {
@@ -486,7 +489,7 @@ class RpcTest implements Env, Clock {
   }
 
   private void callAShardAsAMember() {
-    rpc = Rpc.yielding(this, new AddressBook());
+    rpc = Rpc.yielding(this, new AddressBook(), () -> 1);
     group = rpc.group(GroupId.shard(0), List.copyOf(replicas.keySet()));
   }
 
@@ -646,7 +649,7 @@ class RpcTest implements Env, Clock {
 
   @Test
   void requestsToAPartitionSharePacketsWhileItsRoundTripsAreSlow() {
-    rpc = Rpc.yielding(this, new AddressBook());
+    rpc = Rpc.yielding(this, new AddressBook(), () -> 1000);
     group = rpc.group(GroupId.partition(0), List.copyOf(replicas.keySet()));
     assertThat(packetsOfACallEachMillisecond(1000)).isGreaterThan(990);
 
@@ -659,6 +662,42 @@ class RpcTest implements Env, Clock {
     assertThat(packetsOfACallEachMillisecond(1000)).isGreaterThan(990);
     run(10);
     assertThat(replies).isEqualTo(17_000);
+  }
+
+  @Test
+  void aSmallFleetHoldsNoRequestBackHoweverSlowTheRoundTrips() {
+    rpc = Rpc.yielding(this, new AddressBook(), () -> 3);
+    group = rpc.group(GroupId.partition(0), List.copyOf(replicas.keySet()));
+    a.replyMillis = 100;
+    assertThat(packetsOfACallEachMillisecond(3000)).isGreaterThan(2990);
+  }
+
+  @Test
+  void requestsToAShardSharePacketsOnlyForTimeThatItsAnswersDoNotExplain() {
+    rpc = Rpc.yielding(this, new AddressBook(), () -> 1000);
+    group = rpc.group(GroupId.shard(0), List.copyOf(replicas.keySet()));
+    a.replyMillis = 80;
+    a.spent = Spent.NONE.plus(Phase.REPLICATION, 80 * Timing.MILLISECOND_NANOS);
+    assertThat(packetsOfACallEachMillisecond(2000)).isGreaterThan(1990);
+
+    a.lateMillis = 100;
+    packetsOfACallEachMillisecond(1000);
+    assertThat(packetsOfACallEachMillisecond(1000)).isBetween(3, 6);
+  }
+
+  @Test
+  void aMemberOfALargeFleetSeldomProbesReplicasThatHaveStalled() {
+    rpc = Rpc.yielding(this, new AddressBook(), () -> 1000);
+    group = rpc.group(GroupId.partition(0), List.copyOf(replicas.keySet()));
+    replicas.values().forEach(replica -> replica.frozen = true);
+    call();
+    run(5000);
+    assertThat(replicas.values()).allSatisfy(each -> assertThat(each.probes).isBetween(1, 7));
+
+    b.frozen = false;
+    elect(b);
+    run(2300);
+    assertThat(replies).isOne();
   }
 
   private int packetsOfACallEachMillisecond(int calls) {

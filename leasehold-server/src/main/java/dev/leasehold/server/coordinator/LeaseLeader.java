@@ -75,6 +75,7 @@ final class LeaseLeader {
   private final ListeningClock clock;
   private final GroupClock groupClock;
   private final RosterNotices notices;
+  private final MassSilence massSilence = new MassSilence();
   private final Map<Long, Count> counts = new HashMap<>();
 
   private List<Change> changes = new ArrayList<>();
@@ -189,6 +190,7 @@ final class LeaseLeader {
       return;
     }
     count.heardNanos = clock.nanos();
+    massSilence.heard(identity.member());
     notices.heard(holder, caller.address());
     Runnable tell =
         () -> {
@@ -368,6 +370,14 @@ final class LeaseLeader {
   private long scan() {
     long now = clock.nanos();
     long pauseNanos = ListeningClock.TICK_NANOS;
+    List<Long> overdue =
+        table.holders().stream()
+            .filter(holder -> now - count(holder).heardNanos >= FIRST_SILENCE_NANOS)
+            .map(holder -> holder.member.id())
+            .toList();
+    if (massSilence.excuses(overdue, table.holders().size(), now)) {
+      return pauseNanos;
+    }
     for (Holder holder : table.holders()) {
       Count count = count(holder);
       if (count.ending) {

@@ -28,7 +28,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -188,9 +187,7 @@ public final class Registrar implements LeasePart {
   }
 
   private boolean wasEverInMap(GroupId shard) {
-    return IntStream.range(0, context.plan(Tier.SHARDS).map().groups().size())
-        .mapToObj(GroupId::shard)
-        .anyMatch(shard::equals);
+    return shard.isShard() && shard.number() < context.plan(Tier.SHARDS).map().groups().size();
   }
 
   /**

@@ -299,7 +299,7 @@ class RetiredHostsTest implements Membership {
     leases.clear();
     links.clear();
     keeper = new LeaseKeeper(env, settings, Script.CLIENT, this);
-    engine = Rpc.yielding(engineEnv, keeper.book());
+    engine = Rpc.yielding(engineEnv, keeper.book(), () -> 1);
     directory = engine.group(PARTITION, real.servers);
     keeper.memory(real.layout());
   }

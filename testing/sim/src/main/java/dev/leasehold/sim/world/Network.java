@@ -9,6 +9,7 @@ import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ public final class Network {
   private final List<Cut> cuts = new ArrayList<>();
   private final List<Rule> rules = new ArrayList<>();
   private final List<Consumer<Packet>> watchers = new ArrayList<>();
+  private final Map<Machine, NarrowLink> narrowLinks = new HashMap<>();
   private final Buffer buffer = new Buffer(256);
   private Weather weather = Weather.CALM;
   private long distanceNanos;
@@ -106,6 +108,13 @@ public final class Network {
     distanceNanos += nanos / 2;
   }
 
+  /** Has a machine's link pass only so many packets a second, in and out together. */
+  public NarrowLink narrow(Machine machine, int packetsPerSecond) {
+    NarrowLink link = new NarrowLink(world, World.SECOND / packetsPerSecond);
+    narrowLinks.put(machine, link);
+    return link;
+  }
+
   /** Returns how many answers have been sent to calls that had no job of their own. */
   public long answersInSeries() {
     return answersInSeries;
@@ -176,14 +185,25 @@ public final class Network {
     world.digest(bytes);
     int tag = message.tag();
     long sentNanos = world.now();
+    long queuedNanos = narrowLinks.isEmpty() ? 0 : queueOnLinks(sender, to);
     do {
       long delayNanos = heldNanos + drawDelay();
       if (!weather.shuffled && delayNanos < weather.usualNanos) {
         delayNanos = sender.lastArrivals.merge(to, sentNanos + delayNanos, Math::max) - sentNanos;
       }
       world.after(
-          distanceNanos + delayNanos, () -> arrive(sender, to, decode(tag, bytes), sentNanos));
+          queuedNanos + distanceNanos + delayNanos,
+          () -> arrive(sender, to, decode(tag, bytes), sentNanos));
     } while (world.chance(weather.repeated));
+  }
+
+  private long queueOnLinks(Node sender, Address to) {
+    long nanos = 0;
+    for (Node end : List.of(sender, Objects.requireNonNull(nodes.get(to)))) {
+      NarrowLink link = narrowLinks.get(end.machine());
+      nanos += link == null ? 0 : link.pass(sender, to);
+    }
+    return nanos;
   }
 
   private long drawDelay() {
