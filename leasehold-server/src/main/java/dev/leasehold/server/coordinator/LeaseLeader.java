@@ -190,7 +190,7 @@ final class LeaseLeader {
       return;
     }
     count.heardNanos = clock.nanos();
-    massSilence.heard(identity.member());
+    massSilence.heard(identity.member(), count.heardNanos);
     notices.heard(holder, caller.address());
     Runnable tell =
         () -> {

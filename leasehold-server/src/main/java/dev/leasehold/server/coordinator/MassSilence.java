@@ -26,13 +26,15 @@ final class MassSilence {
   private final Set<Long> awaited = new HashSet<>();
   private boolean mostWereSilent;
   private long untilNanos = Long.MIN_VALUE;
-  private long lookNanos;
+
+  /** When to count who has returned. That time begins only once somebody is heard. */
+  private long lookNanos = Long.MAX_VALUE;
+
   private int returned;
-  private boolean heardAnyone;
 
   /** Hears a member's renewal. */
-  void heard(long member) {
-    heardAnyone = true;
+  void heard(long member, long nowNanos) {
+    lookNanos = Math.min(lookNanos, nowNanos + LOOK_NANOS);
     returned += !awaited.isEmpty() && awaited.remove(member) ? 1 : 0;
   }
 
@@ -41,12 +43,12 @@ final class MassSilence {
     boolean mostAreSilent = 2 * silent.size() > members;
     if (mostAreSilent && !mostWereSilent && nowNanos >= untilNanos) {
       untilNanos = nowNanos + members * NANOS_PER_MEMBER;
-      lookAgainLater(nowNanos);
+      countAnew();
     } else if (nowNanos >= lookNanos) {
-      if (heardAnyone && returned * LEAST_RETURNING <= awaited.size()) {
+      if (returned * LEAST_RETURNING <= awaited.size()) {
         untilNanos = nowNanos;
       }
-      lookAgainLater(nowNanos);
+      countAnew();
     }
     mostWereSilent = mostAreSilent;
     if (nowNanos >= untilNanos) {
@@ -57,9 +59,8 @@ final class MassSilence {
     return nowNanos < untilNanos;
   }
 
-  private void lookAgainLater(long nowNanos) {
-    lookNanos = nowNanos + LOOK_NANOS;
+  private void countAnew() {
+    lookNanos = Long.MAX_VALUE;
     returned = 0;
-    heardAnyone = false;
   }
 }

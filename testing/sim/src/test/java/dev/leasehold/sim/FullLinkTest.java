@@ -35,14 +35,15 @@ class FullLinkTest {
       cluster.network.watch(
           packet -> guesses.addAndGet(packet.body() instanceof Guess ? 1 : 0), 10 * SECOND);
 
+      Offered early = new Offered(world);
       Offered reads = new Offered(world);
       for (int call = 0; call < 2000 * CALLS_A_MILLISECOND; call++) {
-        reads.add(tables.get(world.random().nextInt(MEMBERS)).get("cold/" + call));
+        (call < 1000 * CALLS_A_MILLISECOND ? early : reads).add(tables.get(world.random().nextInt(MEMBERS)).get("cold/" + call));
         world.runFor(MILLISECOND / CALLS_A_MILLISECOND);
       }
       world.runFor(4 * SECOND);
 
-      assertThat(reads.failed()).isZero();
+      assertThat(early.failed() + reads.failed()).isZero();
       assertThat(reads.millis(99)).as("%s", reads).isLessThan(150);
       assertThat(guesses).hasValueLessThan(reads.answered() / 100);
     }
