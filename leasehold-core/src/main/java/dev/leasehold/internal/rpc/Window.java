@@ -28,6 +28,10 @@ final class Window {
   private static final long LONG_QUEUE_NANOS = Timing.SECOND_NANOS;
   private static final long NO_QUEUE_NANOS = 20 * Timing.MILLISECOND_NANOS;
   private static final long REMEMBERED_NANOS = 30 * Timing.SECOND_NANOS;
+
+  /** A member that has had nothing in a queue for so long no longer counts on its being there. */
+  private static final long LONGEST_DRAIN_NANOS = 5 * Timing.SECOND_NANOS;
+
   private static final int LEAST_BEHIND_A_QUEUE = 2;
 
   private final int least;
@@ -117,7 +121,7 @@ final class Window {
       return;
     }
     queueNanos = queuedNanos;
-    drainedNanos = nowNanos + queuedNanos;
+    drainedNanos = nowNanos + Math.min(queuedNanos, LONGEST_DRAIN_NANOS);
     queueUntilNanos = nowNanos + REMEMBERED_NANOS + 2 * queuedNanos;
     if (!wasCutForQueue || nowNanos - queuedNanos > cutNanos) {
       wasCutForQueue = true;

@@ -37,7 +37,11 @@ import org.rocksdb.Snapshot;
  * its {@link DirectoryLeader} while it leads.
  */
 public final class DirectoryRole implements Role<Runnable> {
-  private static final long SWEEP_PAUSE_NANOS = 2 * Timing.MILLISECOND_NANOS;
+  /**
+   * A segment that fills up drops its free keys anyway, so sweeping only gives memory back. It
+   * begins when many members have expired, which is when the thread has the most to do.
+   */
+  private static final long SWEEP_PAUSE_NANOS = 40 * Timing.MILLISECOND_NANOS;
 
   private final Env env;
   private final ReplicatedLog<Runnable> log;

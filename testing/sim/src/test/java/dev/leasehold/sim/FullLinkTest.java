@@ -32,8 +32,10 @@ class FullLinkTest {
       world.runFor(SECOND);
       cluster.servers.storeMachines.forEach(machine -> cluster.network.narrow(machine, 12_000));
       AtomicInteger guesses = new AtomicInteger();
-      cluster.network.watch(
-          packet -> guesses.addAndGet(packet.body() instanceof Guess ? 1 : 0), 10 * SECOND);
+      world.after(
+          SECOND,
+          () -> cluster.network.watch(
+          packet -> guesses.addAndGet(packet.body() instanceof Guess ? 1 : 0), 10 * SECOND));
 
       Offered early = new Offered(world);
       Offered reads = new Offered(world);
