@@ -33,6 +33,7 @@ public final class Rpc implements Actor {
 
   private static final long PAUSE_NANOS = 10 * Timing.MILLISECOND_NANOS;
 
+  private static final int LEAST_PACED_FLEET = 40;
   private static final long GAP_NANOS_PER_MEMBER = Timing.SECOND_NANOS / 4000;
   private static final long LONGEST_FLEET_GAP_NANOS = 250 * Timing.MILLISECOND_NANOS;
 
@@ -186,10 +187,11 @@ public final class Rpc implements Actor {
 
   /**
    * Returns how far apart each member's packets to a server must be, for the whole fleet to send it
-   * 4,000 a second. So what is paced by this costs a small fleet no time.
+   * 4,000 a second. It is 0 in a small fleet, which is not paced at all.
    */
   long fleetGapNanos() {
-    return Math.min(LONGEST_FLEET_GAP_NANOS, fleetSize.getAsInt() * GAP_NANOS_PER_MEMBER);
+    int members = fleetSize.getAsInt();
+    return members < LEAST_PACED_FLEET ? 0 : Math.min(LONGEST_FLEET_GAP_NANOS, members * GAP_NANOS_PER_MEMBER);
   }
 
   boolean yields() {
@@ -203,7 +205,7 @@ public final class Rpc implements Actor {
   }
 
   void send(Address to, WaitingCall call, Request request, long nowNanos) {
-    if (yields() && (request.group().isShard() || request.group().isPartition())) {
+    if (yields() && fleetGapNanos() > 0 && (request.group().isShard() || request.group().isPartition())) {
       convoys.computeIfAbsent(to, replica -> new Convoy(this, replica)).send(call, request, nowNanos);
     } else {
       env.send(to, request);
