@@ -86,7 +86,9 @@ final class Convoy {
     unexplained.took(nanos, nowNanos);
     long queueNanos = unexplained.nanos() - distanceNanos - HARMLESS_QUEUE_NANOS;
     double kept = Math.max(0, 1 - (double) (nowNanos - judgedNanos) / SHRINKING_NANOS);
-    gapNanos = Math.min(rpc.fleetGapNanos(), Math.max(GAP_PER_QUEUE * queueNanos, (long) (gapNanos * kept)));
+    gapNanos =
+        Math.min(
+            rpc.fleetGapNanos(), Math.max(GAP_PER_QUEUE * queueNanos, (long) (gapNanos * kept)));
     judgedNanos = nowNanos;
   }
 

@@ -285,7 +285,9 @@ public final class ReplicaGroup {
     long lostNanos =
         switch (call.kind) {
           case LEADER -> Math.max(LOST_NANOS, 4 * usualReplyNanos);
-          case ANY -> Math.max(Math.max(SILENCE_NANOS, 4 * rpc.fleetGapNanos()), anyRoundTrip.patienceNanos());
+          case ANY ->
+              Math.max(
+                  Math.max(SILENCE_NANOS, 4 * rpc.fleetGapNanos()), anyRoundTrip.patienceNanos());
           case PARKED -> PARKED_LOST_NANOS;
         };
     call.sentNanos = now;

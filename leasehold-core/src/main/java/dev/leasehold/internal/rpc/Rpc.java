@@ -191,7 +191,9 @@ public final class Rpc implements Actor {
    */
   long fleetGapNanos() {
     int members = fleetSize.getAsInt();
-    return members < LEAST_PACED_FLEET ? 0 : Math.min(LONGEST_FLEET_GAP_NANOS, members * GAP_NANOS_PER_MEMBER);
+    return members < LEAST_PACED_FLEET
+        ? 0
+        : Math.min(LONGEST_FLEET_GAP_NANOS, members * GAP_NANOS_PER_MEMBER);
   }
 
   boolean yields() {
@@ -205,8 +207,12 @@ public final class Rpc implements Actor {
   }
 
   void send(Address to, WaitingCall call, Request request, long nowNanos) {
-    if (yields() && fleetGapNanos() > 0 && (request.group().isShard() || request.group().isPartition())) {
-      convoys.computeIfAbsent(to, replica -> new Convoy(this, replica)).send(call, request, nowNanos);
+    if (yields()
+        && fleetGapNanos() > 0
+        && (request.group().isShard() || request.group().isPartition())) {
+      convoys
+          .computeIfAbsent(to, replica -> new Convoy(this, replica))
+          .send(call, request, nowNanos);
     } else {
       env.send(to, request);
     }

@@ -3,14 +3,14 @@ package dev.leasehold.internal.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
-import dev.leasehold.internal.protocol.Tier;
-import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.protocol.Spent;
+import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.wire.Buffer;

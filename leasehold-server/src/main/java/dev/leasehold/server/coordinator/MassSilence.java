@@ -11,8 +11,8 @@ import java.util.Set;
  * would have them take all of their keys again, through that same queue.
  *
  * <p>So the leader waits while it hears nobody, or while the silent keep coming back. A lease that
- * ends later is always safe. The wait is bounded by the fleet's size, since a small one
- * causes no long queue, and soon has its keys back.
+ * ends later is always safe. The wait is bounded by the fleet's size, since a small one causes no
+ * long queue, and soon has its keys back.
  */
 final class MassSilence {
   private static final long NANOS_PER_MEMBER = 15 * Timing.MILLISECOND_NANOS;

@@ -34,13 +34,16 @@ class FullLinkTest {
       AtomicInteger guesses = new AtomicInteger();
       world.after(
           SECOND,
-          () -> cluster.network.watch(
-          packet -> guesses.addAndGet(packet.body() instanceof Guess ? 1 : 0), 10 * SECOND));
+          () ->
+              cluster.network.watch(
+                  packet -> guesses.addAndGet(packet.body() instanceof Guess ? 1 : 0),
+                  10 * SECOND));
 
       Offered early = new Offered(world);
       Offered reads = new Offered(world);
       for (int call = 0; call < 2000 * CALLS_A_MILLISECOND; call++) {
-        (call < 1000 * CALLS_A_MILLISECOND ? early : reads).add(tables.get(world.random().nextInt(MEMBERS)).get("cold/" + call));
+        (call < 1000 * CALLS_A_MILLISECOND ? early : reads)
+            .add(tables.get(world.random().nextInt(MEMBERS)).get("cold/" + call));
         world.runFor(MILLISECOND / CALLS_A_MILLISECOND);
       }
       world.runFor(4 * SECOND);
