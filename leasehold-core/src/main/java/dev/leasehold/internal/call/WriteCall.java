@@ -110,7 +110,7 @@ public final class WriteCall extends PendingCall {
     Signature procedure = change.ifApplied() == null ? change.procedure() : null;
     resultSize =
         procedure == null ? null : router.host.keys.table(key.table()).resultSize(procedure);
-    countsResult = resultSize != null && !resultSize.admitsProbe(router.context.now());
+    countsResult = resultSize != null && !resultSize.admitsProbe(router.context.recentNanos());
     places = new WriteOrder.Place[keys.size()];
     runsHere = change.plain() == null && change.procedure() == null;
     doubt = change.stamp().retriesUnknown() ? Doubt.MAY_HAVE_RUN : Doubt.NONE;

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.callback;
 
+import java.util.Queue;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.protocol.Timing;
@@ -45,7 +46,14 @@ public final class CallbackPool implements Executor {
 
   private final @Nullable ClassLoader loader = Thread.currentThread().getContextClassLoader();
   private final Deque<Runnable> queue = new ConcurrentLinkedDeque<>();
-  private final Runnable runOldest = this::runOldest;
+  private final Runnable runQueued = this::runQueued;
+
+  /**
+   * Whether the workers have a task that none has begun. One is enough for any number of
+   * completions, since a worker that begins it leaves another before it runs a callback.
+   */
+  private final AtomicBoolean isAsked = new AtomicBoolean();
+
   private final AtomicInteger workersMade = new AtomicInteger();
   private final AtomicInteger relievers = new AtomicInteger();
   private final AtomicInteger sifters = new AtomicInteger();
@@ -124,6 +132,7 @@ public final class CallbackPool implements Executor {
   public void relieveIfStuck(long nowNanos, long patienceNanos) {
     if (workersMade.get() >= threadsPerPool) {
       workers = newWorkers();
+      isAsked.set(false);
     }
     boolean idle = queue.isEmpty();
     long frontNanos = byWorkers.stillFor(nowNanos, idle);
@@ -186,7 +195,7 @@ public final class CallbackPool implements Executor {
   private void enqueue(Runnable completion) {
     queue.add(completion);
     try {
-      workers.execute(runOldest);
+      askForWorker();
     } catch (RuntimeException | OutOfMemoryError e) {
       if (queue.removeLastOccurrence(completion)) {
         throw e;
@@ -194,19 +203,41 @@ public final class CallbackPool implements Executor {
     }
   }
 
-  private void enqueueOrLeaveToRelievers(Runnable completion) {
-    try {
-      enqueue(completion);
-    } catch (RuntimeException | OutOfMemoryError noThread) {
-      queue.add(completion);
+  private void askForWorker() {
+    if (!isAsked.get() && !isAsked.getAndSet(true)) {
+      try {
+        workers.execute(runQueued);
+      } catch (RuntimeException | OutOfMemoryError e) {
+        isAsked.set(false);
+        throw e;
+      }
     }
   }
 
-  private void runOldest() {
-    Runnable completion = queue.poll();
-    if (completion != null) {
+  private void askForWorkerOrLeaveToRelievers() {
+    try {
+      if (!queue.isEmpty()) {
+        askForWorker();
+      }
+    } catch (RuntimeException | OutOfMemoryError noThread) {
+      // They come once nothing moves.
+    }
+  }
+
+  /** Queues them all before it asks, or a worker would sleep between one and the next. */
+  private void takeOver(Queue<Runnable> completions) {
+    for (Runnable next = completions.poll(); next != null; next = completions.poll()) {
+      queue.add(next);
+    }
+    askForWorkerOrLeaveToRelievers();
+  }
+
+  private void runQueued() {
+    isAsked.set(false);
+    for (Runnable next = queue.poll(); next != null; next = queue.poll()) {
+      askForWorkerOrLeaveToRelievers();
       byWorkers.note();
-      run(completion);
+      run(next);
     }
   }
 
@@ -214,7 +245,7 @@ public final class CallbackPool implements Executor {
   public void borrowThreadOf(Node engine) {
     DirectCallbacks quicker =
         new DirectCallbacks(
-            engine::inOwnTurn, engine::replaceThread, this::enqueueOrLeaveToRelievers);
+            engine::inOwnTurn, engine::replaceThread, this::takeOver);
     engine.afterEachTurn(quicker::runWaiting);
     direct = quicker;
   }

@@ -1,11 +1,11 @@
 package dev.leasehold.internal.callback;
 
+import java.util.function.Consumer;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Daemons;
 import dev.leasehold.internal.protocol.Timing;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -38,7 +38,7 @@ final class DirectCallbacks {
 
   private final BooleanSupplier inEnginesTurn;
   private final Runnable replaceThread;
-  private final Executor pool;
+  private final Consumer<Queue<Runnable>> pool;
   private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean standingBy = new AtomicBoolean();
 
@@ -53,7 +53,7 @@ final class DirectCallbacks {
    */
   private volatile long paidNanos;
 
-  DirectCallbacks(BooleanSupplier inEnginesTurn, Runnable replaceThread, Executor pool) {
+  DirectCallbacks(BooleanSupplier inEnginesTurn, Runnable replaceThread, Consumer<Queue<Runnable>> pool) {
     this.inEnginesTurn = inEnginesTurn;
     this.replaceThread = replaceThread;
     this.pool = pool;
@@ -99,7 +99,6 @@ final class DirectCallbacks {
     }
     long began = Clock.SYSTEM.nanos();
     if (paidNanos - began > FORGIVEN_DEBT_NANOS) {
-      // All at once, or the pool's threads would sleep between one completion and the next.
       passOn();
       return true;
     }
@@ -129,8 +128,8 @@ final class DirectCallbacks {
   }
 
   private void passOn() {
-    for (Runnable next = waiting.poll(); next != null; next = waiting.poll()) {
-      pool.execute(next);
+    if (!waiting.isEmpty()) {
+      pool.accept(waiting);
     }
   }
 

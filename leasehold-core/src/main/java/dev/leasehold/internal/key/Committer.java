@@ -379,7 +379,7 @@ public final class Committer {
             version + 1,
             context.store().takesPatches() ? stored : null,
             draft.value,
-            context.env.clock().wallMillis());
+            context.recentWallMillis());
     if (draft.timers != null) {
       write = draft.timers.attachTo(write);
       draft.timers = null;

@@ -11,10 +11,18 @@ public final class Stopwatch {
   /** A shorter lap goes on, as part of the next phase. */
   private static final long LEAST_LAP_NANOS = Spent.LEAST_NANOS / 2;
 
+  private static final int MOST_LAPS = 8;
+
+  /**
+   * A lap that has ended, and those before it. Few calls are ever slow, so their laps are added up
+   * only when somebody asks.
+   */
+  private record Lap(long nanos, Spent told, Phase rest, @Nullable Lap before, int count) {}
+
   public final long beganNanos;
   private long sinceNanos;
   private Phase phase;
-  private int @Nullable [] micros;
+  private @Nullable Lap last;
   private int valueBytes;
 
   /** Another call that the present phase waits for. */
@@ -48,10 +56,10 @@ public final class Stopwatch {
 
   /** Adds the time in which no answer came to the present lap, since that answer has come now. */
   public void reopenUnanswered() {
-    if (micros != null) {
-      sinceNanos -= 1000L * micros[Phase.NO_ANSWER.ordinal()];
-      micros[Phase.NO_ANSWER.ordinal()] = 0;
-    }
+    int[] micros = sumOfLaps();
+    sinceNanos -= 1000L * micros[Phase.NO_ANSWER.ordinal()];
+    micros[Phase.NO_ANSWER.ordinal()] = 0;
+    last = lapOf(micros);
   }
 
   /** Returns how much of the present lap an answer leaves unexplained. */
@@ -65,16 +73,28 @@ public final class Stopwatch {
   public void explain(Spent told, Phase rest, long nowNanos) {
     valueBytes = Math.max(valueBytes, told.valueBytes);
     if (nowNanos - sinceNanos >= LEAST_LAP_NANOS) {
-      micros = micros != null ? micros : new int[Spent.PHASES.size()];
-      told.share(nowNanos - sinceNanos, rest, micros);
+      Lap before = last != null && last.count == MOST_LAPS ? lapOf(sumOfLaps()) : last;
+      last = new Lap(nowNanos - sinceNanos, told, rest, before, before == null ? 1 : before.count + 1);
       sinceNanos = nowNanos;
     }
   }
 
+  private int[] sumOfLaps() {
+    int[] micros = new int[Spent.PHASES.size()];
+    for (Lap lap = last; lap != null; lap = lap.before) {
+      lap.told.share(lap.nanos, lap.rest, micros);
+    }
+    return micros;
+  }
+
+  private Lap lapOf(int[] micros) {
+    Spent sum = new Spent(micros, 0);
+    return new Lap(sum.nanos(), sum, phase, null, 1);
+  }
+
   /** Returns the phases so far, and goes on. Another thread may get them a step out of date. */
   public Spent read(long nowNanos) {
-    int[] laps = micros;
-    int[] all = laps == null ? new int[Spent.PHASES.size()] : laps.clone();
+    int[] all = sumOfLaps();
     Stopwatch other = awaited;
     (other == null ? Spent.NONE : other.read(nowNanos)).share(nowNanos - sinceNanos, phase, all);
     return new Spent(all, valueBytes);
