@@ -62,7 +62,7 @@ public class TimingCost {
     call.enter(Phase.CALLBACK, end);
     if (end >= 10_000_000) {
       long millis = System.currentTimeMillis();
-      LOG.add(new SlowNote(millis, "t", "k", "apply", "p", 512, call.read(end), ""), 0);
+      LOG.add(new SlowNote(millis, "t", "k", "apply", "p", 512, call.read(end), ""), 1, 0);
     }
   }
 }

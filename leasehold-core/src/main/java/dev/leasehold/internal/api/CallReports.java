@@ -37,10 +37,10 @@ public final class CallReports {
     try {
       long nowNanos = clock.nanos();
       long nanos = nowNanos - watch.beganNanos;
-      SlowNote note =
-          nanos < SLOW_NANOS ? null : noteOf(call, watch.read(nowNanos), answerBytes, failure);
+      int weight = nanos < SLOW_NANOS ? 0 : listeners.isEmpty() ? log.weightOf(nanos, nowNanos) : 1;
+      SlowNote note = weight == 0 ? null : noteOf(call, watch.read(nowNanos), answerBytes, failure);
       if (note != null) {
-        log.add(note, nowNanos);
+        log.add(note, weight, nowNanos);
       }
       if (!listeners.isEmpty()) {
         tell(call, nanos, failure, note == null ? null : note.toCall());

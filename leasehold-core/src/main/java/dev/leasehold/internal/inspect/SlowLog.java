@@ -24,6 +24,13 @@ public final class SlowLog {
   static final int CALLS_IN_PERIOD = 8;
 
   private static final long PERIOD_NANOS = 10 * Timing.SECOND_NANOS;
+
+  /** Past so many calls in a period, its sums are estimated from a sample of the rest. */
+  static final int CALLS_COUNTED_SINGLY = 10_000;
+
+  /** It is prime, so that the sample keeps step with no batch. */
+  private static final int SAMPLE_EVERY = 17;
+
   private static final List<Phase> PHASES = List.of(Phase.values());
   private static final Comparator<SlowNote> QUICKEST_FIRST =
       Comparator.comparingLong(note -> note.spent().nanos());
@@ -33,6 +40,7 @@ public final class SlowLog {
     final long[] nanosByPhase = new long[PHASES.size()];
     final Queue<SlowNote> slowest = new PriorityQueue<>(QUICKEST_FIRST);
     long calls;
+    long inFlood;
 
     Period(long endNanos) {
       this.endNanos = endNanos;
@@ -41,15 +49,31 @@ public final class SlowLog {
 
   private final Deque<Period> periods = new ArrayDeque<>();
 
-  public synchronized void add(SlowNote note, long nowNanos) {
+  /**
+   * Returns how many calls a slow one is to stand for. That is 0 for most of a flood, whose phases
+   * then need not be worked out: an overloaded member has no time to spare.
+   */
+  public synchronized int weightOf(long callNanos, long nowNanos) {
+    Period period = periods.peekLast();
+    if (period == null
+        || nowNanos >= period.endNanos
+        || period.calls < CALLS_COUNTED_SINGLY
+        || callNanos > period.slowest.element().spent().nanos()) {
+      return 1;
+    }
+    return ++period.inFlood % SAMPLE_EVERY == 0 ? SAMPLE_EVERY : 0;
+  }
+
+  /** Takes a call that stands for {@linkplain #weightOf so many}. */
+  public synchronized void add(SlowNote note, int weight, long nowNanos) {
     if (periods.isEmpty() || nowNanos >= periods.getLast().endNanos) {
       periods.removeIf(old -> old.endNanos < nowNanos - KEPT.toNanos());
       periods.add(new Period(nowNanos + PERIOD_NANOS));
     }
     Period period = periods.getLast();
-    period.calls++;
+    period.calls += weight;
     for (int i = 0; i < PHASES.size(); i++) {
-      period.nanosByPhase[i] += note.spent().nanos(PHASES.get(i));
+      period.nanosByPhase[i] += weight * note.spent().nanos(PHASES.get(i));
     }
     if (period.slowest.size() < CALLS_IN_PERIOD) {
       period.slowest.add(note);

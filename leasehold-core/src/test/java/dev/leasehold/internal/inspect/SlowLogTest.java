@@ -11,12 +11,16 @@ import org.junit.jupiter.api.Test;
 
 class SlowLogTest {
   private final SlowLog log = new SlowLog();
+  private int notes;
 
   private void add(long millis, long atSeconds) {
     Spent spent = Spent.NONE.plus(Phase.LOAN, millis * Timing.MILLISECOND_NANOS);
-    log.add(
-        new SlowNote(0, "t", "k" + millis, "put", "", 0, spent, ""),
-        atSeconds * Timing.SECOND_NANOS);
+    long nowNanos = atSeconds * Timing.SECOND_NANOS;
+    int weight = log.weightOf(spent.nanos(), nowNanos);
+    if (weight > 0) {
+      notes++;
+      log.add(new SlowNote(0, "t", "k" + millis, "put", "", 0, spent, ""), weight, nowNanos);
+    }
   }
 
   private SlowCalls ask(long seconds, long atSeconds) {
@@ -39,6 +43,22 @@ class SlowLogTest {
         .hasSize(SlowLog.CALLS_IN_PERIOD + 1)
         .startsWith("k1019", "k1018")
         .endsWith("k15");
+  }
+
+  @Test
+  void aLargerFloodIsSampledAndItsSlowestCallIsKept() {
+    int calls = 10 * SlowLog.CALLS_COUNTED_SINGLY;
+    for (int i = 0; i < calls; i++) {
+      add(i == calls / 2 ? 900 : 20 + i % 2 * 20, 0);
+    }
+
+    SlowCalls answer = ask(60, 5);
+
+    assertThat(notes).isLessThan(calls / 5);
+    assertThat(answer.calls()).isBetween(calls - 20L, (long) calls);
+    assertThat(answer.microsByPhase().get(Phase.LOAN.ordinal()) / 1000.0 / calls)
+        .isBetween(29.5, 30.5);
+    assertThat(answer.slowest().get(0).key()).isEqualTo("k900");
   }
 
   @Test
