@@ -6,7 +6,9 @@ import dev.leasehold.lab.history.State;
 import dev.leasehold.lab.load.Change;
 import dev.leasehold.lab.load.Value;
 import dev.leasehold.lab.load.Values;
+import java.io.File;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,7 +90,19 @@ public final class CallCost {
       System.out.println(line);
       before = after;
     }
+    System.out.printf("compilers: C1 %.2f s, C2 %.2f s%n", seconds("C1 Comp"), seconds("C2 Comp"));
     Runtime.getRuntime().halt(0);
+  }
+
+  /** Misses the threads that have ended, unless -XX:-UseDynamicNumberOfCompilerThreads is given. */
+  static double seconds(String thread) throws Exception {
+    double sum = 0;
+    for (File task : new File("/proc/self/task").listFiles()) {
+      if (Files.readString(task.toPath().resolve("comm")).startsWith(thread)) {
+        sum += Long.parseLong(Files.readString(task.toPath().resolve("schedstat")).split(" ")[0]);
+      }
+    }
+    return sum / 1e9;
   }
 
   /** The far keys are a thirtieth of all, and the first of them are the busiest. */

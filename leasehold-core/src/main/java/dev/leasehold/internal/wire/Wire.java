@@ -107,6 +107,15 @@ public final class Wire {
     }
   }
 
+  /** The same with no iterator. Most lists have one item or none. */
+  public static <T> void putList(Buffer out, List<T> items, BiConsumer<Buffer, T> put) {
+    int size = items.size();
+    putNumber(out, size);
+    for (int i = 0; i < size; i++) {
+      put.accept(out, items.get(i));
+    }
+  }
+
   public static <T> List<T> getList(Buffer in, Function<Buffer, T> get) {
     int count = getCount(in);
     List<T> items = new ArrayList<>(Math.min(count, 64));
