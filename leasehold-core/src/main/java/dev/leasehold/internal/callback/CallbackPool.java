@@ -1,10 +1,10 @@
 package dev.leasehold.internal.callback;
 
-import java.util.Queue;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.protocol.Timing;
 import java.util.Deque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
@@ -244,8 +244,7 @@ public final class CallbackPool implements Executor {
   /** From now on, quick callbacks run on the engine's thread; see {@link DirectCallbacks}. */
   public void borrowThreadOf(Node engine) {
     DirectCallbacks quicker =
-        new DirectCallbacks(
-            engine::inOwnTurn, engine::replaceThread, this::takeOver);
+        new DirectCallbacks(engine::inOwnTurn, engine::replaceThread, this::takeOver);
     engine.afterEachTurn(quicker::runWaiting);
     direct = quicker;
   }

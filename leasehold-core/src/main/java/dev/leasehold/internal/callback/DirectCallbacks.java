@@ -1,6 +1,5 @@
 package dev.leasehold.internal.callback;
 
-import java.util.function.Consumer;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Daemons;
 import dev.leasehold.internal.protocol.Timing;
@@ -10,6 +9,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Completes futures on the engine's thread, after its turn, which saves waking another. The engine
@@ -53,7 +53,8 @@ final class DirectCallbacks {
    */
   private volatile long paidNanos;
 
-  DirectCallbacks(BooleanSupplier inEnginesTurn, Runnable replaceThread, Consumer<Queue<Runnable>> pool) {
+  DirectCallbacks(
+      BooleanSupplier inEnginesTurn, Runnable replaceThread, Consumer<Queue<Runnable>> pool) {
     this.inEnginesTurn = inEnginesTurn;
     this.replaceThread = replaceThread;
     this.pool = pool;

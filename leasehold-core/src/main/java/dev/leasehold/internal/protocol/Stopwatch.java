@@ -74,7 +74,8 @@ public final class Stopwatch {
     valueBytes = Math.max(valueBytes, told.valueBytes);
     if (nowNanos - sinceNanos >= LEAST_LAP_NANOS) {
       Lap before = last != null && last.count == MOST_LAPS ? lapOf(sumOfLaps()) : last;
-      last = new Lap(nowNanos - sinceNanos, told, rest, before, before == null ? 1 : before.count + 1);
+      last =
+          new Lap(nowNanos - sinceNanos, told, rest, before, before == null ? 1 : before.count + 1);
       sinceNanos = nowNanos;
     }
   }
