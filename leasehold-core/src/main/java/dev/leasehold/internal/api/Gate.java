@@ -300,8 +300,9 @@ public final class Gate {
   boolean refusesAtOnce(List<Key> keys, @Nullable RequestId id) {
     Admission admission = entrance.admission();
     return admission != null
+        && admission.refusesWrites()
         && (id == null || !id.generated())
-        && admission.refusesKeys(keys, priority);
+        && admission.refuses(keys, priority, env.callingThread(), clock.nanos());
   }
 
   private Admission.@Nullable Pass passFor(PreparedCall<?, ?> call, long nowNanos) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * nothing, so no number of them can keep it from the calls that it has taken.
  *
  * <p>A write is refused if one of its keys is {@linkplain BusyKeys overloaded}. Any call is refused
- * if the {@link Lane} for its shard, its kind of work and its priority has no room. A thread that
+ * if the {@link Lane} for its shard or owner, its kind of work and its priority has no room. A thread that
  * {@linkplain Floods makes calls in bulk} is refused a little sooner than the others.
  */
 public final class Admission {
@@ -56,9 +56,16 @@ public final class Admission {
       ended();
     }
 
+    private Pass expected() {
+      if (lane != null) {
+        lane.expect(1);
+      }
+      return this;
+    }
+
     void arrived() {
       if (lane != null) {
-        lane.arrived();
+        lane.expect(-1);
       }
     }
 
@@ -80,60 +87,64 @@ public final class Admission {
 
   /** Returns null if the read is refused. */
   public @Nullable Pass admitRead(Key key, Priority priority, long thread, long nowNanos) {
-    Pass pass = begin(priority, thread, nowNanos);
+    Pass pass = new Pass(priority, true);
+    pass.floods = floods.count(thread, 1, nowNanos);
     pass.lane = shortLane(key, Kind.READS, Kind.COLD_READS, priority);
-    return takesRoom(pass, key) ? pass : null;
+    return hasRoom(pass, key) ? pass.expected() : null;
   }
 
   /** Returns null if the write is refused. */
   public @Nullable Pass admitWrite(List<Key> keys, Priority priority, long thread, long nowNanos) {
-    Pass pass = begin(priority, thread, nowNanos);
-    if (!takesRoomForWrite(pass, keys)) {
-      flow.contest.refusedWrite();
+    Pass pass = passForWrite(keys, priority, floods.count(thread, 1, nowNanos));
+    if (pass == null) {
       return null;
     }
     busyKeys.count(keys, priority, 1);
     pass.countedIn = busyKeys;
     pass.written = keys;
-    return pass;
+    return pass.expected();
   }
 
-  /** Whether a write would be refused since one of its keys is overloaded. */
-  public boolean refusesKeys(List<Key> keys, Priority priority) {
-    boolean refuses =
-        busyKeys.hasLimits() && busyKeys.judge(keys, priority) == BusyKeys.Load.OVERLOADED;
-    if (refuses) {
-      flow.contest.refusedWrite();
-    }
-    return refuses;
+  /** Whether writes are being refused, so that it pays to ask before one is encoded. */
+  public boolean refusesWrites() {
+    return flow.contest.mayBeOn();
   }
 
-  private boolean takesRoomForWrite(Pass pass, List<Key> keys) {
-    Priority priority = pass.priority;
-    BusyKeys.Load load = busyKeys.judge(keys, priority);
-    Key key = keys.get(0);
-    if (load == BusyKeys.Load.OVERLOADED || flow.isOutageFull(key)) {
+  /** Refuses a write and returns true, or else leaves it to {@link #admitWrite}. */
+  public boolean refuses(List<Key> keys, Priority priority, long thread, long nowNanos) {
+    if (passForWrite(keys, priority, floods.count(thread, 0, nowNanos)) != null) {
       return false;
     }
-    pass.isBusy = load == BusyKeys.Load.BUSY;
-    pass.lane =
-        pass.isBusy
-            ? flow.shortLane(key, Kind.BUSY_WRITES, priority)
-            : shortLane(key, Kind.WRITES, Kind.COLD_WRITES, priority);
-    return takesRoom(pass, key);
+    floods.count(thread, 1, nowNanos);
+    return true;
   }
 
-  private Pass begin(Priority priority, long thread, long nowNanos) {
-    Pass pass = new Pass(priority, true);
-    pass.floods = floods.count(thread, nowNanos);
-    return pass;
+  private @Nullable Pass passForWrite(List<Key> keys, Priority priority, boolean inBulk) {
+    BusyKeys.Load load = busyKeys.judge(keys, priority);
+    Key key = keys.get(0);
+    if (load != BusyKeys.Load.OVERLOADED && !flow.isOutageFull(key)) {
+      Pass pass = new Pass(priority, true);
+      pass.floods = inBulk;
+      pass.isBusy = load == BusyKeys.Load.BUSY;
+      Lane ofShard =
+          pass.isBusy
+              ? flow.shortLane(key, Kind.BUSY_WRITES, priority)
+              : shortLane(key, Kind.WRITES, Kind.COLD_WRITES, priority);
+      Lane ofOwner = flow.shortOwnersLane(keys, pass);
+      pass.lane = ofOwner == null || (ofShard != null && !ofShard.expects(pass)) ? ofShard : ofOwner;
+      if (hasRoom(pass, key)) {
+        return pass;
+      }
+    }
+    flow.contest.refusedWrite();
+    return null;
   }
 
   /** Calls on cold keys can be many and slow, as when a zone is lost. */
-  private boolean takesRoom(Pass pass, Key key) {
+  private boolean hasRoom(Pass pass, Key key) {
     return !(pass.floods && busyKeys.isFullForFloods(pass.priority))
         && !(busyKeys.isFullForColdKeys(pass.priority) && !flow.hasKnownOwner(key))
-        && (pass.lane == null || pass.lane.expect(pass));
+        && (pass.lane == null || pass.lane.expects(pass));
   }
 
   private @Nullable Lane shortLane(Key key, Kind warm, Kind cold, Priority priority) {

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Timing;
 
 /**
@@ -23,7 +24,7 @@ final class Backlog {
   private static final long WATCHING_ROUND_NANOS = 200 * Timing.MILLISECOND_NANOS;
 
   private static final long LIMITING_ROUND_NANOS = 50 * Timing.MILLISECOND_NANOS;
-  private static final long NEEDED_NANOS = 500 * Timing.MILLISECOND_NANOS;
+  private static final long NEEDED_NANOS = 1500 * Timing.MILLISECOND_NANOS;
 
   /** How long its calls wait while there is a limit. */
   private final long allowedNanos;
@@ -68,9 +69,9 @@ final class Backlog {
     return true;
   }
 
-  /** Whether no round has ended since that time. */
-  boolean isIdleSince(long nanos) {
-    return beganNanos < nanos;
+  /** Whether nothing is answered. That is an outage, whose end calls should be able to await. */
+  boolean isIdle(long nowNanos) {
+    return nowNanos - beganNanos > Tuning.STUCK_STORE_NANOS;
   }
 
   /**
@@ -106,7 +107,10 @@ final class Backlog {
     if (!hasLimit()) {
       double inTime = timeoutNanos * 2 / 3.0 / gapNanos;
       boolean overloaded = isOverloaded(inFlight, inTime, waitedNanos, pressed, nowNanos);
-      limit = waits && overloaded ? lowered((int) Math.min(inFlight, inTime), fitting) : NO_LIMIT;
+      if (waits && overloaded) {
+        // So many calls that wait would also keep the garbage collector busy.
+        limit = pressed ? fitting : lowered((int) Math.min(inFlight, inTime), fitting);
+      }
     } else if (nowNanos >= neededUntilNanos) {
       limit = NO_LIMIT;
     } else if (waits) {

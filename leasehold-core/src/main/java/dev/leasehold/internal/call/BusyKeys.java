@@ -109,11 +109,6 @@ final class BusyKeys extends Timer {
     }
   }
 
-  /** Whether any key's writes queue. Any thread may ask. */
-  boolean hasLimits() {
-    return !limits.isEmpty();
-  }
-
   private @Nullable Backlog limitOf(Key key) {
     return limits.isEmpty() ? null : limits.get(key);
   }
@@ -159,12 +154,11 @@ final class BusyKeys extends Timer {
     context.timers.setBy(this, TimerWheel.looselyAfter(nowNanos + Tuning.SHEDDING_NANOS));
   }
 
-  /** A key that answers nothing is in an outage, whose end its writes should be able to await. */
   @Override
   protected void due(long nowNanos) {
     lowestBefore = lowest;
     lowest = Priority.HIGH;
-    limits.values().removeIf(limit -> limit.isIdleSince(nowNanos - Tuning.STUCK_STORE_NANOS));
+    limits.values().removeIf(limit -> limit.isIdle(nowNanos));
     if (!limits.isEmpty()) {
       tidyLater(nowNanos);
     }

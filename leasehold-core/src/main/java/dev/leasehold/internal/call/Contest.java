@@ -10,6 +10,7 @@ final class Contest {
   private static final long LASTS_NANOS = 3 * Timing.SECOND_NANOS;
 
   private volatile boolean refused;
+  private volatile boolean wasOn;
   private long untilNanos = Long.MIN_VALUE;
 
   /** Any thread may tell. */
@@ -24,6 +25,14 @@ final class Contest {
       refused = false;
       untilNanos = nowNanos + LASTS_NANOS;
     }
+    if (wasOn != nowNanos < untilNanos) {
+      wasOn = nowNanos < untilNanos;
+    }
     return nowNanos < untilNanos;
+  }
+
+  /** Any thread may ask. */
+  boolean mayBeOn() {
+    return refused || wasOn;
   }
 }

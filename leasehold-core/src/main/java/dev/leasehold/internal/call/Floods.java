@@ -21,8 +21,8 @@ final class Floods {
 
   private final AtomicLongArray slots = new AtomicLongArray(SLOTS * STRIDE);
 
-  /** Counts a thread's call, and returns whether it is part of a flood. */
-  boolean count(long thread, long nowNanos) {
+  /** Counts so many calls of a thread, and returns whether it floods. */
+  boolean count(long thread, int more, long nowNanos) {
     int slot = (int) (thread & (SLOTS - 1)) * STRIDE;
     long period = nowNanos >> PERIOD_BITS;
     long counted = slots.getOpaque(slot);
@@ -32,7 +32,7 @@ final class Floods {
       slots.setOpaque(slot + 2, counted == period - 1 ? calls : 0);
       calls = 0;
     }
-    slots.setOpaque(slot + 1, calls + 1);
+    slots.setOpaque(slot + 1, calls + more);
     return Math.max(calls, slots.getOpaque(slot + 2)) >= MANY_CALLS;
   }
 }

@@ -100,8 +100,11 @@ final class FlowControl {
 
   /** Guesses at the opposite of {@link #isCold}. Any thread may ask. */
   boolean hasKnownOwner(Key key) {
-    return router.hints.uses(key) >= 0
-        || router.host.keys.table(key.table()).entries.containsKey(key.name());
+    return router.hints.uses(key) >= 0 || isOwned(key);
+  }
+
+  private boolean isOwned(Key key) {
+    return router.host.keys.table(key.table()).entries.containsKey(key.name());
   }
 
   private CallWindow.Cause causeOfTimeout(PendingCall call) {
@@ -126,6 +129,17 @@ final class FlowControl {
     Shard shard = lastKnownShardOf(key);
     Lane lane = shard == null ? null : shard.lanes.existing(kind, priority);
     return lane != null && lane.isShort() ? lane : null;
+  }
+
+  /** The same for the lanes of a write's likely owners, which it must pass first. */
+  @Nullable Lane shortOwnersLane(List<Key> keys, Admission.Pass pass) {
+    for (int i = 0; i < keys.size(); i++) {
+      Lane lane = owners.of(keys.get(i), pass);
+      if (lane != null && !isOwned(keys.get(i))) {
+        return lane.isShort() ? lane : null;
+      }
+    }
+    return null;
   }
 
   /** See {@link ShardOutage#isFull}. */
@@ -224,9 +238,8 @@ final class FlowControl {
       offerNew(write, laneFor(write));
     } else if (ofOwner == null) {
       offer(write, laneFor(write));
-    } else if (ofOwner.isFullFor(write.pass) && !ofOwner.isOutrankedBy(write)) {
+    } else if (isUnexpectedAt(ofOwner, write) && !ofOwner.isOutrankedBy(write)) {
       contest.refusedWrite();
-      // The gate cannot refuse it, since only the engine knows the owners.
       router.giveUp(write, Router.OVERLOADED);
     } else {
       leaveOwnersLane(write);
@@ -269,15 +282,20 @@ final class FlowControl {
   }
 
   /** Refuses a call that the gate has taken for another kind, such as one on an orphaned key. */
-  @SuppressWarnings("ReferenceEquality")
   private void offerNew(PendingCall call, Lane lane) {
     if (call.pass.isRefusable
-        && ((lane.isFullFor(call.pass) && call.pass.lane != lane && !Budgets.isLarge(call.bytes()))
+        && ((isUnexpectedAt(lane, call) && !Budgets.isLarge(call.bytes()))
             || (busyKeys.isFullForColdKeys(call.pass.priority) && isOrphan(call.key)))) {
       router.giveUp(call, Router.OVERLOADED);
     } else {
       offer(call, lane);
     }
+  }
+
+  /** Whether a lane is full, and the gate has kept no room there for the call. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isUnexpectedAt(Lane lane, PendingCall call) {
+    return lane.isFullFor(call.pass) && call.pass.lane != lane;
   }
 
   private void offer(PendingCall call, Lane lane) {

@@ -24,9 +24,6 @@ final class Lane implements Lines.Line {
   /** A call that waits costs no CPU, while a caller that is refused at once may retry at once. */
   private static final int SHORT_LINE = 512;
 
-  /** Threads that make few calls have this much more room, since floods take all of the rest. */
-  private static final int KEPT_FROM_FLOODS = 256;
-
   /** How many more calls an engine that is short of CPU starts before one is answered. */
   private static final int BEFORE_AN_ANSWER = 16;
 
@@ -106,8 +103,8 @@ final class Lane implements Lines.Line {
   private final BytesUnderWay.Share bytes;
   private final CallWindow window;
 
-  /** The line of busy keys is kept short by {@link BusyKeys}, which refuses the busiest first. */
-  private final boolean refuses;
+  /** The line of busy keys may be longer, so that {@link BusyKeys} refuses the busiest first. */
+  private final boolean isBusy;
 
   private final Lanes.Kind kind;
   private final Priority priority;
@@ -136,7 +133,7 @@ final class Lane implements Lines.Line {
   private int outranking;
 
   private volatile int room = Router.UNLIMITED;
-  private volatile int heldInBulk;
+  private volatile boolean isFullForAll;
   private volatile boolean holdsCalls;
 
   /** The calls that have passed the gate while it was short, and that the engine has yet to see. */
@@ -156,7 +153,7 @@ final class Lane implements Lines.Line {
     this.kind = kind;
     this.contest = contest;
     this.priority = priority;
-    refuses = kind != Lanes.Kind.BUSY_WRITES;
+    isBusy = kind == Lanes.Kind.BUSY_WRITES;
     this.start = start;
     this.causeOfTimeout = causeOfTimeout;
     this.callers = callers;
@@ -170,11 +167,7 @@ final class Lane implements Lines.Line {
 
   /** Any thread may ask. */
   boolean isFullFor(Admission.Pass pass) {
-    return roomFor(pass) <= 0;
-  }
-
-  private long roomFor(Admission.Pass pass) {
-    return (long) room + (pass.floods ? 0 : heldInBulk + KEPT_FROM_FLOODS);
+    return pass.floods ? room <= 0 : isFullForAll;
   }
 
   /** Whether it holds or refuses calls. Any thread may ask. */
@@ -182,17 +175,14 @@ final class Lane implements Lines.Line {
     return holdsCalls || room != Router.UNLIMITED;
   }
 
-  /** Keeps room for a call at the gate until it has {@link #arrived}, or returns false. */
-  boolean expect(Admission.Pass pass) {
-    if (coming.get() >= roomFor(pass)) {
-      return false;
-    }
-    coming.incrementAndGet();
-    return true;
+  /** Whether it has room for a call besides those that are on their way. Any thread may ask. */
+  boolean expects(Admission.Pass pass) {
+    return pass.floods ? coming.get() < room : !isFullForAll;
   }
 
-  void arrived() {
-    coming.decrementAndGet();
+  /** Counts a call that has passed the gate, or with -1 its arrival. Any thread may. */
+  void expect(int change) {
+    coming.addAndGet(change);
   }
 
   /**
@@ -266,7 +256,7 @@ final class Lane implements Lines.Line {
       if (tooLate) {
         failed(call, nowNanos);
         call.router.expire(call, Waits.timedOut(call));
-      } else if (isStale(call, nowNanos) && isOverloaded(nowNanos)) {
+      } else if (isStale(call, nowNanos) && isOverloadedFor(call, nowNanos)) {
         failed(call, nowNanos);
         call.router.giveUp(call, Router.OVERLOADED);
       } else {
@@ -276,7 +266,7 @@ final class Lane implements Lines.Line {
     }
     int left = roomLeft(nowNanos);
     room = left;
-    heldInBulk = bulkLine.size();
+    isFullForAll = backlog != null && line.size() - SHORT_LINE >= backlog.limit();
     holdsCalls = held() > 0 && window.isFull();
     if (held() > 0 || left <= 0) {
       // Most that makes room comes with a turn. Callbacks that catch up tell the engine nothing.
@@ -292,7 +282,7 @@ final class Lane implements Lines.Line {
   }
 
   private int roomLeft(long nowNanos) {
-    if (isPaused(nowNanos) || isAmongOrphans(nowNanos)) {
+    if (backlog != null && (backlog.isIdle(nowNanos) || isAmongOrphans(nowNanos))) {
       backlog = null;
     }
     if (backlog == null || !backlog.hasLimit()) {
@@ -326,25 +316,26 @@ final class Lane implements Lines.Line {
     if (isPaused(nowNanos)) {
       // The calls that the pause has held up are a burst, and no overload.
       lineNanos = nowNanos;
-      backlog = null;
+      backlog = hasLimit() ? backlog : null;
     }
     roundTrip.took(tookNanos, nowNanos);
     surge.answered(tookNanos - queuedNanos);
-    if (queuedNanos > Math.max(Tuning.QUEUE_NANOS, tookNanos / 2)
-        && priority != Priority.HIGH
-        && call.peer() == null
+    Patience patience = kind.patience(priority, contest.isOn(nowNanos));
+    // One owner's queue must not hold up the quiet keys of the others.
+    if (queuedNanos > Math.max(patience.queueNanos, tookNanos / 2)
+        && (call.peer() == null || isBusy)
         && surge.wasOnSince(ticket.startedNanos)) {
-      // An owner's queue is left to that owner's lane.
       goSlowlyFrom(window.underWay() + 1);
     }
     long waitedNanos = ticket.startedNanos - ticket.offeredNanos;
     // Fewer calls may not shorten the queue. That must show before any is refused.
-    boolean widens = refuses && priority != Priority.LOW && !hasLimit();
-    window.putUpWith(kind.patience(priority, contest.isOn(nowNanos)), widens ? waitedNanos / 2 : 0);
+    boolean widens = !isBusy && priority != Priority.LOW && !hasLimit();
+    window.putUpWith(patience, widens ? waitedNanos / 2 : 0);
     window.answered(ticket.among, tookNanos, queuedNanos, call.timeoutNanos(), nowNanos);
     if (backlog == null) {
-      if (refuses && waitedNanos > Tuning.QUEUE_NANOS) {
-        backlog = new Backlog(Tuning.QUEUE_NANOS, inFlight(), nowNanos);
+      long allowedNanos = isBusy ? 2 * Tuning.KEY_QUEUE_NANOS : Tuning.QUEUE_NANOS;
+      if (waitedNanos > allowedNanos) {
+        backlog = new Backlog(allowedNanos, inFlight(), nowNanos);
       }
     } else if (backlog.answered(waitedNanos + tookNanos, waitedNanos, call.timeoutNanos(), nowNanos)
         && !backlog.endRound(inFlight(), callers.areNearLimit(), nowNanos)) {
@@ -374,13 +365,17 @@ final class Lane implements Lines.Line {
     } else if (outranking > 0) {
       return ageNanos > call.timeoutNanos() / 4;
     }
-    return refuses
+    return !isBusy
         ? call.startNanos >= lineNanos && ageNanos > call.timeoutNanos() / 3
         : ageNanos > call.timeoutNanos() / 2;
   }
 
-  private boolean isOverloaded(long nowNanos) {
-    return !refuses || outranking > 0 || nowNanos < failingUntilNanos;
+  /** Short of a known overload, a stale call is as likely to be answered as a new one. */
+  private boolean isOverloadedFor(PendingCall call, long nowNanos) {
+    return isBusy
+        || outranking > 0
+        || nowNanos < failingUntilNanos
+        || (hasLimit() && nowNanos - call.startNanos > call.timeoutNanos() / 2);
   }
 
   private void failed(PendingCall call, long nowNanos) {
@@ -403,7 +398,7 @@ final class Lane implements Lines.Line {
    */
   private boolean isAmongOrphans(long nowNanos) {
     return context.orphans.isOn(nowNanos)
-        && refuses
+        && !isBusy
         && priority != Priority.LOW
         && AMONG_ORPHANS > 0;
   }

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import java.util.concurrent.ConcurrentHashMap;
 import dev.leasehold.Priority;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.call.Lanes.Kind;
@@ -10,7 +11,6 @@ import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Key;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,9 @@ final class OwnerLanes extends Timer {
   private final Callers callers;
   private final Contest contest;
   private final Consumer<PendingCall> passOn;
-  private final Map<Address, Lanes> lanes = new HashMap<>();
+
+  /** Callers' threads read it. */
+  private final Map<Address, Lanes> lanes = new ConcurrentHashMap<>();
 
   /** A write's bytes are counted in its shard's lane. */
   private final BytesUnderWay anyBytes = new BytesUnderWay(Long.MAX_VALUE);
@@ -52,12 +54,13 @@ final class OwnerLanes extends Timer {
         owner.servedAtOnce(write.admittedNanos);
       }
     } else if (!owner.hasServedAtOnceAfter(write.admittedNanos)
-        && write.queuedNanos > kind(write).patience(write.pass.priority, true).queueNanos) {
+        && write.queuedNanos > kind(write.pass).patience(write.pass.priority, true).queueNanos) {
       // Each turn of an overrun owner is longer than the last, so more news would come too late.
-      lanes
-          .computeIfAbsent(owner.address, unused -> new Lanes(this::newLane))
-          .of(kind(write), write.pass.priority)
-          .goSlowlyFrom((int) (owner.awaited() * Tuning.QUEUE_NANOS / write.queuedNanos) + 1);
+      // That goes for busy keys too, whose first answers come after those of their first writes.
+      Lanes ofOwner = lanes.computeIfAbsent(owner.address, unused -> new Lanes(this::newLane));
+      int fitting = (int) (owner.awaited() * Tuning.QUEUE_NANOS / write.queuedNanos) + 1;
+      ofOwner.of(kind(write.pass), write.pass.priority).goSlowlyFrom(fitting);
+      ofOwner.of(Kind.BUSY_WRITES, write.pass.priority).goSlowlyFrom(fitting);
       tidyLater(context.now());
     }
   }
@@ -66,8 +69,8 @@ final class OwnerLanes extends Timer {
     return new Lane(context, kind, priority, contest, passOn, this::cause, callers, anyBytes);
   }
 
-  private static Kind kind(WriteCall write) {
-    return write.pass.isBusy ? Kind.BUSY_WRITES : Kind.WRITES;
+  private static Kind kind(Admission.Pass pass) {
+    return pass.isBusy ? Kind.BUSY_WRITES : Kind.WRITES;
   }
 
   /**
@@ -77,14 +80,19 @@ final class OwnerLanes extends Timer {
   @Nullable Lane of(WriteCall write) {
     for (int i = 0; i < write.keys.size() && !lanes.isEmpty(); i++) {
       Key key = write.keys.get(i);
-      Member owner = router.hints.peek(key);
-      Lanes ofOwner = owner == null ? null : lanes.get(owner.address());
-      Lane lane = ofOwner == null ? null : ofOwner.existing(kind(write), write.pass.priority);
+      Lane lane = of(key, write.pass);
       if (lane != null && !router.host.keys.serves(key)) {
         return lane;
       }
     }
     return null;
+  }
+
+  /** Returns the lane of a key's likely owner, if that has one. Any thread may ask. */
+  @Nullable Lane of(Key key, Admission.Pass pass) {
+    Member owner = lanes.isEmpty() ? null : router.hints.peek(key);
+    Lanes ofOwner = owner == null ? null : lanes.get(owner.address());
+    return ofOwner == null ? null : ofOwner.existing(kind(pass), pass.priority);
   }
 
   private CallWindow.Cause cause(PendingCall timedOut) {

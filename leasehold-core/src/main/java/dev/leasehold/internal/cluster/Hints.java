@@ -2,9 +2,7 @@ package dev.leasehold.internal.cluster;
 
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Key;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +38,11 @@ public final class Hints {
   /** Each is a fingerprint of the key, an index into {@link #owners} and a count of uses; or 0. */
   private final int[] hints;
 
-  /** The place of a member that has ended is null, which voids all hints that name it. */
-  private final List<@Nullable Member> owners = new ArrayList<>();
+  /**
+   * The place of a member that has ended is null, which voids all hints that name it. Every index
+   * has a place, since other threads read hints while they change.
+   */
+  private final @Nullable Member[] owners = new Member[OWNERS];
 
   private final Map<Long, Integer> ownerIndexes = new HashMap<>();
   private int nextOwner;
@@ -62,13 +63,13 @@ public final class Hints {
     if ((hints[slot] & MAX_USES) < MAX_USES) {
       hints[slot]++;
     }
-    return owners.get(indexAt(slot));
+    return owners[indexAt(slot)];
   }
 
-  /** Returns the likely owner, and counts no use. */
+  /** Returns the likely owner, and counts no use. Any thread may ask, as with {@link #uses}. */
   public @Nullable Member peek(Key key) {
     int slot = findOwner(key);
-    return slot < 0 ? null : owners.get(indexAt(slot));
+    return slot < 0 ? null : owners[indexAt(slot)];
   }
 
   /**
@@ -95,10 +96,10 @@ public final class Hints {
   /** Forgets every hint that names one of some members. */
   public void forgetOwners(LongPredicate gone) {
     markets.forget(gone);
-    for (int index = 0; index < owners.size(); index++) {
-      Member owner = owners.get(index);
+    for (int index = 0; index < owners.length; index++) {
+      Member owner = owners[index];
       if (owner != null && gone.test(owner.id())) {
-        owners.set(index, null);
+        owners[index] = null;
         ownerIndexes.remove(owner.id());
       }
     }
@@ -145,7 +146,7 @@ public final class Hints {
 
   private int findOwner(Key key) {
     int slot = find(mix(key));
-    return slot >= 0 && indexAt(slot) < READ && owners.get(indexAt(slot)) != null ? slot : -1;
+    return slot >= 0 && owners[indexAt(slot)] != null ? slot : -1;
   }
 
   private int indexAt(int slot) {
@@ -191,14 +192,11 @@ public final class Hints {
     }
     int index = nextOwner;
     nextOwner = (nextOwner + 1) % READ;
-    if (index == owners.size()) {
-      owners.add(owner);
-    } else {
-      Member former = owners.set(index, owner);
-      if (former != null) {
-        ownerIndexes.remove(former.id());
-      }
+    Member former = owners[index];
+    if (former != null) {
+      ownerIndexes.remove(former.id());
     }
+    owners[index] = owner;
     ownerIndexes.put(owner.id(), index);
     return index;
   }

@@ -1,6 +1,6 @@
 package dev.leasehold.sim;
 
-import static dev.leasehold.sim.KnownIssuesTest.expectedToFail;
+import java.util.function.IntSupplier;
 import static dev.leasehold.sim.world.World.FOREVER;
 import static dev.leasehold.sim.world.World.MICROSECOND;
 import static dev.leasehold.sim.world.World.MILLISECOND;
@@ -24,6 +24,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Busy keys are offered more than they can do. */
 class OverloadTest extends SlowMembers {
+  private final Set<Long> encoded = new HashSet<>();
+  private final Codec<Long> noting =
+      new Codec<>() {
+        @Override
+        public byte[] encode(Long value) {
+          encoded.add(value);
+          return Codecs.int64().encode(value);
+        }
+
+        @Override
+        public Long decode(byte[] bytes) {
+          return Codecs.int64().decode(bytes);
+        }
+      };
+
   @ParameterizedTest
   @ValueSource(ints = {3, 10})
   void commandsOnOneKey(int times) {
@@ -79,7 +94,6 @@ class OverloadTest extends SlowMembers {
     assertThat(afterwards.millis(99)).isLessThan(usual.millis(99) + 100);
   }
 
-  /** An open bug of the known issues. */
   @Test
   void theFirstSecondsOfASuddenOverload() {
     offer(2000, 2, () -> call(Kind.COMMAND, 0));
@@ -88,31 +102,49 @@ class OverloadTest extends SlowMembers {
     offer(40_000, 2, () -> call(Kind.COMMAND, 0));
     world.runFor(3 * SECOND);
 
-    expectedToFail("quiet keys stay quick", quiet.failed() == 0 && quiet.millis(99) < 250);
+    assertThat(quiet.failed()).isZero();
+    assertThat(quiet.millis(99)).isLessThan(250);
   }
 
   @Test
   void aWriteThatItsKeyRefusesIsNotEncoded() {
-    Set<Long> encoded = new HashSet<>();
-    Codec<Long> noting =
-        new Codec<>() {
-          @Override
-          public byte[] encode(Long value) {
-            encoded.add(value);
-            return Codecs.int64().encode(value);
-          }
+    refusedWritesAreNotEncoded(this::anyMember, () -> "bank");
+  }
 
-          @Override
-          public Long decode(byte[] bytes) {
-            return Codecs.int64().decode(bytes);
+  @Test
+  void norIsOneThatItsOwnerHasNoRoomFor() {
+    AsyncTable<Long> atOwner = noted(0);
+    for (int key = 0; key < 2000; key++) {
+      quiet.add(atOwner.put("owned" + key, 0L));
+      quiet.add(atOwner.prefer("owned" + key));
+      world.runFor(MILLISECOND);
+    }
+    offer(2000, 10, () -> noted(world.random().nextInt(1, MEMBERS)).put(ownedKey(), 0L));
+    cluster.services.get(0).machine().runOn(new Cores(world, 1, 0, 200 * MICROSECOND), FOREVER);
+
+    refusedWritesAreNotEncoded(
+        () -> {
+          int member = world.random().nextInt(1, MEMBERS);
+          if (world.chance(0.05)) {
+            // Their quick answers keep the shard's lane open.
+            quiet.add(gold(member).put("quiet" + (member + MEMBERS * world.random().nextInt(50)), 1L));
           }
-        };
-    List<AsyncTable<Long>> tables =
-        cluster.services.stream()
-            .map(each -> each.leasehold().table("noted", noting).async())
-            .toList();
+          return member;
+        },
+        this::ownedKey);
+  }
+
+  private String ownedKey() {
+    return "owned" + world.random().nextInt(2000);
+  }
+
+  private AsyncTable<Long> noted(int member) {
+    return cluster.services.get(member).leasehold().table("noted", noting).async();
+  }
+
+  private void refusedWritesAreNotEncoded(IntSupplier member, Supplier<String> key) {
     long[] made = {0};
-    Supplier<CompletableFuture<?>> put = () -> tables.get(anyMember()).put("bank", ++made[0]);
+    Supplier<CompletableFuture<?>> put = () -> noted(member.getAsInt()).put(key.get(), ++made[0]);
     offer(20_000, 4, put);
     encoded.clear();
 
