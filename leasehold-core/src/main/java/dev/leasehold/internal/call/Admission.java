@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * nothing, so no number of them can keep it from the calls that it has taken.
  *
  * <p>A write is refused if one of its keys is {@linkplain BusyKeys overloaded}. Any call is refused
- * if the {@link Lane} for its shard or owner, its kind of work and its priority has no room. A thread that
- * {@linkplain Floods makes calls in bulk} is refused a little sooner than the others.
+ * if the {@link Lane} for its shard or owner, its kind of work and its priority has no room. A
+ * thread that {@linkplain Floods makes calls in bulk} is refused a little sooner than the others.
  */
 public final class Admission {
   /** A call's place in the counts, from the gate until its end. */
@@ -131,7 +131,8 @@ public final class Admission {
               ? flow.shortLane(key, Kind.BUSY_WRITES, priority)
               : shortLane(key, Kind.WRITES, Kind.COLD_WRITES, priority);
       Lane ofOwner = flow.shortOwnersLane(keys, pass);
-      pass.lane = ofOwner == null || (ofShard != null && !ofShard.expects(pass)) ? ofShard : ofOwner;
+      pass.lane =
+          ofOwner == null || (ofShard != null && !ofShard.expects(pass)) ? ofShard : ofOwner;
       if (hasRoom(pass, key)) {
         return pass;
       }

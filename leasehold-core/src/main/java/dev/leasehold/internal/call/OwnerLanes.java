@@ -1,6 +1,5 @@
 package dev.leasehold.internal.call;
 
-import java.util.concurrent.ConcurrentHashMap;
 import dev.leasehold.Priority;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.call.Lanes.Kind;
@@ -12,6 +11,7 @@ import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Key;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

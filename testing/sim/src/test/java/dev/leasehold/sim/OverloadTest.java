@@ -1,6 +1,5 @@
 package dev.leasehold.sim;
 
-import java.util.function.IntSupplier;
 import static dev.leasehold.sim.world.World.FOREVER;
 import static dev.leasehold.sim.world.World.MICROSECOND;
 import static dev.leasehold.sim.world.World.MILLISECOND;
@@ -17,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,7 +127,8 @@ class OverloadTest extends SlowMembers {
           int member = world.random().nextInt(1, MEMBERS);
           if (world.chance(0.05)) {
             // Their quick answers keep the shard's lane open.
-            quiet.add(gold(member).put("quiet" + (member + MEMBERS * world.random().nextInt(50)), 1L));
+            quiet.add(
+                gold(member).put("quiet" + (member + MEMBERS * world.random().nextInt(50)), 1L));
           }
           return member;
         },
