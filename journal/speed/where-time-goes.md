@@ -235,3 +235,7 @@ So the steady figures below are from the 25 s before that, at the full rate, and
 - **The zone's 6.7 million orphans took writes after 102 s at half of the members, 109 s at 90% and 117 s at the last,** on top of the lost leases. The last tenth had no slower machines and no more work.
 - **No answer was wrong** in 586 million operations, with 16 ms allowed for the clocks. That includes the false expiries and the zone's loss.
 - **The keys' histories were checked on only 54 of the 168 hosts,** with no violation. On the others a read of a history timed out after 30 s, which ended their check. The lab now repeats such a read.
+
+## 400 members, with wide lanes and rehearsals
+
+The question, written before the run: what do lanes that stay wide in a burst of orphans, and rehearsals of a loss in the background, each gain when a warm fleet loses a zone? Hosts of one run get different settings, so that they share the servers and the moment.
