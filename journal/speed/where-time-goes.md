@@ -239,3 +239,28 @@ So the steady figures below are from the 25 s before that, at the full rate, and
 ## 400 members, with wide lanes and rehearsals
 
 The question, written before the run: what do lanes that stay wide in a burst of orphans, and rehearsals of a loss in the background, each gain when a warm fleet loses a zone? Hosts of one run get different settings, so that they share the servers and the moment.
+
+The set-up and the seed were those of the earlier runs with 400 members, on other machines, with 3eec59f9. The zone was killed after 170 s at the full rate, and did not have the leases' leader. It is one run, and the floor was not run again.
+Its 83 million operations had no violation, with 14 ms allowed for the clocks, and no lease ended falsely. These machines were quieter than the earlier ones: other tenants took 5% of the median.
+
+| | fa70a790, killed after 310 s | 3eec59f9, all hosts together | The aim |
+|---|---|---|---|
+| A typical steady read; the slowest 1%, ms | 0.26; 62 | 0.16; 17 | |
+| A typical steady write; the slowest 1%, ms | 12; 170 | 7.8; 63 | |
+| Members' cores while steady | 61 | 51 | The floor took 30 |
+| Half of the members had finished after, s | 7.2 | **5.7** | |
+| 90% | 11.0 | **7.1** | 5 |
+| The last | 21.4 | 12.9 | 7 |
+| Calls that failed in the 30 s, with the reconnecting players' | 362,000 | **133,000** | 150,000 |
+| Of the 6.1 million on other keys | 0.33% | 0.20% | 0.1% |
+| Calls that failed when the zone's members came back | 127,000 | 30,000 | |
+
+| Surviving hosts, by their setting | Hosts | A host's last member had finished after, s: the median; the worst | Failed calls for each host; of those, on other keys |
+|---|---|---|---|
+| The old lanes | 12 | 6.8; 12.9 | 6,711; 372 |
+| Wide lanes | 12 | 7.0; 11.0 | 3,469; 494 |
+| Wide lanes and rehearsals | 20 | 7.1; 7.9 | **538; 98** |
+
+**Both changes save calls, and neither shortens the median host's recovery.** So the shorter recovery came from the quieter machines, or from the other changes since fa70a790.
+Until 90% had finished, the survivors' machines computed for 54% of the time, spent 23% in the kernel and the network, lost 8% to other tenants and idled for 15%. The optimising compilers still took 32 cores, and the engines 34.
+The last tenth of the members waited longer for a core, with no more work and hardly slower machines.
