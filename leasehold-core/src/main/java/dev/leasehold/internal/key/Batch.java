@@ -378,6 +378,10 @@ public final class Batch {
     return !hasTransaction && !isFull();
   }
 
+  boolean hasTransaction() {
+    return hasTransaction;
+  }
+
   int calls() {
     return calls;
   }

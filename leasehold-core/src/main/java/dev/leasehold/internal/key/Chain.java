@@ -32,6 +32,10 @@ record Chain(List<Batch> batches, Set<KeyState> owned) {
     return new Chain(batches, owned);
   }
 
+  boolean hasTransaction() {
+    return batches.stream().anyMatch(Batch::hasTransaction);
+  }
+
   /** Whether any call waits for it other than those whose commits are out. */
   boolean holdsUpCalls() {
     return batches.stream().anyMatch(batch -> batch.isOpen)

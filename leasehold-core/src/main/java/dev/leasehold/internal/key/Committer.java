@@ -365,7 +365,11 @@ public final class Committer {
         && nowNanos - sent.sentNanos
             > Tuning.LONGEST_LOAN_NANOS + 2 * context.reach.slowestWriteNanos(nowNanos)) {
       Chain chain = Chain.of(sent);
-      if (chain.owned().size() > 1 && chain.holdsUpCalls()) {
+      // A pool needs one shard. While that answers, only a key that is locked can hold it up.
+      if (chain.owned().size() > 1
+          && (chain.hasTransaction()
+              ? chain.holdsUpCalls()
+              : context.reach.confirms(state.shard, nowNanos))) {
         ownership.fence(state);
       }
     }

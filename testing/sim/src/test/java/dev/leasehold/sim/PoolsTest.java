@@ -72,10 +72,7 @@ class PoolsTest {
 
   @Test
   void aTransferDoesNotTieThePoolToAShardThatIsDown() {
-    cluster.network.separate(
-        cluster.servers.storeMachines.stream().filter(on -> !on.name().startsWith("s1.")).toList(),
-        cluster.servers.storeMachines.stream().filter(on -> on.name().startsWith("s1.")).toList(),
-        2 * SECOND);
+    separateShards(2 * SECOND);
 
     write(first);
     List<Answer> transfers = new ArrayList<>();
@@ -85,6 +82,24 @@ class PoolsTest {
     assertThat(transfers).isEmpty();
     assertThat(world.runUntil(() -> !transfers.isEmpty(), 5 * SECOND)).isTrue();
     world.runFor(5 * SECOND);
+  }
+
+  /** The first shard never hears how the transfer ended, and so keeps its key locked. */
+  @Test
+  void aLockedKeyHoldsUpItsPoolOnlyBriefly() {
+    cluster.network.delay(packet -> packet.body().getClass().getSimpleName().equals("Finish"), 10 * SECOND, SECOND);
+    cluster.await(owner, request(Kind.TRANSFER, first.get(0), second.get(3)), null);
+    separateShards(10 * SECOND);
+    world.runFor(3 * SECOND);
+
+    write(first.subList(1, 3));
+    owner.call(request(Kind.COMMAND, first.get(0)), null, unused -> {});
+    write(first.subList(3, first.size()));
+
+    world.runFor(500 * MILLISECOND);
+    assertThat(answers).as("the answers that have not waited for the lock").hasSizeLessThan(2);
+    awaitApplied(first.size() - 1, 1500 * MILLISECOND);
+    world.runFor(15 * SECOND);
   }
 
   @Test
@@ -98,6 +113,13 @@ class PoolsTest {
 
     awaitApplied(first.size(), SECOND);
     assertThat(commits() - before).isEqualTo(first.size());
+  }
+
+  private void separateShards(long nanos) {
+    cluster.network.separate(
+        cluster.servers.storeMachines.stream().filter(on -> !on.name().startsWith("s1.")).toList(),
+        cluster.servers.storeMachines.stream().filter(on -> on.name().startsWith("s1.")).toList(),
+        nanos);
   }
 
   private static List<Integer> keysOn(int shard) {
