@@ -27,6 +27,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [A write's waits have names](calls/named-states.md)
 - [Lambdas on a hot key pass the value on](calls/lambda-relay.md)
 - [The library batches by itself](calls/batches.md)
+- [Unrelated writes share a commit](calls/pools.md)
 
 ## Leases, owners and the directory
 
@@ -205,6 +206,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Hundreds of members on separate machines](speed/scale-out.md)
 - [A short common path](speed/short-path.md)
 - [One member's own writes](speed/one-member.md)
+- [What an ordinary call costs a member](speed/ordinary-call.md)
 - [Fewer wake-ups](speed/wake-ups.md)
 
 ## How the project is tested
