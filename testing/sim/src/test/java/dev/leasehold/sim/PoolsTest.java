@@ -87,7 +87,8 @@ class PoolsTest {
   /** The first shard never hears how the transfer ended, and so keeps its key locked. */
   @Test
   void aLockedKeyHoldsUpItsPoolOnlyBriefly() {
-    cluster.network.delay(packet -> packet.body().getClass().getSimpleName().equals("Finish"), 10 * SECOND, SECOND);
+    cluster.network.delay(
+        packet -> packet.body().getClass().getSimpleName().equals("Finish"), 10 * SECOND, SECOND);
     cluster.await(owner, request(Kind.TRANSFER, first.get(0), second.get(3)), null);
     separateShards(10 * SECOND);
     world.runFor(3 * SECOND);
