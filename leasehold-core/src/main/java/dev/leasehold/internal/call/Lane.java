@@ -28,7 +28,7 @@ final class Lane implements Lines.Line {
   private static final int BEFORE_AN_ANSWER = 16;
 
   /** How many calls of each kind, to all shards together, may start in a burst of orphans. */
-  private static final int AMONG_ORPHANS = Integer.getInteger("x.wide", 1024);
+  private static final int AMONG_ORPHANS = 1024;
 
   /** One call's place in the line, and then its room. */
   final class Ticket {
@@ -399,8 +399,7 @@ final class Lane implements Lines.Line {
   private boolean isAmongOrphans(long nowNanos) {
     return context.orphans.isOn(nowNanos)
         && !isBusy
-        && priority != Priority.LOW
-        && AMONG_ORPHANS > 0;
+        && priority != Priority.LOW;
   }
 
   private boolean hasRoom(long nowNanos) {

@@ -4,6 +4,7 @@ import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.member.Counters.Counter;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.FailureText;
+import dev.leasehold.internal.value.TableNames;
 import dev.leasehold.store.Key;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,7 +30,10 @@ public final class Troubles {
    * nothing, since they may come from another shard, so the stall lasts until these reports stop.
    */
   public void storeIsLate(Key key, long sentNanos, long nowNanos) {
-    noteStall(key, sentNanos, nowNanos);
+    // A rehearsal's store is late on purpose.
+    if (!key.table().equals(TableNames.WARM_UP)) {
+      noteStall(key, sentNanos, nowNanos);
+    }
   }
 
   /** Hears the same of all that this member has asked of a shard. */

@@ -217,7 +217,10 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
   @Override
   public void signal(Frame kind) {
     switch (kind) {
-      case PING -> pong();
+      case PING -> {
+        idleSweeps = retiring ? idleSweeps : 0;
+        pong();
+      }
       case RETIRE -> {
         otherRetired = true;
         retire();
@@ -344,6 +347,14 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
   private void closeIfRetired() {
     if (retiring && otherRetired && connection.hasRoom()) {
       close(null);
+    }
+  }
+
+  /** Keeps both ends, and any firewall between them, from taking it for idle. */
+  void keepOpen() {
+    if (idleSweeps > IDLE_SWEEPS / 3 && isUsable() && via == null && connection.hasRoom()) {
+      idleSweeps = 0;
+      sendSignal(Frame.PING);
     }
   }
 

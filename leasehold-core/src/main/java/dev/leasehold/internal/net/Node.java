@@ -240,7 +240,7 @@ public final class Node implements AutoCloseable {
 
     @Override
     public void expect(Address server) {
-      linkTable.whereabouts.expect(server);
+      linkTable.expect(server);
     }
 
     @Override

@@ -21,12 +21,13 @@ final class Drills {
   private static final Logger LOG = Logs.of(Drills.class);
 
   /** Compiled code belongs to the JVM, so all of its members share this. */
-  private static final AtomicInteger LEFT = new AtomicInteger(Integer.getInteger("x.drills", 0));
+  private static final AtomicInteger LEFT = new AtomicInteger(5);
 
   /** Until then a JVM compiles its ordinary work. */
-  private static final long FIRST_MILLIS = 1000L * Integer.getInteger("x.after", 60);
+  private static final long FIRST_MILLIS = 60_000;
 
   private static final long GAP_MILLIS = 4000;
+  private static final long SPARE_HEAP_BYTES = 96 << 20;
   private static final int NAPS = 100;
 
   /** A machine on which naps of a millisecond end this late, on average, has no core free. */
@@ -48,9 +49,8 @@ final class Drills {
   private void run(Security security) {
     try {
       for (long millis = FIRST_MILLIS; LEFT.get() > 0 && rests(millis); millis = GAP_MILLIS) {
-        if (hasCpuToSpare() && LEFT.getAndDecrement() > 0) {
+        if (hasHeapToSpare() && hasCpuToSpare() && LEFT.getAndDecrement() > 0) {
           WarmUp.drill(security);
-          LOG.info("Drilled");
         }
       }
     } catch (InterruptedException | RuntimeException e) {
@@ -62,6 +62,11 @@ final class Drills {
   private boolean rests(long millis) throws InterruptedException {
     long spread = ThreadLocalRandom.current().nextLong(millis);
     return !stopped.await(millis + spread, TimeUnit.MILLISECONDS);
+  }
+
+  private static boolean hasHeapToSpare() {
+    Runtime jvm = Runtime.getRuntime();
+    return jvm.maxMemory() - jvm.totalMemory() + jvm.freeMemory() > SPARE_HEAP_BYTES;
   }
 
   private static boolean hasCpuToSpare() throws InterruptedException {

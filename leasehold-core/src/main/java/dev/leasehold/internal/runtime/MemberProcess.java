@@ -46,6 +46,7 @@ public final class MemberProcess {
     NodeSettings engineSettings =
         new NodeSettings("leasehold-engine", Engine.READER)
             .readAtOnce()
+            .linkToServers()
             .listen(launch.listen())
             .advertise(launch.advertise())
             .security(launch.security())

@@ -14,6 +14,7 @@ import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.value.TableNames;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ import org.slf4j.Logger;
 final class WarmUp {
   private static final Logger LOG = Logs.of(WarmUp.class);
   private static final AtomicBoolean HELD = new AtomicBoolean();
-  private static final String TABLE = "leasehold.warm-up";
+  private static final String TABLE = TableNames.WARM_UP;
 
   /** The JVM compiles a method after 200 to 300 calls. */
   private static final int KEYS = 400;

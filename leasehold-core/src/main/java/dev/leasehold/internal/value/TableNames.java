@@ -9,6 +9,9 @@ public final class TableNames {
   /** The reserved table of feeds' consumers. */
   public static final String CONSUMERS = "leasehold.consumers";
 
+  /** The table of the throwaway members that warm a JVM up. It is in no real store. */
+  public static final String WARM_UP = "leasehold.warm-up";
+
   private TableNames() {}
 
   /** Whether it is one of the library's own tables. */
