@@ -43,6 +43,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Many owners at once, and a rolling restart](ownership/mass-takeover.md)
 - [A dead owner's keys, without the directory](ownership/orphans.md)
 - [Less work for a burst of orphans](ownership/orphan-burst.md)
+- [Where a zone's recovery stands](ownership/zone-recovery.md)
 - [A lease of 2 s](ownership/lease-length.md)
 
 ## Overload

@@ -30,13 +30,37 @@ These three were not measured apart. In the simulation 200 orphans that are read
 On the full machine the reads did not fall. Reads that used to time out unsent are now answered, and keys that are not taken go on being read at the store.
 With the usual lanes a key's read and write also start seconds apart, or the read never does. With wide ones, 2,044 of a survivor's 3,656 rows for writes were shared.
 
-## Wide lanes, which were not kept
+## Wide lanes, the first try
 
 What is left is the lanes' windows. Every process waits for a core, so each answer reports a queue of 100 to 400 ms, whatever the lane sends. The window for cold writes stayed at 40 to 80 while 2,500 waited in line, and they timed out there.
 [wide-lanes.patch](../attempts/wide-lanes.patch), on 8a87a220, lets 1,024 calls of each kind start after a member's loss, however long they queue.
 
 Before the questions were stopped that only made more of them, as the second column shows. After it, it gained over a second. But a cold fleet of 16 then failed 223,000 calls of 480,000, against 75,000 without it.
 Some peer is always silent there, and its cold keys look like orphans. The patch now waits for a lease to end or a connection to close, which a fleet that restarts whole would still meet.
+
+## Wide lanes, as they were kept
+
+What was missing was a way to tell a burst from a cold fleet. `OrphanBurst` goes by the keys themselves: 32 in half a second whose owner is silent and not known to renew, or had a lease until a moment ago.
+A cold fleet's rows name members that this one never knew, so they do not count. For 2 s from then, each lane may start its share of 1,024 calls whatever its window says, and it neither refuses nor drops any.
+The keys that wait for the lease are now woken 256 in a turn, the oldest first.
+
+| | Before | After |
+|---|---|---|
+| 400 members, 12 hosts of one run on each side: calls that failed on a host | 6,711 | **3,469** |
+| Of those, on other keys | 372 | 494 |
+| Half of those members had finished after; 90%, s | 6.0; 7.5 | 5.7; 7.7 |
+| The simulation, with 2,000 orphans and an engine that waits 100 ms for each turn: calls that failed of 4,100 | 2,658 | 0 |
+| Four survivors on one core, one run each: all writable after, s; calls that their engines failed, each | 10.0; 5,800 | 6.7; 1,100 |
+| Six survivors on two cores, two runs each: all writable after, s | 6.0, 7.1 | 7.2, 7.4 |
+| Their calls that failed | 4,900, 13,000 | 6,900, 13,700 |
+
+So it halves the failures at full size, and does not shorten the recovery. The last two rows show no gain at all. They are from a machine at a load of 50 to 75, and from after the gate had begun to refuse only calls that would be late.
+In a cold fleet of 14 on four cores, in which a sixth of the calls failed, the burst was declared three times in all, besides once in each warm-up. The slices were not measured alone.
+
+## Rows of owners that are not yet known to be silent
+
+A zone that goes silent closes no connection, so for 300 ms a survivor still sends writes to its dead owners, and it threw away the rows that had named them. It now keeps every row that names another member while any peer is being pinged,
+and uses it if that member then proves silent. In the simulation, 2,000 orphans of 100 silent owners took 2,205 reads of the store, where they took 3,762. Killed owners' took 2,019 in place of 2,188.
 
 ## A wrong guess
 
@@ -45,7 +69,4 @@ That pause now needs a lease to have ended. The cold fleet's local reads went fr
 
 ## What stands in the way
 
-- [The compilers](../speed/survivors-compilers.md). Calls on other keys still fail, 4% in the small fleet, where the aim is 0.1%.
-- A window cannot tell a queue that it has caused from a machine on which everything waits.
-- The new leader of a shard begins with cold code, and with 64 calls from each member.
-- A write that comes before its key's read shares nothing with it, and a key that is taken later is loaded again by its claim.
+[Where a zone's recovery stands](zone-recovery.md) has that.

@@ -79,15 +79,44 @@ In the second row other tenants took 31% of the last member's machine.
 ## Wrong guesses
 
 - **That a fleet which has run for long would be spared.** After 310 s the optimizing compilers had fallen to 4 cores, and the failure took them back to 33. So the small fleet's finding about the ordinary path holds only for a JVM's first minutes.
-  What an old JVM compiles was not logged. Read that log next.
 - **That thrown-away code was the cause.** It is a third of the work, and no traps at all gained about a second.
 - **That less optimizing would be enough.** The directive took two thirds of that compiler's CPU away and gained nothing. We infer that what hurts as much is the code that profiles itself, in which a method runs until its 5,000th call whether or not it may then be optimized.
   Only the JVM option skips that tier. A library could add such a directive at run time, so this was the hope for a cure without a flag.
 - **That priorities would do it.** The compilers still got most of their CPU, since Linux shares it among the processes first. One such run lost two leases.
 
+## What an old JVM compiles, and drills
+
+Three members ran at three times the usual rate for about 100 s, which ages a JVM as five minutes do, and one was killed with a third of the servers. These are means of the two survivors' logs, for the 9 s from the kill. Each column is one run.
+
+| KB of code | As it was | No traps | The warm-up 16 times, in the background | **Five drills** |
+|---|---|---|---|---|
+| Optimized in the 9 s before | 73 | 62 | 194 | 83 |
+| Optimized for the first time | 277 | 279 | 181 | 137 |
+| Optimized again | 320 | 29 | 169 | 142 |
+| Quickly compiled | 1,351 | 667 | 712 | 593 |
+| Optimized earlier in its life | 3,408 | 3,655 | 4,676 | 4,140 |
+
+So in an old JVM half of the work is thrown-away code after all, through 161 different branches, of which the dearest costs 14 KB. The other half is the failure's own path.
+
+A *drill* plays only the loss: 2,000 keys, a store that has no leader for 750 ms, a lease that takes 1.5 s, and a busy key. `Drills` runs five, from one or two minutes after the start, each once the machine has a core free. The start's warm-up now loses its leader too.
+
+| One run of 400 members | Without, on 12 surviving hosts | With drills, on 20 |
+|---|---|---|
+| Calls that failed on a host; of those, on other keys | 3,469; 494 | **538; 98** |
+| Half of the members had finished after; 90%; the last, s | 5.7; 7.7; 11.0 | 5.4; 7.1; 7.9 |
+| A host's cores around the failure: compilers; collectors | 0.68; 0.12 | 0.58; 0.04 |
+| Its members' cores in the 110 s of the drills | 0.89 | 1.06 |
+| The median write p99 of the half minute in which they cost most, ms | 56 | 65 |
+| Its members' cores in the minute before the kill; their engines' | 0.75; 0.33 | 0.72; 0.36 |
+
+They cost a member about 3 s of CPU, once. The engines may be 9% dearer afterwards, since their code now has the failure's branches, but the members' total did not rise, and the hosts differ by as much.
+We had expected the gain to come from the compilers. As much came from the collectors, probably because a drill makes the heap grow to what a burst needs.
+
+A JVM that is under two minutes old gains nothing. One run with drills in the first seconds of four starved JVMs was worse than any other, at 11.5 s against 6.7.
+
 ## What stands in the way
 
-No means that a library has will keep the JVM from profiling and compiling when a burst makes code hot. On these cores even the quick compiler alone needs 4.4 s.
+No means that a library has will keep the JVM from profiling and compiling when a burst makes code hot. A JVM on four cores has two optimizing threads and one engine, and Linux shares its CPU evenly among them. So the engine gets a fifth to a quarter of its process's CPU until the
+compilers are done. A directive that excludes a method holds for good, and Java cannot lower those threads' priority.
 
-The servers have the same trouble, and we do choose their options. A follower that becomes the leader has never run a leader's code, and its compilers take more than its serving threads. Nothing was tried for that.
-A warm-up that goes on in the background while cores are free would get the long warm-up's gain without its start. It was not built.
+The servers have the same trouble, but it is small. A follower that became the leader spent 0.47 s of its role's thread on 10,000 orphans, cold code included, so their options were left alone.
