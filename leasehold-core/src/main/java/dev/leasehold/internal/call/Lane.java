@@ -397,9 +397,7 @@ final class Lane implements Lines.Line {
    * lanes do, and few calls at a time would only make each dearer.
    */
   private boolean isAmongOrphans(long nowNanos) {
-    return context.orphans.isOn(nowNanos)
-        && !isBusy
-        && priority != Priority.LOW;
+    return context.orphans.isOn(nowNanos) && !isBusy && priority != Priority.LOW;
   }
 
   private boolean hasRoom(long nowNanos) {

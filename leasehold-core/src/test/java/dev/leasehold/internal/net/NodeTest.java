@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
