@@ -65,6 +65,11 @@ A `long` is always a string. Sending only large ones so would let a client work 
 Demanding every field in a `PUT` would break all clients at each added field, and they would all set the override. So a missing field is refused only if the key has it set, as for an old Java build. A field that appears anywhere in the body counts as known, because generated clients leave out nulls.
 That check knows classes, and not places: it does not see a value copied to another key, a class that is stored as an array, or what is behind a serializer.
 
+## Ranks and metrics
+
+A client cannot start a ranking, as it could by naming fields: that reads a whole table into the heap. The program passes in those that it serves. A score is a string, like every `BigDecimal`.
+Metrics go through a listener, so the module needs no Micrometer. Its tags are the kind of call and the status, of which a client cannot make up new ones.
+
 ## Speed
 
 The targets were 50,000 reads a second on 4 cores, and under 0.3 ms added at p99. [Performance](../../docs/performance.md#http) has the method and the finished figures. These runs alternated on a 32-core machine. In the third pair its host was short of CPU.
@@ -87,7 +92,7 @@ More threads raise the ceiling and slow a light load, since each then sleeps bet
 
 ## What is left
 
-- Rank, and scans. Index queries are served, but the OpenAPI document does not list a table's indexes, and their speed over HTTP is not measured. HTTP/2, and CORS for browsers. Rights by a key's prefix.
-- The module has no metrics of its own. Its calls count among the member's, and so does each request's read of the tokens.
+- Scans. Index queries are served, but the OpenAPI document does not list a table's indexes, and their speed over HTTP is not measured. HTTP/2, and CORS for browsers. Rights by a key's prefix.
+- Each request's read of the tokens counts among the member's calls.
 - A read that misses the heap may take a turn of the engine on the connection's thread. I did not check whether such a turn can run another call's procedure.
 - The server's code is not warmed up at the start. A stranger who can reach the port can hold all its connections, for 10 s each.

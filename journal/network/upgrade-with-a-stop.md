@@ -67,5 +67,14 @@ replica serves. Each row is one run, and the checker found no violation.
 
 The first row shared its cores with other tests. Nearly all of the time is the start of JVMs. With a million keys, the writes' p99 was about 600 ms for two seconds, and under 30 ms after six.
 
-The aim is three minutes for 20 million keys. **That size was not run.** Nothing here grows with the keys, except that the coordinators replay their directory and free the stopped
-members' keys. The rehearsal must be repeated once the store's records have changed, since a conversion at the start would show only there.
+**With 20 million keys it took 20 s,** where the aim is three minutes. That is one run, made after the store's records had changed, with [UpgradeAtSize](../programs/UpgradeAtSize.java).
+0.11.1 loaded 20 million numbers into one shard of three replicas, which took 1.3 GB each. A coordinator, those servers and one member shared five cores, and the servers had the archive's options.
+Under 3,000 calls a second on keys drawn evenly from all, the member was killed and the servers were stopped. All then started together on this release.
+
+| After the last old answer | |
+|---|---|
+| 1.8 s | The old servers had ended |
+| 17.9 s | All new servers were ready |
+| 20 s | No further call failed. No answer was wrong |
+
+The values were small, and the directory held only the keys of the last 15 s or so of calls, since a bulk load owns none. A directory of 20 million live keys adds the time to [restore its snapshot](../ownership/directory.md), and was not part of this run.

@@ -30,4 +30,8 @@ With `-XX:+PrintFlagsFinal` on 32 cores, that takes the compilers from 15 to 2 a
 ## The cluster's DNS
 
 The image caches names for 1 s, but CoreDNS commonly caches them for 30 s. A Service for each pod would give addresses that never change, at the price of a proxy in the path of every commit,
-and could not be tried without a cluster. The manual now gives CoreDNS's settings, and says what happens without them. That is advice and no fix.
+and could not be tried without a cluster. At first the manual only gave CoreDNS's settings.
+
+Servers hardly need the name, since a restarted one dials its peers and a link carries messages both ways. Members do, and the server that they [ask](../network/host-names.md) had the same stale answer.
+It now also names the address from which the moved server has dialled it. A wrong one, as behind a translation, costs one failed dial, because a greeting names its sender. `FailingNamesTest` has a case in which every process's name stays stale.
+If most of a group moves at once, its servers may have no link to each other, and the settings still help. No Kubernetes cluster was run.

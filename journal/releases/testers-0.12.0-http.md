@@ -23,8 +23,8 @@ It dropped one connection in six within 30 ms, repeated old requests at random, 
 
 About 200 single requests tried types, keys, old and early ids, sizes, queries, missing rights, a right lost during a watch, TLS and the limit on connections. None got a 500 or stored a changed value.
 
-## Left as it is
+## A right on a table of another type
 
-A `run` right that names a table of another type than the procedure's is accepted. Nothing wrong is stored, but on an absent key the client gets 503 `incompatible` with `retry` true, for ever.
+Such a `run` right is accepted, since a procedure's class of values is erased. Nothing wrong was stored, but on an absent key the client got 503 `incompatible` with `retry` true, for ever. It now gets 422 `wrong-type`, which names the right; `RightsTest`.
 
 Not tried: a compiled C# client, speed, proxies, slow clients, and faults of PostgreSQL.

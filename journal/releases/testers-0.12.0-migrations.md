@@ -7,9 +7,9 @@ The aim was to lose a field by following the manual and the error messages. It u
 | From version 1 on, a new constant, subtype or wider number was stored as the earlier version, and a rollback was not checked | [Fixed](../bugs/earlier-version-held-what-it-could-not.md) |
 | Importing the file of `--lose-and-save` made a player of each saved timer | [Fixed](../bugs/saved-timers-became-keys.md) |
 | For a player without `gold`, the manual's function gave "version 1 cannot be read as version 1", and advice to annotate the class | The message now names the stored version and the function. The codec's advice still follows it |
-| Nothing checks what a function down leaves in an event or timer of version 0. An old consumer read a gift without its gems | A known issue. Their entries list no fields. Members without versions could report their layout to the entry |
+| Nothing checks what a function down leaves in an event or timer of version 0. An old consumer read a gift without its gems | [Fixed](../values/declared-versions.md#what-a-function-down-leaves-in-version-0), but for a consumer with a renamed class when no old writer is running |
 | `discarding` loses the field at the new build's first write, while the old build still uses it. The manual did not say when | In the manual |
-| `migrate TABLE` passes over a topic to which no member has emitted since it started, and reports success | In the manual. The entry could remember a table's topics |
+| `migrate TABLE` passes over a topic to which no member has emitted since it started, and reports success | It now names such topics |
 | An export of version 1 is refused by a table that no build has opened | In the manual |
 
 **What held.** Fifteen careless changes of type, constructor or annotation under functions that do nothing were all refused on reading. Gems were refused before the switch in `put`, `putAll`, `putIfAbsent`, a transaction, a timer and an event.

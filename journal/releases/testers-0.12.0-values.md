@@ -20,3 +20,17 @@ From reading the code, the changelog also lacked the step for a table that once 
 | PostgreSQL by URL and by `DataSource`, directly and through a PgBouncer that passes no prepared statements | Right answers. The server's keep-alive was 30 s, an operator's own stood, and the pooler's connections were left alone |
 
 **Not tried.** `retry()` of a `putAll`, the way back, Kubernetes, gateways, several shards, a large store, the DNS cache, and a host that really vanishes.
+
+## The first reproductions, run again
+
+Each program that had shown one of 0.11.1's silent losses was run on the later code, once.
+
+| What 0.11.1 did | Now |
+|---|---|
+| A setter that moved gold into a wallet lost it | 100 gold is read and stored. The program's last line reads the JSON as text, which is now refused, so it was changed to read raw bytes |
+| A second `update` under one id did nothing | The old call does not compile. With two texts, the second throws `RequestIdReusedException` |
+| Two services opened a table with different codecs | All four cases are refused, and the message names both kinds |
+| Scans stepped over deleted keys | Another table's scans take 54 to 60 ms. Ten keys behind 60,000 deleted ones are listed in 540 ms, and in 98 ms on PostgreSQL |
+| 10,000 tables slowed every command | A purchase takes 35 µs before and 36 after. The 4,097th table is refused clearly, so that program's own check fails. **Each table still keeps 28 KiB,** or 113 MiB at the limit |
+| `hotkey` stayed wedged after an overload | After five times its capacity of 20,000 a second, on five shared cores, no call failed from the second in which the load fell |
+| A bulk load exhausted two servers' heaps | [Not seen again](../store/heap-under-load.md#floods-on-the-least-heap) |

@@ -37,3 +37,11 @@ The model keeps so much alive in arrays of random lifetimes, beside ordinary gar
 | One record to a slab, for values that outgrow a region | Built and taken back. A value of 1 MiB then takes two regions, and the buffers held half as many. Such records still share slabs of 4 MiB |
 
 A load of nothing but values of about 1 MiB therefore still makes arrays of several regions. It keeps no rows in memory, so the heap is then less than half full.
+
+## Floods on the least heap
+
+The bounds do not prove that no load can exhaust the heap. Tables and rows may take 80% of it with their overshoot, half-read requests 6%, and unsent answers 25%. Those add up to more than all, if all were reached at once.
+So `FloodsExhaustServersHeap` tries to reach them, with the archive's options and 2 GiB, which is the least for a shard. It loads 1.6 GB of rows. Sixteen members then write values of 4 MiB, also while a replica is paused, and sixteen others read 150 of those at once.
+
+No server ended, and no call failed. The three replicas had at most 958 to 1,096 MiB after a collection. Each had three or four allocations that waited for the collector, on five cores that other work filled too.
+Each member bounds its own bytes under way, so sixteen are far from the bound on unsent answers. Hundreds that read large values at one moment have not been tried.

@@ -80,6 +80,27 @@ One run, on a machine with a load of 60, recorded each lane's CPU. It does not c
 So the check mostly waits, and the way under 20 minutes is to run more at once: four JVMs in the first three lanes, or sets of three cores. Neither has been tried, since both change the conditions of tests that have timeouts,
 and that must be judged on a quiet machine. `LabTest` took 20 minutes in that run, in one JVM, and should be split first.
 
+## Lint as a lane, and lanes that need no cores of their own
+
+The full check had grown to 27:11. Its eight sets of cores held about 197 minutes of lanes after a build of 2:35, and most lanes used one core of their four.
+
+| Change | Measured, on four cores of a busy machine |
+|---|---|
+| The lint runs as a lane, in a copy of the sources | The build that all lanes wait for takes 0:44 instead of 2:35. The lint takes 3:27 beside them |
+| The seven earlier releases are built side by side, and only for lanes that use them | Not timed. They were built in a row, at about 45 s each, before any lane of a fresh clone began |
+| Each folder of fault programs is compiled once | About 2 s less for each of 270 programs |
+| 118 programs that only make a few calls are *untimed*. Their JVMs use the quick compiler and a small first heap | Two of them took 55 and 32 s of CPU, and 39 and 19 with that compiler alone. A server was ready 1.4 to 4.8 s sooner with the small heap, since ZGC commits its first heap, which is 2 GiB on a large machine |
+| Each two sets also run one untimed lane at a lower priority: those programs, `sim` or `compatibility` | All 118 passed with three at a time on four cores, partly while builds starved them. That is six times as dense as the check runs them |
+| `server` and `postgres-tests` get three JVMs | `postgres-tests` passed in 10:25 while other loads filled its cores. It had taken 12:19 |
+
+I had guessed that the short programs sleep, and could simply run two to a set. They used 3.2 of their four cores, nearly all to start JVMs. It is the long lanes that leave cores idle.
+A class-data archive was not tried: programs put folders at the start of their class paths, which it does not allow. The parallel collector saved the simulation 4% of its CPU, and was left out.
+
+By these figures the sets hold about 120 minutes of lanes, so the whole should take about 17. That is an estimate.
+
+**The quick check still misses its six minutes on eight cores.** Its lanes add up to about 48 minutes of CPU: 17 for the simulation, 10 for the lint, 6 each for `server` and `core`, 5 for `testkit`, and 4 for the rest.
+That is six minutes with no core ever idle, so expect about seven. What is left is to run less: six classes of `core` and `testkit` take 25 to 100 s each and are not tagged `long`.
+
 ## The simulation's heap
 
 Before 0.9.0, the simulation's test JVMs reached 12 to 17 GB, and `SlowStoreTest` and `SlowingStoreTest` each overflowed a heap of 4 GB.

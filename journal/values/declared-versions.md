@@ -69,6 +69,21 @@ A call's argument and result need no switch: an owner runs a procedure only for 
 
 History and changes hold nobody back. They can be kept for years, and a build that lacks their version fails clearly on those states alone. A consumer of changes that is far behind when a migration is dropped or rolled back waits until a build with both versions runs.
 
+### What a function down leaves in version 0
+
+No entry lists the fields of an event or of a timer's argument, so at first a function down could leave a new field in, and an old consumer read the event without it.
+
+| Option | Verdict |
+|---|---|
+| Every build without versions writes its fields to an entry | Complete, but each start would read an entry for each command, also in fleets that never declare a version |
+| Hold the event to every running consumer's class | Built and taken back. A consumer that reads only some fields then makes the game's writes fail |
+| **The new build asks the running old ones, and records their fields** | Chosen. Those count that have written the subject, or that consume it with a class of the same name |
+| **What a function down has made says so in its legend** | Chosen too, for when no old build was running. A consumer with a class of the same name then refuses a field that it lacks. A timer always did |
+
+A consumer whose class has another name, with no old writer running, stays a known issue. Nothing tells it from one that wants only some fields.
+
+`migrate TABLE` now lists the entries, and names each topic or command that is in another version and that no running member uses. It cannot tell whether those have the table's class.
+
 ## The sweep
 
 The command has none of the user's classes. It scans, sends batches to running members, which convert them on a side thread, and writes the results itself.
@@ -101,7 +116,18 @@ By the progress lines, the converting pass takes about 17 s, and reaches 65,000 
 Reading several ranges of keys at once is the next gain. `clear` was slower than a conversion, against my guess. It has not been profiled, but it reads no page ahead, and each of its pages is held back for 52 ms.
 
 **Two further runs did not finish.** They shared that machine, with 16 cores each, while its host withheld a quarter of the CPU time. The game's own p50 was 25 ms and its p99 214 and 352 ms before any migration. Neither migration had ended after 100 s, when the runs' limit came.
-Their progress was not kept. The likely cause is the pacing: where writes take over 40 ms without the sweep, it stays at its floor of 32 writes under way, or about a thousand a second. That yields as it should, but judging by the game's usual latency, and not by the best write seen, would yield less. It has not been tried.
+I suspected the pacing's floor of 32 writes under way, **and was wrong.** On five starved cores, with 60,000 and 100,000 players, the window averaged 77 to 800 and was at its floor for 0 to 15% of the writes. The sweep made 600 to 6,600 values a second, and followed the CPU that was left.
+
+[A trial](../attempts/sweep-usual-latency.patch) also called a write quick within 1.5 times the latency that was usual at the floor. The runs alternated in each cluster, while the machine's other load changed.
+
+| Pacing | 60,000 players | 100,000 players | The game's calls that were refused |
+|---|---|---|---|
+| By 40 ms, as it is | 27, 59 s | 29, 19, 13 s | None |
+| By the usual latency | 21, 33 s | 48, 14, 20 s | 2,756 and 14, in two runs |
+
+It gained nothing that the noise did not cover, and yielded less, so it was left out.
+
+`clear` now reads a page ahead. On those cores 400,000 keys took 18.5 to 21.5 s, against 20.1 to 26.5 s, in alternating runs. Its window stays mostly empty, so the limit is the command's own JVM and its one thread that starts the deletes.
 
 Nothing has been timed on PostgreSQL, or with large values.
 
