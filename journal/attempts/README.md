@@ -30,6 +30,8 @@ for the code of its time, so look for its base at or shortly before the commit t
 | [priority-steps.patch](priority-steps.patch) | 22fd362f | [priorities](../overload/priorities.md) |
 | [ramp.patch](ramp.patch) | 6940f7ee | [priorities](../overload/priorities.md) |
 | [samples.patch](samples.patch) | 2faabc3c | [forms](../values/forms.md) |
+| [http-hops.patch](http-hops.patch) | See its entry | [http](../features/http.md) |
+| [sweep-usual-latency.patch](sweep-usual-latency.patch) | 0e351f05 | [declared-versions](../values/declared-versions.md) |
 | [shard-time-leap.patch](shard-time-leap.patch) | 77098f23 | [first-leaders-slow-clock](../bugs/first-leaders-slow-clock.md) |
 | [thread-for-each-waiting-callback.patch](thread-for-each-waiting-callback.patch) | 190d5c52 | [waiting-callbacks](../calls/waiting-callbacks.md) |
 | [two-sided-proof.patch](two-sided-proof.patch) | 37a060be | [argument-forms](../calls/argument-forms.md), [kept-arguments](../calls/kept-arguments.md) |

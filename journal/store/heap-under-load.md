@@ -44,4 +44,4 @@ The bounds do not prove that no load can exhaust the heap. Tables and rows may t
 So `FloodsExhaustServersHeap` tries to reach them, with the archive's options and 2 GiB, which is the least for a shard. It loads 1.6 GB of rows. Sixteen members then write values of 4 MiB, also while a replica is paused, and sixteen others read 150 of those at once.
 
 No server ended, and no call failed. The three replicas had at most 958 to 1,096 MiB after a collection. Each had three or four allocations that waited for the collector, on five cores that other work filled too.
-Each member bounds its own bytes under way, so sixteen are far from the bound on unsent answers. Hundreds that read large values at one moment have not been tried.
+Hundreds of members that read large values at one moment have not been tried.
