@@ -90,6 +90,22 @@ More threads raise the ceiling and slow a light load, since each then sleeps bet
   The second worker is now used only for large results. On a busy machine the gain was lost in the disk's noise (two pairs of runs, with 0.15 to 0.49 ms added at the median before and 0.33 to 0.48 ms after), and it has not been timed on a quiet one. The first hop stays because a thread that starts a write may run the procedure, and one that hung would take its connections with it.
   A way to start a call that never runs user code on the caller's thread would remove it.
 
+### Where a command's time goes
+
+[A trial](../attempts/http-hops.patch) timed each hop of a lone command, and alternated four designs in one member. These are three rounds on five cores of a busy machine, as the median and the p99 in µs.
+
+| Design | Waking a worker | Parsing | Starting the call | The commit, and its wake-up | Back to the connection's thread |
+|---|---|---|---|---|---|
+| As it is | 77, 180 | 85, 188 | 232, 467 | 2,106, 7,935 | 85, 197 |
+| The engine answers straight to the connection's thread | 79, 156 | 94, 181 | 257, 438 | 2,350, 8,770 | 3, 10 |
+| That, and the worker that ran last runs next | 59, 140 | 67, 187 | 173, 431 | 1,963, 8,332 | 2, 9 |
+| That, with no worker at all | 0, 2 | 53, 132 | 174, 438 | 1,682, 8,191 | 2, 9 |
+
+A Java caller also pays the third and fourth columns. The other three add about 250 µs, on top of what a read adds for the socket, the token and HTTP itself. The disk's noise hid the differences between whole calls.
+A read alone adds 0.24 to 0.31 ms at p99, so a command could meet 0.3 ms only if all three cost nothing, and parsing does not.
+
+None of the three is in the product. The last is unsafe, since a procedure that hangs would take its thread's connections with it. The first two would save about 0.1 ms together, and are worth building. They need a view of a member whose futures complete on a given executor, and a pool that wakes its newest thread and still has a bound.
+
 ## What is left
 
 - Scans. Index queries are served, but the OpenAPI document does not list a table's indexes, and their speed over HTTP is not measured. HTTP/2, and CORS for browsers. Rights by a key's prefix.
