@@ -27,7 +27,7 @@ Beside them stood 8,000 imported keys that never changed. After each stage, all 
 
 59ab50e8 lets a page of keys miss the last commit of a key with a time to live, if that is under 50 ms old. The reason is sound: a key whose time is up is read from its owner, and P14 counts only acknowledged writes.
 But the allowance is wider than the reason. It also covers a key whose time is far off, and a commit that has been acknowledged. Keys without a time to live are checked as before, and the shard answers both alike.
-To be as strict as P14, `Searcher` should leave a commit out only while it is unacknowledged. This was judged by reading, and has not been changed.
+To be as strict as P14, `Searcher` should leave a commit out only while it is unacknowledged. This was judged by reading, and [has since been done](../features/indexes.md#values-and-the-50-ms).
 
 ## Not tried
 

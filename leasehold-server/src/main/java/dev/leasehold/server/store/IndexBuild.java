@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IndexBuild {
   /** To take up a page's entries holds up writes for about a millisecond. */
-  private static final int PAGE_ENTRIES = 600;
+  private static final int PAGE_ENTRIES = 1500;
 
   private static final int PAGE_RECORDS = 20_000;
   private static final int WRITTEN_SHARE_OF_MEMORY = 8;
