@@ -1,5 +1,7 @@
 package dev.leasehold.server.store;
 
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
@@ -25,7 +27,12 @@ final class BackupFile implements Closeable {
 
   private static final int FIRST_PACKED = 3;
 
+  /** Written back all at once, gigabytes would hold up the logs on the same disk. */
+  private static final long MOST_UNSYNCED_BYTES = 16 << 20;
+
   private final Blocks file;
+  private long unsyncedBytes;
+  private CompletableFuture<?> lastSync = CompletableFuture.completedFuture(null);
 
   /** Which backup this is, of which cluster. */
   record Origin(long id, String clusterId, long takenMillis) {}
@@ -61,11 +68,35 @@ final class BackupFile implements Closeable {
   /** Adds a page of some records, which has been {@link #pack packed}. */
   void add(byte[] page) throws IOException {
     file.write(ByteBuffer.wrap(page));
+    unsyncedBytes += page.length;
+    if (unsyncedBytes >= MOST_UNSYNCED_BYTES) {
+      awaitSync();
+      unsyncedBytes = 0;
+      lastSync = CompletableFuture.runAsync(this::sync);
+    }
+  }
+
+  private void sync() {
+    try {
+      file.sync();
+    } catch (IOException e) {
+      throw new CompletionException(e);
+    }
+  }
+
+  /** A failure is reported only once, so a later sync that succeeds would prove nothing. */
+  private void awaitSync() throws IOException {
+    try {
+      lastSync.join();
+    } catch (CompletionException e) {
+      throw new IOException(e.getCause().getMessage(), e.getCause());
+    }
   }
 
   void end(Summary floors) throws IOException {
     add(pack(List.of()));
     put(out -> out.writeBytes(floors.toBytes()));
+    awaitSync();
     file.sync();
   }
 

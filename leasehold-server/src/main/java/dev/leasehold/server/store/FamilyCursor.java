@@ -16,6 +16,12 @@ import org.rocksdb.Slice;
 
 /** Reads a database's records in the order of their keys, from one column family after another. */
 final class FamilyCursor implements Storage.Cursor, AutoCloseable {
+  /**
+   * How much of a file a long pass reads at once. RocksDB would start again from one block at each
+   * page, and wait for the disk five times as often.
+   */
+  private static final int PASS_READ_BYTES = 128 << 10;
+
   private final RocksDB rocks;
   private final Families.Pin pin;
   private final byte[] end;
@@ -63,6 +69,7 @@ final class FamilyCursor implements Storage.Cursor, AutoCloseable {
           ReadOptions options =
               new ReadOptions()
                   .setFillCache(fillsCache)
+                  .setReadaheadSize(fillsCache ? 0 : PASS_READ_BYTES)
                   .setIterateUpperBound(bound)
                   .setSnapshot(pin.snapshot);
           return new Stretch(to, bound, options, rocks.newIterator(pin.map.handleOf(key), options));

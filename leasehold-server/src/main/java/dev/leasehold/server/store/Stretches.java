@@ -39,22 +39,22 @@ final class Stretches {
 
   /** Reads about a megabyte from the start of a stretch. It is empty only if the stretch is. */
   static List<Entry> read(Stretch stretch, Storage.Frozen records) {
-    List<Entry> all = new ArrayList<>();
-    byte[] from = stretch.from();
-    for (long bytes = 0; bytes < Storage.PAGE_BYTES && KeyGaps.isBelow(from, stretch.to()); ) {
-      List<Entry> page = records.scan(from, stretch.to());
-      if (page.isEmpty()) {
-        break;
-      }
-      all.addAll(page);
-      byte[] last = page.get(page.size() - 1).key();
-      if (Records.isRow(last)) {
-        all.addAll(records.get(List.of(Records.patchKey(last))));
-      }
-      bytes += page.stream().mapToLong(entry -> entry.key().length + entry.value().length).sum();
-      from = after(all);
-    }
-    return all;
+    return records.pass(
+        stretch.to(),
+        cursor -> {
+          List<Entry> all = new ArrayList<>();
+          long bytes = 0;
+          cursor.seek(stretch.from());
+          for (byte[] key = cursor.key();
+              key != null && (bytes < Storage.PAGE_BYTES || Records.isPatch(key));
+              key = cursor.key()) {
+            byte[] value = cursor.value();
+            all.add(new Entry(key, value));
+            bytes += key.length + value.length;
+            cursor.next();
+          }
+          return all;
+        });
   }
 
   /** Returns where the stretch goes on after what has been {@link #read}. */
