@@ -62,7 +62,8 @@ final class RangeReads<W> {
   private final Function<List<W>, CompletableFuture<List<Runnable>>> background;
   private final FairQueue<Waiting<W>> waiting = new FairQueue<>(Waiting::group);
   private final Set<Caller> callers = new HashSet<>();
-  private boolean reading;
+  private int mostBatches = 1;
+  private int batches;
 
   RangeReads(
       ShardState state,
@@ -86,7 +87,11 @@ final class RangeReads<W> {
   }
 
   static RangeReads<Work> withCursor(ShardState state, LockWaits lockWaits, Env env) {
-    return new RangeReads<>(state, lockWaits, env, batch -> read(state.storage, batch));
+    RangeReads<Work> reads =
+        new RangeReads<>(state, lockWaits, env, batch -> read(state.storage, batch));
+    // The next waits behind the one that is read, or the reader would idle for each turn here.
+    reads.mostBatches = 2;
+    return reads;
   }
 
   private static CompletableFuture<List<Runnable>> read(Storage storage, List<Work> batch) {
@@ -145,9 +150,12 @@ final class RangeReads<W> {
   }
 
   void endTurn() {
-    if (reading || waiting.isEmpty() || state.holdings.isSealed()) {
-      return;
+    while (batches < mostBatches && !waiting.isEmpty() && !state.holdings.isSealed()) {
+      beginBatch();
     }
+  }
+
+  private void beginBatch() {
     List<Caller> askers = new ArrayList<>();
     List<W> batch = new ArrayList<>();
     while (batch.size() < mostInBatch && !waiting.isEmpty()) {
@@ -163,12 +171,12 @@ final class RangeReads<W> {
     if (batch.isEmpty()) {
       return;
     }
-    reading = true;
+    batches++;
     Tasks.then(
         background.apply(batch),
         env,
         answers -> {
-          reading = false;
+          batches--;
           askers.forEach(callers::remove);
           answers.forEach(Runnable::run);
         });

@@ -171,10 +171,11 @@ class FamiliesTest {
     try (Database database = open(BUFFER_BYTES, CACHE_BYTES)) {
       fill(database, 1, 10_000);
       database.flush();
-      Path first = largest(files());
+      List<Path> earlier = files();
+      Path first = largest(earlier);
       fill(database, 2, 20_000);
       database.flush();
-      Path second = largest(files());
+      Path second = largest(files().stream().filter(file -> !earlier.contains(file)).toList());
       try (Families.Pin backup = database.pin()) {
         expire(database, 2);
         assertThat(database.get(key(1, 7))).isNull();

@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import java.io.IOException;
 import dev.leasehold.History;
 import dev.leasehold.RequestId;
 import dev.leasehold.server.disk.Folders;
@@ -53,11 +54,27 @@ final class HistoryBench {
       HistoryBench bench = new HistoryBench(storage, Integer.parseInt(args[1]) / WRITES);
       bench.fill();
       bench.read(2000, 0);
+      awaitMerges(folder.resolve("database"));
+      bench.read(2000, 0);
       bench.read(100, 1);
       bench.read(10, 20);
     } finally {
       Folders.delete(folder);
     }
+  }
+
+  /** Makes the files look as old as real periods' are, so that the closed ones are merged. */
+  private static void awaitMerges(Path database) throws IOException, InterruptedException {
+    List<Path> before = List.of();
+    for (List<Path> files = Folders.list(database);
+        !files.equals(before);
+        files = Folders.list(database)) {
+      long earlierMillis = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
+      files.forEach(file -> file.toFile().setLastModified(earlierMillis));
+      before = files;
+      Thread.sleep(7000);
+    }
+    System.out.println("The closed periods have been merged.");
   }
 
   private void fill() {
