@@ -1,5 +1,7 @@
 package dev.leasehold.postgres;
 
+import java.util.function.Supplier;
+import java.time.Duration;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.postgres.BatchedWrite.Brought;
@@ -25,8 +27,10 @@ final class Commits implements Lane.Work<Commits.Pending> {
   private final RowAges ages;
   private final IdsAhead idsAhead;
   private final IndexUpkeep indexes;
+  private final Supplier<Duration> retention;
 
-  Commits(RowAges ages, IdsAhead idsAhead, IndexUpkeep indexes) {
+  Commits(RowAges ages, IdsAhead idsAhead, IndexUpkeep indexes, Supplier<Duration> retention) {
+    this.retention = retention;
     this.indexes = indexes;
     this.idsAhead = idsAhead;
     this.ages = ages;
@@ -97,6 +101,7 @@ final class Commits implements Lane.Work<Commits.Pending> {
       columns.addAll(TimerColumns.of(parts));
     }
     columns.addAll(entries.columns());
+    columns.addAll(NameColumns.of(parts, idsAhead, retention.get()));
     return session.call(String.class, "commit_4", columns.toArray());
   }
 

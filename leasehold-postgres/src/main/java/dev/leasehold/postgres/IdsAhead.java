@@ -141,9 +141,14 @@ final class IdsAhead {
             reading.row(), reading.waitNanos(), millis, reading.owner(), reading.epoch());
   }
 
+  /** Whether the id's receipt may have been lost in a restore. */
+  boolean mayBeLost(RequestId id) {
+    return note.lost.has(id);
+  }
+
   /** Returns a look-up whose horizon has passed the id, if its receipt may have been lost. */
   Store.Lookup shown(Store.Lookup lookup, RequestId id) {
-    return id.issuedAtMillis() > lookup.horizonMillis() && note.lost.has(id)
+    return id.issuedAtMillis() > lookup.horizonMillis() && mayBeLost(id)
         ? new Store.Lookup(lookup.receipt(), id.issuedAtMillis())
         : lookup;
   }

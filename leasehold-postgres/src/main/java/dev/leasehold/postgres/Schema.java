@@ -22,7 +22,7 @@ final class Schema {
    * Counts changes to the procedures that processes of the same format need not know of. They are
    * replaced by the first process with a higher revision, and earlier ones then call the new ones.
    */
-  private static final int REVISION = 15;
+  private static final int REVISION = 16;
 
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
 

@@ -78,6 +78,18 @@ BEGIN
   END IF;
 END $$;
 
+-- What the index receipts_name holds of a receipt.
+CREATE OR REPLACE FUNCTION leasehold.named(request bytea, key bytea) RETURNS bytea LANGUAGE sql IMMUTABLE
+AS $$ SELECT substring(request FROM position('\x00'::bytea IN request)) || key $$;
+
+-- While a migration builds that index, only a small table can be searched.
+CREATE OR REPLACE FUNCTION leasehold.finds_names() RETURNS boolean LANGUAGE plpgsql
+AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_index WHERE indexrelid = to_regclass('leasehold.receipts_name') AND indisvalid)
+    OR pg_relation_size('leasehold.receipts') < 1 << 20;
+END $$;
+
 -- Takes the writes of several commits, in the order of their keys, no key twice. It locks and checks
 -- every row, and then writes those of the commits that fit. A new value keeps so many bytes of the old
 -- one's head and tail. It answers the commits that did not fit, those that had landed earlier, and a
@@ -111,6 +123,8 @@ CREATE OR REPLACE PROCEDURE leasehold.commit_4(
   timer_commands bytea[] = NULL, timer_bodies bytea[] = NULL,
   index_stamp bigint = 0, index_commits bigint[] = NULL, index_ids bigint[] = NULL, index_keys bytea[] = NULL,
   index_bytes bytea[] = NULL, index_expiries bigint[] = NULL,
+  name_commits bigint[] = NULL, name_keys bytea[] = NULL, name_requests bytea[] = NULL, name_times bigint[] = NULL,
+  caller_now_millis bigint = NULL, retention_millis bigint = NULL,
   INOUT answer text = NULL) LANGUAGE plpgsql
 AS $$
 DECLARE
@@ -161,6 +175,17 @@ BEGIN
           AND (w.is_erasure OR leasehold.table_of(w.key) = ANY (histories))
         OR w.has_changes IS NOT TRUE AND open_feeds IS NOT NULL
           AND leasehold.changes_of(leasehold.table_of(w.key)) = ANY (open_feeds));
+  END IF;
+  -- The rows are locked, so this sees the receipts of all their commits, and a horizon that covers those which are gone.
+  IF name_commits IS NOT NULL THEN
+    unfit := unfit || CASE WHEN NOT leasehold.finds_names() THEN name_commits ELSE ARRAY(
+      SELECT n.commit FROM (SELECT unnest(name_commits), unnest(name_keys), unnest(name_requests), unnest(name_times))
+          AS n(commit, wanted, asked, earliest)
+      WHERE n.earliest <= (SELECT leasehold.horizon(horizon_millis, caller_now_millis, retention_millis)
+                           FROM leasehold.store WHERE only_row)
+        OR (SELECT true FROM leasehold.receipts
+            WHERE leasehold.named(request, key) = leasehold.named(n.asked, n.wanted)
+            ORDER BY issued_millis + 0 DESC LIMIT 1)) END;
   END IF;
   IF required_commits IS NOT NULL THEN
     unfit := unfit || leasehold.lacking_timers(required_commits, required_keys, required_names, required_tokens);
@@ -266,8 +291,7 @@ BEGIN
     WHERE issued_millis = issued AND key = wanted AND request = asked;
   IF found_receipt IS NULL AND by_name THEN
     SELECT receipt INTO found_receipt FROM leasehold.receipts
-      WHERE substring(request FROM position('\x00'::bytea IN request)) || key
-          = substring(asked FROM position('\x00'::bytea IN asked)) || wanted
+      WHERE leasehold.named(request, key) = leasehold.named(asked, wanted)
       ORDER BY issued_millis + 0 DESC LIMIT 1;
   ELSIF found_receipt IS NULL AND NOT by_name THEN
     SELECT receipt INTO found_receipt FROM leasehold.receipts
@@ -314,10 +338,7 @@ BEGIN
   PERFORM leasehold.make_rows(keys, numbers, claims);
   SELECT * INTO purged FROM leasehold.store WHERE only_row;
   IF 0 > ANY (numbers) THEN
-    -- While a migration builds the index, only a small table can be searched.
-    finds_names := EXISTS (SELECT FROM pg_index
-        WHERE indexrelid = to_regclass('leasehold.receipts_name') AND indisvalid)
-      OR pg_relation_size('leasehold.receipts') < 1 << 20;
+    finds_names := leasehold.finds_names();
   END IF;
   SELECT string_agg(CASE
            WHEN request IS NOT NULL THEN leasehold.sized(receipt)

@@ -3,6 +3,7 @@ package dev.leasehold.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.leasehold.store.Attachment;
 import dev.leasehold.RequestId;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Commit.Write;
@@ -97,6 +98,36 @@ abstract class ReceiptContract extends RowContract {
       assertThat(store.findReceipt(ada, receipt.id()).receipt()).isEqualTo(receipt);
     }
     assertThat(store.findReceipt(ada, receipts.get(0).id()).receipt()).isNotNull();
+  }
+
+  @Test
+  void aCommitIsRejectedWholeIfANameThatItCallsNewIsUsedOrTooOld() throws Exception {
+    StoreClient store = connect(LONG);
+    assumeTrue(store.store().checksNames());
+    Instant now = Instant.now();
+    Receipt used = receipt("used", now);
+    Write first = firstWrite(store, ada, "sword");
+    Commit landed = commit(naming(archiving(first, used), used.id()));
+    assertThat(store.commit(landed)).isTrue();
+    assertThat(store.commit(landed)).as("a resend, which finds its own name").isTrue();
+    Write other = naming(firstWrite(store, key("other"), "shield"), used.id());
+    RequestId fresh = RequestId.of("fresh", now);
+
+    for (RequestId id :
+        List.of(
+            used.id(),
+            RequestId.of("used", now.plusSeconds(60)),
+            RequestId.of("old", now.minus(LONG).minus(LONG)))) {
+      assertThat(store.commit(commit(List.of(naming(next(first, "axe"), fresh, id), other))))
+          .as("%s", id)
+          .isFalse();
+    }
+    assertThat(store.read(other.key()).row().value()).isNull();
+    assertThat(store.commit(commit(List.of(naming(next(first, "axe"), fresh), other)))).isTrue();
+  }
+
+  private static Write naming(Write write, RequestId... ids) {
+    return write.with(new Attachment.NewNames(List.of(ids)));
   }
 
   @Test

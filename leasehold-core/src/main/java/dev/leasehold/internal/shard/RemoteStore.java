@@ -92,6 +92,11 @@ public abstract class RemoteStore implements Store {
   }
 
   @Override
+  public boolean checksNames() {
+    return true;
+  }
+
+  @Override
   public boolean takesPatches() {
     return true;
   }

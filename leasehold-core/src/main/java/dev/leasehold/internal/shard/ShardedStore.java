@@ -93,11 +93,6 @@ public final class ShardedStore extends RemoteStore {
   }
 
   @Override
-  public boolean checksNames() {
-    return true;
-  }
-
-  @Override
   public boolean keepsFeeds() {
     return true;
   }

@@ -4,6 +4,7 @@ import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import dev.leasehold.store.ClusterMemory;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
@@ -197,7 +198,7 @@ class ReportsTest {
           session, List.of(Loads.claim(1, key, 1, claim -> {}), Loads.read(key, read -> {})));
       Commit commit = TestMember.commitOf(write("bank", 1, version, "x".repeat(500)));
       Commits.Pending pending = new Commits.Pending(commit, landed -> assertThat(landed).isTrue());
-      new Commits(new RowAges(() -> 0), idsAhead, new IndexUpkeep())
+      new Commits(new RowAges(() -> 0), idsAhead, new IndexUpkeep(), () -> Duration.ofDays(1))
           .send(session, List.of(pending));
       pending.deliver();
     }
