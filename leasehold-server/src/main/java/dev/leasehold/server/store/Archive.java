@@ -26,6 +26,7 @@ final class Archive implements Keeper {
 
   final NameIndex names;
   final ReceiptPeriods periods;
+  final ReceiptFilters filters;
 
   /**
    * What a release before 0.12.0 logged is filed as that release did. Another replica may have it
@@ -43,6 +44,8 @@ final class Archive implements Keeper {
     this.summary = state.summary;
     this.names = new NameIndex(state.ownStorage, summary, state.env);
     this.periods = ReceiptPeriods.of(summary.kept.get(ReceiptLayout.START[0]));
+    this.filters = new ReceiptFilters(state.ownStorage.headBytes() / 2);
+    periods.onBegin = filters::begin;
   }
 
   @Override
@@ -80,9 +83,9 @@ final class Archive implements Keeper {
             new StoredReceipt(receipt, version).toBytes());
         names.add(write.key(), id);
       } else {
-        storage.put(
-            ReceiptLayout.receiptKey(periods.open(id.issuedAtMillis()), write.key(), id),
-            StoredReceipt.nameless(receipt, version).toBytes());
+        byte[] key = ReceiptLayout.receiptKey(periods.open(id.issuedAtMillis()), write.key(), id);
+        filters.add(key);
+        storage.put(key, StoredReceipt.nameless(receipt, version).toBytes());
       }
     }
   }
@@ -99,6 +102,7 @@ final class Archive implements Keeper {
   @Override
   public void horizonMoved(long beforeMillis) {
     if (periods.dropUpTo(summary.horizonMillis)) {
+      filters.dropUpTo(summary.horizonMillis);
       storage.deleteRange(ReceiptLayout.START, ReceiptLayout.from(summary.horizonMillis + 1));
     }
     if (summary.horizonMillis > beforeMillis) {
@@ -118,7 +122,8 @@ final class Archive implements Keeper {
       into.put(record.key(), record.value());
       names.adopt(record);
     } else if (ReceiptLayout.periodOf(record.key()) > summary.horizonMillis) {
-      periods.ends().add(ReceiptLayout.periodOf(record.key()));
+      periods.add(ReceiptLayout.periodOf(record.key()));
+      filters.add(record.key());
       into.put(record.key(), record.value());
     }
   }

@@ -10,10 +10,10 @@ final class PagedLongs {
   final int length;
   private final long[][] pages;
 
-  /** Makes zeros, whose number must be a power of two. */
+  /** Makes so many zeros. */
   PagedLongs(int length) {
     this.length = length;
-    pages = new long[Math.max(1, length >> PAGE_BITS)][];
+    pages = new long[(length + PAGE_LENGTH - 1) >> PAGE_BITS][];
     Arrays.setAll(pages, unused -> new long[Math.min(length, PAGE_LENGTH)]);
   }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import java.util.function.LongConsumer;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Tag;
@@ -20,6 +21,9 @@ final class ReceiptPeriods {
 
   /** From this many on each is twice as long as the last, so that wild times leave few. */
   private static final int MOST_OF_USUAL_LENGTH = 8;
+
+  /** Hears of each period that is added, before it has any record. */
+  LongConsumer onBegin = end -> {};
 
   private final NavigableSet<Long> ends = new TreeSet<>();
   private long lengthMillis = Resize.toSuit(Duration.ofDays(1)).lengthMillis;
@@ -56,8 +60,14 @@ final class ReceiptPeriods {
     if (begun != null && begun <= issuedMillis + rest) {
       return begun;
     }
-    ends.add(issuedMillis + rest);
+    add(issuedMillis + rest);
     return issuedMillis + rest;
+  }
+
+  void add(long end) {
+    if (ends.add(end)) {
+      onBegin.accept(end);
+    }
   }
 
   /** Forgets the periods that have ended by this time, and returns whether there were any. */

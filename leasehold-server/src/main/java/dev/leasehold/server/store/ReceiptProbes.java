@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import java.util.BitSet;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.store.Key;
@@ -7,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Finds out for a leader which ids may have receipts. Nearly all are new, and to show that takes a
+ * Finds out for a leader which ids may have receipts. Nearly all are new. Where the {@link ReceiptFilters} cannot show that, it takes a
  * filter of each of the database's sorted runs. Other threads ask those, a batch at a time.
  */
 final class ReceiptProbes {
@@ -60,10 +61,13 @@ final class ReceiptProbes {
       starts[i + 1] = places.size();
     }
     long beganNanos = env.clock().nanos();
+    List<Integer> unsure = archive.filters.candidates(places);
     Tasks.then(
-        storage.whichMayExist(places),
+        storage.whichMayExist(unsure.stream().map(places::get).toList()),
         env,
-        existing -> {
+        found -> {
+          BitSet existing = new BitSet();
+          found.stream().forEach(i -> existing.set(unsure.get(i)));
           underWay -= all.size();
           long tookNanos = env.clock().nanos() - beganNanos;
           for (int i = 0; i < all.size(); i++) {
