@@ -1,7 +1,5 @@
 package dev.leasehold.postgres;
 
-import java.util.function.Supplier;
-import java.time.Duration;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.postgres.BatchedWrite.Brought;
@@ -9,6 +7,7 @@ import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -17,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Sends commits through the procedure {@code commit_4}. */

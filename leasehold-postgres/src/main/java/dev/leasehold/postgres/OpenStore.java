@@ -51,9 +51,11 @@ final class OpenStore implements Store {
     alterations = new Alterations(database, sessions.get(0));
     IndexUpkeep indexes = new IndexUpkeep();
     commits =
-        connections.lane(new Commits(database.ages, idsAhead, indexes, retention), engine, Lane.Kind.COMMITS);
+        connections.lane(
+            new Commits(database.ages, idsAhead, indexes, retention), engine, Lane.Kind.COMMITS);
     erasures =
-        connections.lane(new Commits(database.ages, idsAhead, indexes, retention), engine, Lane.Kind.ERASURES);
+        connections.lane(
+            new Commits(database.ages, idsAhead, indexes, retention), engine, Lane.Kind.ERASURES);
     loads = connections.lane(new Loads(database.ages, retention), engine, Lane.Kind.LOADS);
     reads =
         connections.lane(

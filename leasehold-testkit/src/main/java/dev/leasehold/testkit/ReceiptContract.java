@@ -3,8 +3,8 @@ package dev.leasehold.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.leasehold.store.Attachment;
 import dev.leasehold.RequestId;
+import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Commit.Write;
 import dev.leasehold.store.Key;

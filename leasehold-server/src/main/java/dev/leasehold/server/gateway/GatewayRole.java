@@ -206,7 +206,9 @@ public final class GatewayRole implements Actor {
   /** Returns null if it has answered the request itself. */
   private @Nullable Call pass(Store open, Caller caller, Message body) {
     if (body instanceof CommitWrites commit) {
-      if ((commit.commit().erases() && !open.canErase()) || (!open.checksNames() && commit.commit().writes().stream().anyMatch(write -> write.newNames() != null))) {
+      if ((commit.commit().erases() && !open.canErase())
+          || (!open.checksNames()
+              && commit.commit().writes().stream().anyMatch(write -> write.newNames() != null))) {
         env.send(caller.address, new Reply(caller.call, new Verdict(false)));
         return null;
       }

@@ -1,7 +1,5 @@
 package dev.leasehold.server.store;
 
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
@@ -13,6 +11,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
 /** A backup's file: its origin, pages of records in any order, an empty page and the floors. */

@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import java.util.function.LongConsumer;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Tag;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

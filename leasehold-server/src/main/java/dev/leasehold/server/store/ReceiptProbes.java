@@ -1,15 +1,16 @@
 package dev.leasehold.server.store;
 
-import java.util.BitSet;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
- * Finds out for a leader which ids may have receipts. Nearly all are new. Where the {@link ReceiptFilters} cannot show that, it takes a
- * filter of each of the database's sorted runs. Other threads ask those, a batch at a time.
+ * Finds out for a leader which ids may have receipts. Nearly all are new. Where the {@link
+ * ReceiptFilters} cannot show that, it takes a filter of each of the database's sorted runs. Other
+ * threads ask those, a batch at a time.
  */
 final class ReceiptProbes {
   private static final int MOST_IN_BATCH = 256;

@@ -56,7 +56,10 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   /** The memory for one write buffer, and for one generation of heads. At most five are in use. */
   static final long TABLE_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 10, 256 << 20);
 
-  /** The memory for rows, so that with those tables, and half of one for {@link ReceiptFilters}, a quarter of the heap stays free. */
+  /**
+   * The memory for rows, so that with those tables, and half of one for {@link ReceiptFilters}, a
+   * quarter of the heap stays free.
+   */
   static final long ROWS_BYTES = Runtime.getRuntime().maxMemory() / 4 * 3 - 11 * TABLE_BYTES / 2;
 
   private final Env env;

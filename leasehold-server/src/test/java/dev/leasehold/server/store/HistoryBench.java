@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import java.io.IOException;
 import dev.leasehold.History;
 import dev.leasehold.RequestId;
 import dev.leasehold.server.disk.Folders;
@@ -13,6 +12,7 @@ import dev.leasehold.store.HistoryRecord;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
