@@ -194,6 +194,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 ## Speed
 
 - [1,000 members, 20 million keys and 2 million calls a second](speed/thousand-members.md)
+- [A large fleet paces its packets](speed/convoys.md)
 - [Where the time goes at full size](speed/where-time-goes.md)
 - [The baseline](speed/baseline.md)
 - [What the JIT costs a cold member](speed/compilation.md)

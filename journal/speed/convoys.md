@@ -1,0 +1,71 @@
+# A large fleet paces its packets
+
+## The problem
+
+1,000 members on machines of 4 cores, with 36 shards, failed 1 to 3% of `tidewater`'s calls from 700,000 a second on, and 0.4% at 2 million. The floor failed none.
+Later in that run a profiler stalled the three coordinators, and 690 members lost their leases.
+
+## What the run's samples and logs show
+
+| Suspect | What was found |
+|---|---|
+| The directory, whose machines were 80% full | Not the cause. Of the failures that twelve members logged before the stall, 2 name the coordinator, 177 the store, and 119 only say "overloaded" |
+| **The shards' machines** | A leader took about three of its machine's four cores, mostly for packets, and a follower under one. Three machines held two shards. Their leads were often handed over, at times to the machine that had the other. In one such spell the median round trips of two machines were 126 and 1,742 ms, with 1,750 retransmissions a second. One shard of 36 is 2.8% of the store's calls |
+| Members that were short of CPU | At 2 million a second, 24% of the failures were on one host that had lost half of its cores |
+| Links that churn, at 13 dials a second for each host | The mesh was still forming. That is 2.2 for each member, or 400 of its 500 in three minutes. `Link.close` was seen only in a profile that included the zone's loss |
+| The hottest key's owner, at 1.00 core | That was one sample of 5 s, between others of 0.16. The busiest engines averaged 0.30 |
+| `Segment.compact`, at 39% of a directory thread | Three quarters of it was the sweep after the lost leases |
+| `LeaseRole.layout`, at 37% of the lease group's thread | Each `AskMap` rebuilt the layout. Members send one whenever a shard or a partition has been silent for 200 ms |
+
+A member sends each shard about 20 requests a second, so each has a packet of its own. Nothing slowed them down when a leader's link was full, because the leader cannot see that queue, and so reported none.
+Worse, each read that took 100 ms also sent the directory a `Guess`, which we take for part of what filled the coordinators' machines.
+
+## Shards: convoys
+
+`Convoy` had held back only requests to the directory, by their whole round trip. It now serves shards too, and goes by the part of a round trip that neither the answer nor the member's own queue explains.
+The gap is three times what that part exceeds the quickest one by, less 15 ms. It shrinks over 2 s. A read's wait for its convoy counts as a known queue, so it sends no `Guess`.
+
+The longest gap grows with the fleet, by 0.25 ms for each member, so that a fleet of any size can be held to 4,000 packets a second for each replica. A fleet of under 40 is not paced.
+
+The simulation's `NarrowLink` passes a fixed number of packets a second. [FullLink.java](../programs/FullLink.java) has 1,000 members send one shard 20 requests a second each, which is 45,000 packets with the answers. Each row is one seed, for 8 s.
+
+| A link of 28,000 packets a second | Writes that failed | Reads, p50 / p99 | Writes, p50 / p99 | The coordinators' packets a second |
+|---|---|---|---|---|
+| Before | 42%, and the queue was still growing | 1,920 / 2,560 ms | 2,104 / 2,981 ms | 28,000 |
+| Convoys alone, with a gap of twice the excess over 10 ms | 0 | 83 / 273 | 111 / 403 | 17,000 |
+| That, with no `Guess`, and with fewer probes and resends | 0 | 75 / 217 | 113 / 471 | 9,600 |
+| **Three times the excess over 15 ms** | 0 | 69 / 229 | 101 / 407 | 10,200 |
+| For comparison, a link with room | 0 | 1 / 9 | 6 / 389 | 9,100 |
+
+The write p99 there is that of the simulated log, which stalls in one round of a hundred. Four times the excess did about as well as three. With a link of 18,000 and a pause of 1 s on top, an earlier version still failed 4% of the writes: the first answers that show a queue come only after it.
+
+## Coordinators: a stall that fed itself
+
+The stall was the profiler's, and its length was ours. To coordinators that were silent, each member sent 128 probes and 7 requests for a map a second, since it has a caller of its own for each group and purpose.
+So 1,000 members sent more than the machines could take, and the silence went on. The next leader then counted 2 s in which the renewals stood in that queue, and ended the leases.
+
+Three changes follow:
+
+- Probes are at least the fleet's longest gap apart. To a replica that does not answer, that doubles up to eight times as much, or twice as much for the lease. A map is asked for at most once in 16 such gaps.
+- The layout is kept until an address changes.
+- While over half of the members are overdue, the leader ends no lease as long as it hears nobody or they keep coming back (`MassSilence`). A lease that ends later is always safe.
+
+[StalledCoordinators.java](../programs/StalledCoordinators.java) pauses all three for 5 s. It has 1,000 members, each of which writes 10 new keys a second, and links of 30,000 packets a second. The changes were measured together.
+
+| | Before | After |
+|---|---|---|
+| A member's probes a second, in the pause's first and next 2 s | 128, 68 | 32, 13 |
+| Members that kept their lease | 0 | 1,000 |
+| The link's queue, 9 s after the pause | 4.4 s, and growing | 0.06 s |
+| Writes that failed, of 160,000 | 81,000, and 29,000 had no answer yet | 25,000, and 2,000 |
+
+The price is that a large fleet finds a new leader up to 250 ms later.
+
+We first ended the wait when few members had come back between two fixed looks. A look that fell just after the first had returned ended 400 leases. The count now begins with the first member that is heard.
+A fixed grace for every lease was dropped on paper: an election makes most members overdue too, and would then have delayed a dead zone's keys by all of it.
+
+## Also changed
+
+- The directory sweeps once in 40 ms instead of 2. A segment that fills up drops its free keys anyway, and sweeping begins just when a zone's keys are being granted again. This was not measured.
+- A member forgets a leader's long queue after 5 s without a call, and no longer after as long as that queue was. `OverrunShardTest` had failed on one seed in 60 for that, before and after the convoys, and now on none of 150.
+- With gaps of up to 6 ms for its 24 members, that test's overrun reads fell short on 4 seeds of 80, and on 1 without. That is too few to prove a cost, but such gaps gain nothing, which is why small fleets have none.
