@@ -39,6 +39,25 @@ The simulation's `NarrowLink` passes a fixed number of packets a second. [FullLi
 
 The write p99 there is that of the simulated log, which stalls in one round of a hundred. Four times the excess did about as well as three. With a link of 18,000 and a pause of 1 s on top, an earlier version still failed 4% of the writes: the first answers that show a queue come only after it.
 
+Sixteen requests to a shard leave at once, since a bulk of calls would otherwise get only one window through in each gap. That was added after these runs, in which a convoy seldom has five.
+
+### On real sockets
+
+[ManyMembers.java](../programs/ManyMembers.java) runs 300 members in one JVM, against one shard of one replica. For 25 s the kernel passes only so many packets a second to and from that shard (`htb`, with an overhead of 10,000 B on each). These are single runs on four busy cores, and no call failed in any.
+
+| Calls; the link's packets a second | Before, p50 / p99 | After | All packets a second, before; after |
+|---|---|---|---|
+| 9,000; 15,000 | 190 / 392 ms | 54 / 110 ms | 28,700; 16,600 |
+| 4,000; 7,000 | 701 / 1,431 | 735 / 1,478 | 14,100; 9,700 |
+
+The second link is too narrow even for the longest gaps, since each request costs three or four packets with its answers and acknowledgements. Only the `Guess`es went.
+The old build did not collapse as it does in the simulation. We take it that TCP joins small writes once they queue in the sender's own kernel, which a queue at the far end would not cause.
+
+### Not built
+
+While keys are first being used, a quarter of a shard's requests are claims that no call waits for. They could wait for the next request to their shard, which by arithmetic saves a fifth of its packets.
+But a write that follows a player's first read would then wait for them in a healthy fleet too, and convoys already join them when it matters.
+
 ## Coordinators: a stall that fed itself
 
 The stall was the profiler's, and its length was ours. To coordinators that were silent, each member sent 128 probes and 7 requests for a map a second, since it has a caller of its own for each group and purpose.

@@ -28,6 +28,12 @@ final class Convoy {
   /** Requests that follow each other this closely are of one turn, and share its packet. */
   private static final long TURN_NANOS = Timing.MILLISECOND_NANOS / 4;
 
+  /**
+   * So many requests to a shard fill a packet. They leave at once, or a bulk of calls would get only
+   * one window through in each gap.
+   */
+  private static final int FULL_LOAD = 16;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Rpc rpc;
@@ -57,8 +63,13 @@ final class Convoy {
     } else if (held.isEmpty() && nowNanos >= dueNanos(nowNanos)) {
       sentNanos = nowNanos;
       leave(call, request, nowNanos);
-    } else if (held.add(new Held(call, request)) && held.size() == 1) {
-      sendWhenDue();
+    } else {
+      held.add(new Held(call, request));
+      if (held.size() == 1) {
+        sendWhenDue();
+      } else if (held.size() == FULL_LOAD && request.group().isShard()) {
+        sendHeld(nowNanos);
+      }
     }
   }
 
@@ -124,6 +135,10 @@ final class Convoy {
           });
       return;
     }
+    sendHeld(nowNanos);
+  }
+
+  private void sendHeld(long nowNanos) {
     sentNanos = nowNanos;
     held.forEach(each -> leave(each.call, each.request, nowNanos));
     held.clear();

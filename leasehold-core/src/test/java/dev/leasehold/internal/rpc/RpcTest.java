@@ -682,7 +682,7 @@ class RpcTest implements Env, Clock {
 
     a.lateMillis = 100;
     packetsOfACallEachMillisecond(1000);
-    assertThat(packetsOfACallEachMillisecond(1000)).isBetween(3, 6);
+    assertThat(packetsOfACallEachMillisecond(1600)).as("full loads of 16").isBetween(99, 101);
   }
 
   @Test
