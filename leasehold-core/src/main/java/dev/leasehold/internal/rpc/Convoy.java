@@ -29,8 +29,8 @@ final class Convoy {
   private static final long TURN_NANOS = Timing.MILLISECOND_NANOS / 4;
 
   /**
-   * So many requests to a shard fill a packet. They leave at once, or a bulk of calls would get only
-   * one window through in each gap.
+   * So many requests to a shard fill a packet. They leave at once, or a bulk of calls would get
+   * only one window through in each gap.
    */
   private static final int FULL_LOAD = 16;
 
