@@ -16,8 +16,7 @@ import dev.leasehold.internal.protocol.Timing;
  * <p>The engine feeds it, and callers' threads ask it. See journal/overload/one-rule.md.
  */
 final class Backlog {
-  static final int NO_LIMIT = Integer.MAX_VALUE;
-
+  private static final int NO_LIMIT = Integer.MAX_VALUE;
   private static final int LEAST = 2;
 
   /** A backlog's growth is judged in rounds of this length, and a limit is set in shorter ones. */
@@ -61,12 +60,18 @@ final class Backlog {
 
   /** Returns whether a call must be refused, and notes it if so. Any thread may ask. */
   boolean refuses(int inFlight) {
-    if (inFlight < limit) {
-      return false;
-    } else if (!hasRefused) {
+    boolean refuses = inFlight >= limit;
+    if (refuses) {
+      wasReached();
+    }
+    return refuses;
+  }
+
+  /** Hears that the limit is still needed. Any thread may tell. */
+  void wasReached() {
+    if (!hasRefused) {
       hasRefused = true;
     }
-    return true;
   }
 
   /** Whether nothing is answered. That is an outage, whose end calls should be able to await. */

@@ -127,7 +127,6 @@ final class Lane implements Lines.Line {
   private long failingUntilNanos = Long.MIN_VALUE;
 
   private boolean waitsForCallbacks;
-  private boolean wasFull;
 
   /** How many calls in the line have a higher priority than the lane. */
   private int outranking;
@@ -217,8 +216,10 @@ final class Lane implements Lines.Line {
     int left = room;
     if (left != Router.UNLIMITED) {
       room = left - 1;
-      // After a long turn so many have ended that all which the gate let in can start at once.
-      wasFull |= left <= 1;
+      if (left <= 1 && backlog != null) {
+        // After a long turn so many have ended that all which the gate let in can start at once.
+        backlog.wasReached();
+      }
     }
     if (held() == 0 && hasRoom(nowNanos) && nowNanos < call.lastStartNanos()) {
       start(ticket, nowNanos);
@@ -275,7 +276,7 @@ final class Lane implements Lines.Line {
           waitsForCallbacks
               ? nowNanos + 2 * Tuning.FIRST_PAUSE_NANOS
               : Math.min(
-                  isBraking(nowNanos) ? surge.periodEndNanos() : Long.MAX_VALUE,
+                  holdsSurgeBack(nowNanos) ? surge.periodEndNanos() : Long.MAX_VALUE,
                   TimerWheel.looselyAfter(nowNanos)));
     }
     return any;
@@ -288,9 +289,11 @@ final class Lane implements Lines.Line {
     if (backlog == null || !backlog.hasLimit()) {
       return Router.UNLIMITED;
     }
-    var unused = backlog.refuses(wasFull ? Backlog.NO_LIMIT : inFlight() - SHORT_LINE);
-    wasFull = false;
-    return backlog.limit() + SHORT_LINE - inFlight();
+    int left = backlog.limit() + SHORT_LINE - inFlight();
+    if (left <= 0) {
+      backlog.wasReached();
+    }
+    return left;
   }
 
   private boolean hasLimit() {
@@ -365,9 +368,9 @@ final class Lane implements Lines.Line {
     } else if (outranking > 0) {
       return ageNanos > call.timeoutNanos() / 4;
     }
-    return !isBusy
-        ? call.startNanos >= lineNanos && ageNanos > call.timeoutNanos() / 3
-        : ageNanos > call.timeoutNanos() / 2;
+    return isBusy
+        ? ageNanos > call.timeoutNanos() / 2
+        : call.startNanos >= lineNanos && ageNanos > call.timeoutNanos() / 3;
   }
 
   /** Short of a known overload, a stale call is as likely to be answered as a new one. */
@@ -387,8 +390,8 @@ final class Lane implements Lines.Line {
     return call.pass.priority.compareTo(priority) > 0;
   }
 
-  /** The brake is there to keep others' floods from delaying calls of high priority. */
-  private boolean isBraking(long nowNanos) {
+  /** A surge is held back to keep others' floods from delaying calls of high priority. */
+  private boolean holdsSurgeBack(long nowNanos) {
     return window.isOpen() && priority != Priority.HIGH && surge.holdsBack(nowNanos);
   }
 
@@ -403,7 +406,7 @@ final class Lane implements Lines.Line {
   private boolean hasRoom(long nowNanos) {
     boolean isOwed =
         isAmongOrphans(nowNanos) && window.underWay() < AMONG_ORPHANS / context.shards.count();
-    if (!bytes.hasRoom() || (!isOwed && (isBraking(nowNanos) || !window.admits(nowNanos)))) {
+    if (!bytes.hasRoom() || (!isOwed && (holdsSurgeBack(nowNanos) || !window.admits(nowNanos)))) {
       return false;
     }
     waitsForCallbacks = !callers.keepUp();

@@ -110,7 +110,7 @@ public final class Router {
   public void admit(PendingCall call, Admission.Pass pass, long startNanos, long deadlineNanos) {
     pass.arrived();
     call.pass = pass;
-    call.isInBulk = pass.floods;
+    call.isInBulk = pass.floods || !pass.isRefusable;
     admit(call, startNanos, deadlineNanos);
   }
 

@@ -20,6 +20,7 @@ final class Slowness extends Timer {
   private static final long LATEST_NANOS = 12 * GRADE_NANOS;
 
   private static final int SAMPLES = 8;
+  private static final long GAP_STRIDE_NANOS = 61_803_399;
 
   /** A JVM has compiled most of a call's path after this many calls. */
   private static final int WARM_CALLS = 2000;
@@ -34,6 +35,7 @@ final class Slowness extends Timer {
   private final Context context;
   private int calls;
   private long sampleNanos;
+  private long extraGapNanos;
   private long lateNanos;
 
   Slowness(Context context) {
@@ -48,7 +50,9 @@ final class Slowness extends Timer {
   /** Takes a sample soon, and more until they show the member to be quick. */
   void watch(long nowNanos) {
     if (!isSet()) {
-      sampleNanos = nowNanos + Tuning.SLOWNESS_SAMPLE_NANOS;
+      // A fixed gap would keep step with a quota of CPU, and always end while this process runs.
+      extraGapNanos = (extraGapNanos + GAP_STRIDE_NANOS) % Tuning.SLOWNESS_SAMPLE_NANOS;
+      sampleNanos = nowNanos + Tuning.SLOWNESS_SAMPLE_NANOS / 2 + extraGapNanos;
       context.timers.set(this, sampleNanos);
     }
   }

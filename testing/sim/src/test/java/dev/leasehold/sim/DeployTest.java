@@ -115,6 +115,22 @@ class DeployTest {
     assertThat(moves()).isEqualTo(movesBefore);
   }
 
+  /** A container's quota of CPU is dealt out in periods of 100 ms. */
+  @Test
+  void soDoesOneThatRunsForATenthOfEachPeriod() {
+    start(1);
+    await(members.get(0), Kind.PREFER);
+    shareKeyFor(20 * SECOND);
+    Service owner = cluster.ownerOf(0);
+
+    for (long atNanos = 0; atNanos < 8 * SECOND; atNanos += 100 * MILLISECOND) {
+      world.after(atNanos, () -> owner.hangEngine(90 * MILLISECOND));
+    }
+    shareKeyFor(5 * SECOND);
+
+    assertThat(cluster.ownerOf(0)).isNotNull().isNotSameAs(owner);
+  }
+
   @Test
   void aCoordinatorThatIsSlowForAllMovesNoKey() {
     start(1);

@@ -1,5 +1,6 @@
 package dev.leasehold.sim;
 
+import static dev.leasehold.sim.KnownIssuesTest.expectedToFail;
 import static dev.leasehold.sim.world.World.MICROSECOND;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
@@ -192,6 +193,28 @@ class MarketTest {
   }
 
   /** Runs a second of transfers, which commit refusals, so that the values do not grow. */
+  /** An open bug of the known issues. */
+  @Test
+  void aBusyMarketOnAHostThatRunsForATenthOfTheTime() {
+    start(4, Kind.RELEASE);
+    startASecond(1.5, (call, rank) -> rank);
+    startASecond(1.5, (call, rank) -> rank);
+    world.runFor(SECOND / 2);
+    offer(1.5, (call, rank) -> rank);
+    assertThat(percentileMillis(50)).isLessThan(30);
+
+    Service host = cluster.ownerOf(0);
+    for (long atNanos = 0; atNanos < 12 * SECOND; atNanos += 100 * MILLISECOND) {
+      world.after(atNanos, () -> host.hangEngine(90 * MILLISECOND));
+    }
+    for (int second = 0; second < 11; second++) {
+      tookNanos.clear();
+      startASecond(1.5, (call, rank) -> rank);
+    }
+
+    expectedToFail("it is quick again after 10 s", percentileMillis(50) < 30);
+  }
+
   private void offer(double skew, IntBinaryOperator keyOfRank) {
     tookNanos.clear();
     int calls = startASecond(skew, keyOfRank);
