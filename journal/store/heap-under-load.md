@@ -43,5 +43,6 @@ A load of nothing but values of about 1 MiB therefore still makes arrays of seve
 The bounds do not prove that no load can exhaust the heap. Tables and rows may take 80% of it with their overshoot, half-read requests 6%, and unsent answers 25%. Those add up to more than all, if all were reached at once.
 So `FloodsExhaustServersHeap` tries to reach them, with the archive's options and 2 GiB, which is the least for a shard. It loads 1.6 GB of rows. Sixteen members then write values of 4 MiB, also while a replica is paused, and sixteen others read 150 of those at once.
 
-No server ended, and no call failed. The three replicas had at most 958 to 1,096 MiB after a collection. Each had three or four allocations that waited for the collector, on five cores that other work filled too.
+In two runs on five busy cores no server ended. The replicas had at most 812 to 1,096 MiB after a collection, and up to four allocations each that waited for the collector.
+**0.11.1 passes it too,** so it guards the bounds and does not reproduce the error.
 Hundreds of members that read large values at one moment have not been tried.
