@@ -10,6 +10,7 @@ enum Extra {
   TIMERS,
   INDEXES,
   MIRRORS,
+  SAVES,
   STOP;
 
   String option() {

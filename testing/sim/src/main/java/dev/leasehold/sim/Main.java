@@ -95,6 +95,11 @@ public final class Main implements Callable<Integer> {
     add(Extra.INDEXES, on);
   }
 
+  @Option(names = "--saves", description = "Write many keys in one instant, so they share commits.")
+  void saves(boolean on) {
+    add(Extra.SAVES, on);
+  }
+
   @Option(names = "--mirrors", description = "Keep mirrors of a table, and have them catch up.")
   void mirrors(boolean on) {
     add(Extra.MIRRORS, on);

@@ -94,6 +94,25 @@ final class Players {
     }
   }
 
+  /** Has a member save most keys at once every so often, which makes their owners pool commits. */
+  void keepSaving() {
+    Service member = world.pick(cluster.services);
+    for (int key = 0; key < mix.keys() && member.up() && sessions < MAX_SESSIONS; key++) {
+      Kind kind = world.chance(0.8) ? Kind.COMMAND : world.pick(mix.calls());
+      Request request = draw(kind, key);
+      mayGiveId(request, member, 100);
+      sessions++;
+      call(member.onThread(drawThread()), request, 3, () -> sessions--);
+    }
+    world.after(
+        world.between(MILLISECOND, 150 * MILLISECOND),
+        () -> {
+          if (!stopped) {
+            keepSaving();
+          }
+        });
+  }
+
   private boolean hasOwnerOf(Request request, int hotKey) {
     return request.keys().stream().allMatch(key -> cluster.ownerOf(key) == cluster.ownerOf(hotKey));
   }

@@ -129,6 +129,9 @@ public final class Simulation {
       if (extras.contains(Extra.MIRRORS) && gateways == 0) {
         mirrors.play();
       }
+      if (extras.contains(Extra.SAVES)) {
+        simulation.players.keepSaving();
+      }
       simulation.storm(seed % 3 == 2, extras.contains(Extra.STOP) && !mix.gentle());
       timers.stop();
       searches.stop();

@@ -53,6 +53,11 @@ class SimulationTest {
   }
 
   @Test
+  void writesThatShareACommitKeepEveryPromise() throws ReflectiveOperationException {
+    assertThat(Main.run("--seeds", seeds(100), "--saves")).isZero();
+  }
+
+  @Test
   void everyTimerRunsOnceAndNoneEarly() throws ReflectiveOperationException {
     assertThat(Main.run("--seeds", seeds(400), "--timers")).isZero();
   }
