@@ -17,6 +17,9 @@ import java.util.Set;
 final class MassSilence {
   private static final long NANOS_PER_MEMBER = 15 * Timing.MILLISECOND_NANOS;
 
+  /** A smaller fleet's wait would be over before its leases are. */
+  private static final int LEAST_MEMBERS = 80;
+
   /** Every member that is heard at all is heard in this time. */
   private static final long LOOK_NANOS = 600 * Timing.MILLISECOND_NANOS;
 
@@ -40,7 +43,7 @@ final class MassSilence {
 
   /** Takes the members that are overdue now, of so many, and returns whether to wait for them. */
   boolean excuses(List<Long> silent, int members, long nowNanos) {
-    boolean mostAreSilent = 2 * silent.size() > members;
+    boolean mostAreSilent = members >= LEAST_MEMBERS && 2 * silent.size() > members;
     if (mostAreSilent && !mostWereSilent && nowNanos >= untilNanos) {
       untilNanos = nowNanos + members * NANOS_PER_MEMBER;
       countAnew();
