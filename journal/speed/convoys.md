@@ -20,6 +20,16 @@ Later in that run a profiler stalled the three coordinators, and 690 members los
 A member sends each shard about 20 requests a second, so each has a packet of its own. Nothing slowed them down when a leader's link was full, because the leader cannot see that queue, and so reported none.
 Worse, each read that took 100 ms also sent the directory a `Guess`, which we take for part of what filled the coordinators' machines.
 
+We had also guessed that every first touch waits for the directory. By the code, few do:
+
+| A call on a key with no hint | It waits for | Behind it, if the key is taken |
+|---|---|---|
+| A read | One read of the store | A grant, in a packet that 260 ms of them share, and a claim |
+| A write, if the row says that the key is free | A read and a commit | The same |
+| A write to a key that has no row, or whose row is 100 ms late | Those and a `Look`, side by side with the read | The same |
+| A read of another member's key | One read of the store, which also leaves a hint | Nothing |
+| A write to another member's key | A read or a `Look`, and then the forward | Nothing |
+
 ## Shards: convoys
 
 `Convoy` had held back only requests to the directory, by their whole round trip. It now serves shards too, and goes by the part of a round trip that neither the answer nor the member's own queue explains.
@@ -67,7 +77,7 @@ Three changes follow:
 
 - Probes are at least the fleet's longest gap apart. To a replica that does not answer, that doubles up to eight times as much, or twice as much for the lease. A map is asked for at most once in 16 such gaps.
 - The layout is kept until an address changes.
-- While over half of the members are overdue, the leader ends no lease as long as it hears nobody or they keep coming back (`MassSilence`). A lease that ends later is always safe.
+- While over half of the members are overdue, the leader ends no lease as long as it hears nobody or they keep coming back (`MassSilence`). A lease that ends later is always safe. A fleet of under 80 has no such wait.
 
 [StalledCoordinators.java](../programs/StalledCoordinators.java) pauses all three for 5 s. It has 1,000 members, each of which writes 10 new keys a second, and links of 30,000 packets a second. The changes were measured together.
 
@@ -86,5 +96,6 @@ A fixed grace for every lease was dropped on paper: an election makes most membe
 ## Also changed
 
 - The directory sweeps once in 40 ms instead of 2. A segment that fills up drops its free keys anyway, and sweeping begins just when a zone's keys are being granted again. This was not measured.
+- `Segment.find`, a quarter of a directory thread, was left alone. We take it for cache misses, which looking ahead could overlap only on followers, and the busiest such thread used 0.6 of a core.
 - A member forgets a leader's long queue after 5 s without a call, and no longer after as long as that queue was. `OverrunShardTest` had failed on one seed in 60 for that, before and after the convoys, and now on none of 150.
 - With gaps of up to 6 ms for its 24 members, that test's overrun reads fell short on 4 seeds of 80, and on 1 without. That is too few to prove a cost, but such gaps gain nothing, which is why small fleets have none.
