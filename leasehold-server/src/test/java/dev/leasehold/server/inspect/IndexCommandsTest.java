@@ -123,7 +123,13 @@ class IndexCommandsTest {
 
   @Test
   void anIndexIsReadyAtEveryMomentOfAddingAShard() throws IOException {
-    writeAll(0);
+    // With few keys, a shard that began only once it had them would be ready before anyone asked.
+    for (int first = 0; first < 60_000; first += KEYS) {
+      lots.putAll(
+          IntStream.range(first, first + KEYS)
+              .boxed()
+              .collect(Collectors.toMap(i -> "k" + i, i -> new Lot("axe", i))));
+    }
     Index<Lot> byPrice = lots.index("type", "price").create();
     TestCluster.until(byPrice::isReady);
     Address added = TestPorts.servers(1).get(0);
@@ -136,7 +142,7 @@ class IndexCommandsTest {
       assertThat(byPrice.isReady()).isTrue();
     } while (!command.isDone());
     assertThat(command.join().status()).isZero();
-    assertThat(verify().out()).contains("has 3000 entries").contains("It agrees with the table");
+    assertThat(verify().out()).contains("has 60000 entries").contains("It agrees with the table");
   }
 
   @Test
