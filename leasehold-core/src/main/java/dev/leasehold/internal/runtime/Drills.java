@@ -9,6 +9,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 
 /**
@@ -28,10 +29,13 @@ final class Drills {
 
   private static final long GAP_MILLIS = 4000;
   private static final long SPARE_HEAP_BYTES = 96 << 20;
-  private static final int NAPS = 100;
+  private static final long LONGEST_GAP_MILLIS = 120_000;
 
-  /** A machine on which naps of a millisecond end this late, on average, has no core free. */
-  private static final long LATE_NANOS = 2 * Timing.MILLISECOND_NANOS;
+  /** A core is free if a thread that spins for this long loses under a quarter of the time. */
+  private static final long SPIN_NANOS = 200 * Timing.MILLISECOND_NANOS;
+
+  /** A step of that spinning which takes longer was interrupted. */
+  private static final long STEP_NANOS = Timing.MILLISECOND_NANOS / 10;
 
   private final CountDownLatch stopped = new CountDownLatch(1);
 
@@ -48,9 +52,13 @@ final class Drills {
 
   private void run(Security security) {
     try {
-      for (long millis = FIRST_MILLIS; LEFT.get() > 0 && rests(millis); millis = GAP_MILLIS) {
-        if (hasHeapToSpare() && hasCpuToSpare() && LEFT.getAndDecrement() > 0) {
+      long gapMillis = GAP_MILLIS;
+      for (long millis = FIRST_MILLIS; LEFT.get() > 0 && rests(millis); millis = gapMillis) {
+        if (!hasHeapToSpare() || !hasCpuToSpare(Clock.SYSTEM::nanos)) {
+          gapMillis = Math.min(2 * gapMillis, LONGEST_GAP_MILLIS);
+        } else if (LEFT.getAndDecrement() > 0) {
           WarmUp.drill(security);
+          gapMillis = GAP_MILLIS;
         }
       }
     } catch (InterruptedException | RuntimeException e) {
@@ -69,11 +77,15 @@ final class Drills {
     return jvm.maxMemory() - jvm.totalMemory() + jvm.freeMemory() > SPARE_HEAP_BYTES;
   }
 
-  private static boolean hasCpuToSpare() throws InterruptedException {
-    long startNanos = Clock.SYSTEM.nanos();
-    for (int nap = 0; nap < NAPS; nap++) {
-      Thread.sleep(1);
+  /** A thread that sleeps would not tell, since it gets a core at once even on a full machine. */
+  static boolean hasCpuToSpare(LongSupplier clock) {
+    long startNanos = clock.getAsLong();
+    long lostNanos = 0;
+    for (long last = startNanos; last - startNanos < SPIN_NANOS && lostNanos < SPIN_NANOS / 4; ) {
+      long now = clock.getAsLong();
+      lostNanos += now - last > STEP_NANOS ? now - last : 0;
+      last = now;
     }
-    return Clock.SYSTEM.nanos() - startNanos < NAPS * (Timing.MILLISECOND_NANOS + LATE_NANOS);
+    return lostNanos < SPIN_NANOS / 4;
   }
 }
