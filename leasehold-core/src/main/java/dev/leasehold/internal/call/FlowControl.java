@@ -310,7 +310,7 @@ final class FlowControl {
       outageOf(write.keys.get(i)).answered(write.sentNanos());
     }
     if (write.pass.isRefusable) {
-      busyKeys.answered(write, context.now());
+      busyKeys.answered(write, context.recentNanos());
     }
   }
 

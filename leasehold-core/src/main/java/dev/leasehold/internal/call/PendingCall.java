@@ -25,26 +25,33 @@ public abstract class PendingCall extends Timer {
    */
   enum Step {
     /** It waits to be admitted. */
-    HELD,
+    HELD(Phase.CALLER),
     /** It is making an attempt. A call that is no write also waits here for a server. */
-    ACTIVE,
+    ACTIVE(Phase.STORE),
     /** Its table's entry has yet to admit this build. */
-    AWAITS_SCHEMA,
+    AWAITS_SCHEMA(Phase.STORE),
     /** It is a write, and waits for an earlier one of its thread. */
-    BLOCKED,
+    BLOCKED(Phase.EARLIER_WRITE),
     /** Its code must run here, and waits for the key's newest value. */
-    AWAITS_RESERVATION,
+    AWAITS_RESERVATION(Phase.OTHER_FUNCTION),
     /** That code is on the side thread, or in line for it. */
-    COMPUTING,
+    COMPUTING(Phase.FUNCTION),
     /** A forward is out. */
-    SENT,
+    SENT(Phase.NO_ANSWER),
     /** The owner says that its id was reused, and the store is asked for that receipt. */
-    AWAITS_RECEIPT,
+    AWAITS_RECEIPT(Phase.RECEIPT),
     /** It has met a field that it may not keep or set, and seeks a {@link SecondChance}. */
-    SEEKS_CHANCE,
+    SEEKS_CHANCE(Phase.RETRY_PAUSE),
     /** It makes its next attempt at {@link PendingCall#retryNanos}. */
-    PAUSED,
-    ENDED
+    PAUSED(Phase.RETRY_PAUSE),
+    ENDED(Phase.CALLBACK);
+
+    /** What a slow call calls it. */
+    private final Phase phase;
+
+    Step(Phase phase) {
+      this.phase = phase;
+    }
   }
 
   final Router router;
@@ -219,17 +226,7 @@ public abstract class PendingCall extends Timer {
 
   /** Returns what a slow call calls a step. The answer to a forward says more of that. */
   Phase phaseOf(Step wait) {
-    return switch (wait) {
-      case HELD -> Phase.CALLER;
-      case ACTIVE, AWAITS_SCHEMA -> Phase.STORE;
-      case BLOCKED -> Phase.EARLIER_WRITE;
-      case AWAITS_RESERVATION -> Phase.OTHER_FUNCTION;
-      case COMPUTING -> Phase.FUNCTION;
-      case SENT -> Phase.NO_ANSWER;
-      case AWAITS_RECEIPT -> Phase.RECEIPT;
-      case SEEKS_CHANCE, PAUSED -> Phase.RETRY_PAUSE;
-      case ENDED -> Phase.CALLBACK;
-    };
+    return wait.phase;
   }
 
   /**

@@ -38,10 +38,17 @@ public final class Stopwatch {
     return phase;
   }
 
+  /** It is short enough to be inlined, and most steps of a call need only its first test. */
   public void enter(Phase next, long nowNanos) {
+    if (nowNanos - sinceNanos >= LEAST_LAP_NANOS || awaited != null) {
+      endLap(nowNanos);
+    }
+    phase = next;
+  }
+
+  private void endLap(long nowNanos) {
     explain(awaited == null ? Spent.NONE : awaited.read(nowNanos), phase, nowNanos);
     awaited = null;
-    phase = next;
   }
 
   /** Gives the present lap another name, now that more is known. */
