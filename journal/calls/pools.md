@@ -30,7 +30,9 @@ a name that comes again with a later time, a timer that has changed, or a table 
 The last rule came half an hour after the others. We had counted on the rule that takes a stuck chain apart, but that acts only if further calls wait. `PoolsTest` now has the case, and failed without it.
 
 The first version also pooled a key's first commit. Two scenarios then failed. `OrphansTest` counted 191 commits for 200 orphans, which was only the pooling. In `UnfitMemberTest`, two workers had swapped all parts of a feed
-after 20 s in which no member reached the store. Both pass unchanged with first commits left out. **The swap was not explained.** Pools change the simulation's timing, so it may be a race that other seeds reach without them.
+after 20 s in which no member reached the store. Both pass unchanged with first commits left out. The swap does not come from pools: with them switched off, that scenario fails in the same place on one seed of 30. Its cause was not sought.
+
+The seeds hardly made pools, 15 in 400 seeds. With `--saves`, 300 seeds made 2,537 and passed, but only two of those pools were given up. So their failures are covered mainly by `PoolsTest`.
 
 ## What it gains alone
 

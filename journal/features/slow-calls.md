@@ -64,8 +64,17 @@ the code for a slow call runs so seldom that its use makes the JVM compile the c
 [`TimingCost`](../programs/TimingCost.java) does only the added work of a forwarded write that has a commit to itself, in all three processes. That took 0.7 to 0.9 µs on a busy machine, and 0.8 to 1.0 µs for a write that is logged as slow.
 A third of `tidewater`'s calls leave the heap, and reads cost less than writes. So the sum is under 0.3 µs of the 49 µs that a call takes in those runs, or 0.6%.
 
-A workload of writes alone was not measured, and may miss the aim: a transfer in `market` takes about 12 µs, of which half of that added work would be 3%. If a profile confirms it,
-keep an answer's `Spent` unsplit at the caller until the call proves slow, and let a job hand over its array without a copy.
+It was measured again with [`CallCost`](../programs/CallCost.java), beside a build in which a constant switched the member's timing off. Both ran at the same time on the same cores, and the figure is the CPU of the callers', engines' and callbacks' threads.
+By then a call's laps were [added up only if it is slow](../speed/ordinary-call.md). The shards' part was on in both, and the figures count no server's CPU.
+
+| Load | What timing adds | Its share of a profile |
+|---|---|---|
+| 85% reads, at 2,000 to 20,000 calls a second for each member | 0 and 2% in two windows | 0.8% |
+| The same at 70,000 for each member | Not compared | 2.6%, much of it the first touch of memory that the call needs anyway |
+| Only writes, at 30,000 a second | 2.7%, and 0.2% once a step's test was inlined. Single windows differ by up to 13% | |
+| Only writes, at saturation, where nearly every call is slow | About 3%, from before that last change | 3.4% |
+
+So the aim of 2% is met under ordinary load, and missed by a saturated member that only writes.
 
 ## What it still cannot say
 

@@ -15,7 +15,10 @@ windows, over = [], threading.Event()
 
 def children():
     for listing in glob.glob(f"/proc/{lab.pid}/task/*/children"):
-        yield from open(listing).read().split()
+        try:
+            yield from open(listing).read().split()
+        except OSError:
+            continue
 
 
 def ticks():

@@ -44,7 +44,7 @@ On 8 cores of an EPYC, in three alternating runs of `lab sweep saves`, there was
 | 6eb7d3fb | 44, 47, 46 | 41, 50, 53 | 37, 47, 64 |
 | 3a698e15, with slices | 46, 37, 47 | 54, 39, 45 | 46, 43, 59 |
 
-That processor has a smaller second-level cache, and other tenants disturbed the runs. Measure them alone on a quiet machine, and take them out if they gain nothing.
+That processor has a smaller second-level cache, and other tenants disturbed the runs. [A later comparison](ordinary-call.md#what-each-change-gains-alone) found that they save 10 to 17%. That entry also has the one commit for a turn's writes, and the figures since.
 
 ## Splitting the engine
 

@@ -1,0 +1,92 @@
+# What an ordinary call costs a member
+
+## The problem
+
+[Midway through 0.12.0](../releases/figures-0.12.0-midway.md), steady `tidewater` took 9% more CPU than the baseline, ccecbc1d, and calls with ids failed in the warm-up. The targets were 1,500,000 calls a second with an id on every write,
+200,000 of one member's own writes, and a cold fleet that fails under 5% of its calls.
+
+## How it was measured
+
+Two programs were added. [`thread-cores.py`](../programs/thread-cores.py) shows each kind of thread's cores in windows of ten seconds while the lab runs. [`CallCost`](../programs/CallCost.java) runs members in one JVM against servers that are already warm.
+Profiles are from async-profiler.
+
+The development machine's speed changed by a factor of two within a minute. So the builds of each comparison ran **at the same time** on the same five cores, and their windows then follow each other within a few percent. `CallCost` checks no answer.
+
+## The regression was mostly the warm-up
+
+The earlier comparison measured from second 20 to 28, while the compilers were still at work. These are single, unchecked runs on a quiet 32-core machine, with 16 members and 500,000 keys. The new build is 0e351f05 with [pools](../calls/pools.md), so it is not the very code that had been slower.
+
+| Cores, in seconds | 0 to 10 | to 20 | to 30 | to 40 | to 50 | Read, write p99 in the last 5 s, ms | Calls that failed, all in the first 20 s |
+|---|---|---|---|---|---|---|---|
+| `tidewater` at 500,000: the baseline | 23.2 | 26.8 | 26.3 | 23.8 | 22.6 | 2.8, 12.5 | 225,000 |
+| New | 22.9 | 25.8 | 27.6 | 24.3 | 22.9 | 2.0, 8.8 | 119,000 |
+| With `--ids 100`: the baseline | 22.8 | 27.5 | 28.3 | 25.5 | 25.2 | 7.7, 93 | 65,000 |
+| New | 23.7 | 26.0 | 27.8 | 24.7 | 24.9 | 3.5, 28 | 147,000 |
+| `unsticky` at 200,000: the baseline | 22.3 | | | | | 6.6, 24 | 4 |
+| New | 24.3 | 26.8 | 26.1 | 24.4 | 23.4 | 4.9, 14 | 59,000 |
+
+The sampler failed in the baseline's `unsticky`, and other tenants disturbed its first `tidewater`. Both builds fail calls while the rate rises on this machine, and which fails more differs from pair to pair.
+
+**A busy member's cores say little.** Its engine [polls](read-tail.md#staying-awake) once it works half of the time, so the 16 engines took 15 cores in both builds. What remained was at the store: its roles' threads and the new readers of names took 2.06 cores against 1.69, and 3.1 against 2.5 with ids.
+
+## Where the time goes
+
+| Load | The engine's time |
+|---|---|
+| One member's own writes at saturation: 9 to 16 µs each | The caller's half 29%, waking and stowing the key 20%, the function and its codec 10%, the rest of running it 11%, sealing and sending 8%, settling, resting and publishing 10%, the kernel 3% |
+| Three members at 70,000 calls a second each: 6.5 µs a call | The kernel 23%, taking the caller's calls in 18%, running writes 14%, others' calls and answers 13%, stowing and waking 10%, commits and their answers 12% |
+| Four members at 2,000 each, with TLS, ids and history: 97 µs a call | Waking 17%, reading and writing sockets 14%, TLS 14%. No other step has over 5% |
+
+The last two have 28% of their calls on shared keys, or `tidewater`'s own share, and 85% reads.
+
+On this virtual machine a load that misses the second-level cache takes 55 ns within 4 MB, 150 ns within 16 MB, and 260 ns beyond. So we expected memory to be the limit, but the trials below say otherwise: neither the collector, nor prefetching, nor keeping all keys awake changed much.
+The speed halves when the machine's other cores are busy. Our best guess is that the core's front end is the limit, since a write passes through hundreds of methods once each. The machine has no counters that could show it.
+
+## What each change gains alone
+
+| Change | Before | After |
+|---|---|---|
+| [Pools](../calls/pools.md): the engine's µs for an own write | 22.5 | 18.7 |
+| The stamp of a caller's id, for a record with an own codec (`StampCost`) | 2.45 µs, 2,830 B | 1.28 µs, 1,940 B |
+| For a flat JSON record | 1.94 µs, 3,630 B | 1.36 µs, 2,310 B |
+| For JSON with a list, and for a number | 3.3 and 1.0 µs | 3.6 and 1.1 µs: no gain |
+| The callbacks' pool is asked once for a turn: its share of a busy engine's profile | 5.4% | 3.1% |
+| A call's laps are added up only if it is slow, and a flood of slow calls is sampled: timing's share of a saturated member's profile | 5.6% | 3.4% |
+
+The stamp keeps what a codec decides in a map, copies a digest in place of looking SHA-256 up, and shares the decoding of a record that holds only numbers and texts. Its bytes are the same.
+With all of that, an id costs a write 2.2 µs on its caller's thread and 1.6 µs, a tenth, on the engine.
+
+Four smaller changes were kept on their shares of a profile, of about 1% each, and were not timed alone. A procedure is bound to its tables once, and not for each call. A table whose values keep their shape is weighed less often.
+A key's two counts at the gate lie in one line of the cache. A list is written with no iterator.
+
+**Slices of 128 tasks stay.** In three runs of one saturated member, each beside the same build without them, a write took 12.5, 9.1 and 12.2 µs against 14.1, 10.9 and 13.5.
+
+## What gained nothing
+
+| Trial | Result |
+|---|---|
+| The engine touches the next 16 calls' keys before it takes them ([patch](../attempts/look-ahead.patch)) | 11.0 µs against 11.4. Not worth a second kind of task |
+| The caller's thread touches the key's record (the same patch) | 11.3 µs, and 1.2 more for the caller |
+| Stowing a key after 16 others, while it is still in the cache, and not after 256 | 13.3 µs against 13.5 |
+| So few keys that none is stowed | 18.7 µs against 20.0 |
+| The parallel collector; a young generation of 4 MB; more prefetching of new objects | 20.6, 21.6 and 22.2 µs against 21.7 |
+| Huge pages, which only a JVM option can give | 17.9 µs against 19.0 |
+| No [padding](compilation.md), by `-XX:FreqInlineSize=400` | 18.0 µs against 20.0. It would double the compiler's work |
+
+## The cold fleet
+
+A lab member with TLS and JSON compiled 4,700 methods quickly, in 3.3 s, and 1,800 with the optimizing compiler, in about 12 s, while it also wrote the compilers' log. A third of the optimized code is the JDK's, Conscrypt's, Jackson's and the lab's. The dearest method took 4% of the time.
+
+| Three members in one JVM, for 30 s | The optimizing compiler | The engine's µs for a call |
+|---|---|---|
+| As shipped | 7.6 s | 28.7 |
+| The JDK's maps, queues and streams are never inlined, which a step of the build could arrange | 6.4 s | 29.8 |
+| Nothing over 35 bytes is inlined, which only a JVM option can | 4.9 s | 31.5 |
+
+A sixth less compiling would not bring 14% of failed calls under 5%, and it makes every later call dearer. It was not built, and **the cold fleet was not run again.**
+
+## What stands in the way
+
+- **One member** made 60,000 to 100,000 writes a second in `CallCost`, by how busy the machine was. The target of 200,000 needs 5 µs a write, and no step that is left has more than a fifth of the time. The way that remains is [several engines in a member](one-member.md#splitting-the-engine).
+- **`tidewater`** spends a quarter to a half of its engines' time in the kernel, on a write and a wake-up for each few messages. [Resting between turns](wake-ups.md) trades that against the read p99, which is the limit that fails first.
+- **A cold fleet** needs about 10 s of compiling in each JVM, and a library cannot make the compilers give way to its engine.
