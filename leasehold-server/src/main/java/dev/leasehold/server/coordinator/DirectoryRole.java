@@ -30,7 +30,6 @@ import java.util.OptionalInt;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Snapshot;
 
 /**
  * One replica of a directory partition. It keeps the {@link DirectoryTable}, and passes requests to

@@ -87,7 +87,8 @@ final class Roles {
         new Partitions(
             data,
             cluster.directories(),
-            (partition, logged) -> peers(partition, logged, server),
+            (partition, logged) ->
+                peers(cluster, partition, logged, server, leasesCaughtUp ? coordinators : List.of()),
             (partition, peers) ->
                 startInCoordinator(
                     settings(new Group(Group.Kind.DIRECTORY, partition, peers), server, data),
@@ -143,12 +144,14 @@ final class Roles {
    * A new partition's replicas must agree on who they are, and this server's cluster file may be
    * from before a replacement, as may the logged list. So the lease group's servers count once they
    * are known, and the logged list until then, unless this server came after it.
+   *
+   * @param present the lease group's servers, or none until its replica here has caught up
    */
-  private List<Address> peers(int number, List<Address> logged, Address server) {
+  static List<Address> peers(
+      ClusterFile cluster, int number, List<Address> logged, Address server, List<Address> present) {
     Group listed =
         new Group(Group.Kind.DIRECTORY, number, cluster.layout().listedPartition(number));
-    List<Address> present = coordinators;
-    if (leasesCaughtUp && present.contains(server)) {
+    if (present.contains(server)) {
       return Set.copyOf(present).equals(Set.copyOf(cluster.coordinators()))
           ? listed.replicas()
           : present.stream().map(listed::replicaIn).toList();
