@@ -88,7 +88,8 @@ final class Roles {
             data,
             cluster.directories(),
             (partition, logged) ->
-                peers(cluster, partition, logged, server, leasesCaughtUp ? coordinators : List.of()),
+                peers(
+                    cluster, partition, logged, server, leasesCaughtUp ? coordinators : List.of()),
             (partition, peers) ->
                 startInCoordinator(
                     settings(new Group(Group.Kind.DIRECTORY, partition, peers), server, data),
@@ -148,7 +149,11 @@ final class Roles {
    * @param present the lease group's servers, or none until its replica here has caught up
    */
   static List<Address> peers(
-      ClusterFile cluster, int number, List<Address> logged, Address server, List<Address> present) {
+      ClusterFile cluster,
+      int number,
+      List<Address> logged,
+      Address server,
+      List<Address> present) {
     Group listed =
         new Group(Group.Kind.DIRECTORY, number, cluster.layout().listedPartition(number));
     if (present.contains(server)) {
