@@ -1,5 +1,6 @@
 package dev.leasehold.server;
 
+import java.util.List;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.wire.Release;
 import dev.leasehold.server.inspect.ChangesCommand;
@@ -44,8 +45,44 @@ import picocli.CommandLine;
 @CommandLine.Command(
     name = "leasehold",
     version = "Leasehold " + Release.NAME,
-    description = "Sets up, runs and inspects a Leasehold cluster's servers.",
-    subcommands = {
+    description = "Sets up, runs and inspects a Leasehold cluster's servers.")
+public final class Main {
+  @CommandLine.Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = CommandLine.ScopeType.INHERIT,
+      description = "Shows this help.")
+  boolean help;
+
+  @CommandLine.Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Shows the release.")
+  boolean version;
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    // JRaft narrates each heartbeat that fails; the replicas log what an operator needs.
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.com.alipay", "error");
+    // It takes a vote that the restart rule withholds for a disk's failure.
+    System.getProperties()
+        .putIfAbsent("org.slf4j.simpleLogger.log.com.alipay.sofa.jraft.core.NodeImpl", "off");
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.showDateTime", "true");
+    System.getProperties()
+        .putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.showShortLogName", "true");
+    if (args.length > 0 && args[0].equals("server")) {
+      ServerJvm.prepare();
+      // Looking at all the other commands would put a restart off by half a second.
+      System.exit(commandLine(List.of(ServerCommand.class)).execute(args));
+    }
+    System.exit(commandLine().execute(args));
+  }
+
+  /** Returns the commands, set to report a bad setting or a failed call in one line. */
+  public static CommandLine commandLine() {
+    return commandLine(List.of(
       InitCommand.class,
       ServerCommand.class,
       BeginCommand.class,
@@ -87,43 +124,12 @@ import picocli.CommandLine;
       RebuildCoordinatorCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
-      CertsCommand.class
-    })
-public final class Main {
-  @CommandLine.Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      scope = CommandLine.ScopeType.INHERIT,
-      description = "Shows this help.")
-  boolean help;
-
-  @CommandLine.Option(
-      names = {"-V", "--version"},
-      versionHelp = true,
-      description = "Shows the release.")
-  boolean version;
-
-  private Main() {}
-
-  public static void main(String[] args) {
-    // JRaft narrates each heartbeat that fails; the replicas log what an operator needs.
-    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.com.alipay", "error");
-    // It takes a vote that the restart rule withholds for a disk's failure.
-    System.getProperties()
-        .putIfAbsent("org.slf4j.simpleLogger.log.com.alipay.sofa.jraft.core.NodeImpl", "off");
-    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.showDateTime", "true");
-    System.getProperties()
-        .putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
-    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.showShortLogName", "true");
-    if (args.length > 0 && args[0].equals("server")) {
-      ServerJvm.prepare();
-    }
-    System.exit(commandLine().execute(args));
+      CertsCommand.class));
   }
 
-  /** Returns the commands, set to report a bad setting or a failed call in one line. */
-  public static CommandLine commandLine() {
+  private static CommandLine commandLine(List<Class<?>> subcommands) {
     CommandLine commands = new CommandLine(new Main());
+    subcommands.forEach(commands::addSubcommand);
     CommandLine.IParameterExceptionHandler usual = commands.getParameterExceptionHandler();
     return commands
         .setParameterExceptionHandler(
