@@ -1,6 +1,5 @@
 package dev.leasehold.server;
 
-import java.util.List;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.wire.Release;
 import dev.leasehold.server.inspect.ChangesCommand;
@@ -38,6 +37,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 
@@ -82,49 +82,50 @@ public final class Main {
 
   /** Returns the commands, set to report a bad setting or a failed call in one line. */
   public static CommandLine commandLine() {
-    return commandLine(List.of(
-      InitCommand.class,
-      ServerCommand.class,
-      BeginCommand.class,
-      StatusCommand.class,
-      MembersCommand.class,
-      ExplainCommand.class,
-      GetCommand.class,
-      RequestCommand.class,
-      HotKeysCommand.class,
-      SlowCallsCommand.class,
-      EvictCommand.class,
-      TablesCommand.class,
-      SchemaCommand.class,
-      MigrateCommand.class,
-      KeysCommand.class,
-      IndexCommand.class,
-      QueryCommand.class,
-      RepairCommand.Put.class,
-      RepairCommand.Delete.class,
-      RepairCommand.Erase.class,
-      ClearCommand.class,
-      HistoryCommand.class,
-      KeepHistoryCommand.class,
-      ChangesCommand.class,
-      KeepChangesCommand.class,
-      EventsCommand.class,
-      ConsumersCommand.class,
-      RestoreKeyCommand.class,
-      TimersCommand.class,
-      TokensCommand.class,
-      ExportCommand.class,
-      ImportCommand.class,
-      ReplaceCommand.class,
-      GrowCommand.class,
-      AddShardCommand.class,
-      RemoveShardCommand.class,
-      PartitionsCommand.class,
-      TrustDiskCommand.class,
-      RebuildCoordinatorCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      CertsCommand.class));
+    return commandLine(
+        List.of(
+            InitCommand.class,
+            ServerCommand.class,
+            BeginCommand.class,
+            StatusCommand.class,
+            MembersCommand.class,
+            ExplainCommand.class,
+            GetCommand.class,
+            RequestCommand.class,
+            HotKeysCommand.class,
+            SlowCallsCommand.class,
+            EvictCommand.class,
+            TablesCommand.class,
+            SchemaCommand.class,
+            MigrateCommand.class,
+            KeysCommand.class,
+            IndexCommand.class,
+            QueryCommand.class,
+            RepairCommand.Put.class,
+            RepairCommand.Delete.class,
+            RepairCommand.Erase.class,
+            ClearCommand.class,
+            HistoryCommand.class,
+            KeepHistoryCommand.class,
+            ChangesCommand.class,
+            KeepChangesCommand.class,
+            EventsCommand.class,
+            ConsumersCommand.class,
+            RestoreKeyCommand.class,
+            TimersCommand.class,
+            TokensCommand.class,
+            ExportCommand.class,
+            ImportCommand.class,
+            ReplaceCommand.class,
+            GrowCommand.class,
+            AddShardCommand.class,
+            RemoveShardCommand.class,
+            PartitionsCommand.class,
+            TrustDiskCommand.class,
+            RebuildCoordinatorCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
+            CertsCommand.class));
   }
 
   private static CommandLine commandLine(List<Class<?>> subcommands) {

@@ -51,14 +51,14 @@ final class ReceiptFilter {
   }
 
   private static int indexOf(long hash, PagedLongs part) {
-    return (int) ((hash >>> Integer.SIZE) * part.length >>> Integer.SIZE);
+    return (int) (((hash >>> Integer.SIZE) * part.length) >>> Integer.SIZE);
   }
 
   private static long bitsOf(long hash) {
     long bits = 0;
     for (int i = 0; i < BITS_OF_HASH; i++) {
       // A shift takes only six bits of its distance.
-      bits |= 1L << (hash >>> 6 * i);
+      bits |= 1L << (hash >>> (6 * i));
     }
     return bits;
   }
