@@ -166,12 +166,17 @@ public final class Router {
     call.ended();
   }
 
-  /** Whether any of the keys is known to have another owner than this one. */
+  /**
+   * Whether any of the keys is known to have another owner than this one. A market's host has taken
+   * most keys of which others' names are still known here, and takes the rest at their first loan.
+   */
   boolean hasAnyApartFrom(Member owner, List<Key> keys) {
     for (int i = 0; i < keys.size(); i++) {
       Key key = keys.get(i);
       Member known = host.keys.get(key) != null ? context.self() : hints.peek(key);
-      if (known != null && !known.equals(owner)) {
+      if (known != null
+          && !known.equals(owner)
+          && !owner.equals(hints.markets.of(key.table(), context.recentNanos()))) {
         return true;
       }
     }
