@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection: its hello, its frames, and the watch on whether it is idle or dead. */
 final class Link implements Connection.Listener, FrameReader.Listener, Intake.Source {
+  /** With only one, a busy node's large commit would take a turn for each, and grow meanwhile. */
+  private static final int PIECES_IN_A_TURN = 8;
+
   // Times are counted in sweeps, so that a pause of this process is not blamed on the other end.
   private static final int HELLO_SWEEPS = 5;
 
@@ -231,7 +234,7 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
   }
 
   /**
-   * Writes all the small messages, and one piece of a large one if the socket has room. Returns
+   * Writes all the small messages, and some pieces of a large one if the socket has room. Returns
    * false if the other end has been silent for so long that another connection is worth a try.
    */
   boolean flush(Outbox outbox, long nowNanos) {
@@ -242,8 +245,9 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
     if (large == null && !outbox.isEmpty()) {
       large = outbox.takeLarge();
     }
-    if (large != null && connection.hasRoom()) {
+    for (int left = PIECES_IN_A_TURN; left > 0 && large != null && connection.hasRoom(); left--) {
       addPiece(large, buffers.take());
+      connection.flush();
     }
     idleSweeps = 0;
     Silence.Step step = silence.wrote(nowNanos);

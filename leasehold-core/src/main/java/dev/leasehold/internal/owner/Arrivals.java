@@ -68,6 +68,7 @@ final class Arrivals {
       behind.remove().action.run();
     }
     Arrival call = followers.nextReleased();
+    takenInTurn += call != null ? 1 : 0;
     call = call != null ? call : own.poll();
     if (call != null || takenInTurn >= Math.max(SLICE_CALLS, others.size() / SLICES_IN_A_BACKLOG)) {
       return call;

@@ -62,10 +62,11 @@ public final class Markets {
       tally = new Tally();
       tallies.put(key.table(), tally);
     }
-    if (tally.keys++ == 0) {
-      tally.sinceNanos = nowNanos;
+    // This member's own players need no loan, so a burst of their calls would look like a market.
+    if (!context.isSelf(caller)) {
+      tally.sinceNanos = tally.keys++ == 0 ? nowNanos : tally.sinceNanos;
+      tally.lentByCallers += lentByCaller ? 1 : 0;
     }
-    tally.lentByCallers += lentByCaller ? 1 : 0;
     if (tally.keys == SAMPLE_KEYS) {
       judge(tally, key.table(), nowNanos);
     }

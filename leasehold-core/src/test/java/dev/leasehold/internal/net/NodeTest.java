@@ -132,6 +132,24 @@ class NodeTest {
   }
 
   @Test
+  void aMessageOfAFewPiecesLeavesInItsOwnTurn() throws Exception {
+    Station a = start(server());
+    Station b = start(server());
+    a.send(b.address(), new Note(1));
+    assertThat(b.nextNumber()).isEqualTo(1);
+
+    a.node
+        .env()
+        .execute(
+            () -> {
+              a.node.env().send(b.address(), new Note(2, new byte[Outbox.PIECE_BYTES + 1]));
+              a.send(b.address(), new Note(3));
+            });
+
+    assertThat(List.of(b.nextNumber(), b.nextNumber())).containsExactly(2L, 3L);
+  }
+
+  @Test
   void closeDeliversWhatWasSentEvenBeforeThereIsAConnection() throws Exception {
     Station a = start(server());
     Station b = start(server());

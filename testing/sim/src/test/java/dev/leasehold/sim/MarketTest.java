@@ -1,5 +1,6 @@
 package dev.leasehold.sim;
 
+import dev.leasehold.internal.peer.PeerMessage.MarketIsHere;
 import static dev.leasehold.sim.KnownIssuesTest.expectedToFail;
 import static dev.leasehold.sim.world.World.MICROSECOND;
 import static dev.leasehold.sim.world.World.MILLISECOND;
@@ -139,6 +140,29 @@ class MarketTest {
     // Until the bank is busy, a free key is lent without being taken.
     assertThat(IntStream.range(KEYS / 10, KEYS))
         .allMatch(player -> cluster.services.get(player % 4).equals(cluster.ownerOf(player)));
+  }
+
+  @Test
+  void aBurstOfTheBanksOwnPlayersIsNoMarket() {
+    start(2);
+    List<Object> notices = new ArrayList<>();
+    cluster.network.watch(
+        packet -> {
+          if (packet.body() instanceof MarketIsHere) {
+            notices.add(packet.body());
+          }
+        },
+        10 * SECOND);
+    for (int player = 1; player < KEYS; player++) {
+      boolean isInBurst = player > KEYS - 2000 && player < KEYS - 200;
+      if (player % 2 == 0 || !isInBurst) {
+        transfer(cluster.services.get(player % 2), player, 0);
+        world.runFor(SECOND / 4000);
+      }
+    }
+    world.runFor(SECOND);
+
+    assertThat(notices).isEmpty();
   }
 
   @Test
