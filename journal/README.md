@@ -27,6 +27,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [A write's waits have names](calls/named-states.md)
 - [Lambdas on a hot key pass the value on](calls/lambda-relay.md)
 - [The library batches by itself](calls/batches.md)
+- [An owner with a backlog](calls/backlogs.md)
 - [Unrelated writes share a commit](calls/pools.md)
 
 ## Leases, owners and the directory

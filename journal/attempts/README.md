@@ -27,6 +27,8 @@ for the code of its time, so look for its base at or shortly before the commit t
 | [name-in-commit.patch](name-in-commit.patch) | 4e2a2dc4 | [names-in-the-commit](../calls/names-in-the-commit.md) |
 | [owner-rig.patch](owner-rig.patch) | fa70a790 | [batches](../calls/batches.md) |
 | [look-ahead.patch](look-ahead.patch) | See its entry | [ordinary-call](../speed/ordinary-call.md) |
+| [paired-rig.patch](paired-rig.patch) | 99a00963 | [backlogs](../calls/backlogs.md) |
+| [prefetch-keys.patch](prefetch-keys.patch) | 99a00963 | [backlogs](../calls/backlogs.md) |
 | [priority-steps.patch](priority-steps.patch) | 22fd362f | [priorities](../overload/priorities.md) |
 | [ramp.patch](ramp.patch) | 6940f7ee | [priorities](../overload/priorities.md) |
 | [samples.patch](samples.patch) | 2faabc3c | [forms](../values/forms.md) |

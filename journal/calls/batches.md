@@ -90,6 +90,8 @@ So the wider window answers about a quarter more under overload, and does nothin
 
 ## What stands in the way
 
+[A later entry](backlogs.md) explains the refusals and the fall in the rate, and has loans run in series.
+
 - **Calls are refused while the median answer takes 11 to 20 ms, and the cause is not known.** The rig looked like that when one member alone was held back, so print the refusals of each member first.
 - With 16 members the rate falls from 79,000 to under 50,000 as more is offered. The owner's thread then runs 84% of the time, which includes its polling. That profile was not kept.
   One write that is turned away takes its thread's whole window back, so count those, and the share of calls that run in a series.

@@ -36,6 +36,7 @@ calls never put a thread to sleep. It needed a `SelectorProvider` of our own, so
 
 A value may be 4 MiB. In one ordered stream, everything behind it waits. A message over 64 KiB is therefore sent one
 piece a turn, while the socket has room, and small messages pass between the pieces. Actors already accept reordering.
+It is now [eight pieces a turn](../calls/backlogs.md), and the figures here are for one.
 Raft's pipelined appends would be rejected out of order, so a message can opt out, and that gave both designs to measure.
 
 | 64 B round trips beside back-to-back 4 MiB messages; medians of three runs | p50 | p99 | large messages a second |

@@ -8,6 +8,8 @@
 | A crowd for each set of shards | Not built. A later transaction on any of its keys would add a shard for all of them |
 | **Only a transaction that needs every shard joins the crowd** | Chosen. `MarketTest` passes. Nothing changes on one shard or PostgreSQL; with three or more, transfers have no crowd |
 
+A transaction whose lead keeps sharing commits across shards anyway [now joins too](../calls/backlogs.md).
+
 **A wrong guess.** The first scenario held back all that the doomed shard sent except its prepares, and never left a key locked. It had also held back the probes by which that shard finds the other's leader.
 The scenario now cuts the shard off at the moment of the other's vote.
 
