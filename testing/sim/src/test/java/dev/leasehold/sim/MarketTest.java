@@ -1,6 +1,5 @@
 package dev.leasehold.sim;
 
-import dev.leasehold.internal.peer.PeerMessage.MarketIsHere;
 import static dev.leasehold.sim.KnownIssuesTest.expectedToFail;
 import static dev.leasehold.sim.world.World.MICROSECOND;
 import static dev.leasehold.sim.world.World.MILLISECOND;
@@ -11,6 +10,7 @@ import dev.leasehold.MovePolicy;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
 import dev.leasehold.Stats;
+import dev.leasehold.internal.peer.PeerMessage.MarketIsHere;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
