@@ -13,6 +13,7 @@ for the code of its time, so look for its base at or shortly before the commit t
 | [details-programs.patch](details-programs.patch) | 2715c544 | [forms](../values/forms.md) |
 | [direct-commit.patch](direct-commit.patch) | 4e2a2dc4 | [direct-commit](../calls/direct-commit.md) |
 | [entry-of-wrapped-codec.patch](entry-of-wrapped-codec.patch) | c4614e0e | [wrapped-json-read-in-new-sense](../bugs/wrapped-json-read-in-new-sense.md) |
+| [evacuate-market.patch](evacuate-market.patch) | 35d58a4c | [one-rule](../overload/one-rule.md) |
 | [failing-reads.patch](failing-reads.patch) | 94978860 | [limits-of-deploys](../values/limits-of-deploys.md) |
 | [fault-programs-0.9.0.patch](fault-programs-0.9.0.patch) | 5b7c7da5 | [testers-0.9.0](../releases/testers-0.9.0.md) |
 | [fields-of-own-collections.patch](fields-of-own-collections.patch) | 999cbd81 | [fields-of-own-collections](../calls/fields-of-own-collections.md) |
@@ -25,6 +26,7 @@ for the code of its time, so look for its base at or shortly before the commit t
 | [legends-in-encode.patch](legends-in-encode.patch) | 92a94862 | [wrapped-json-read-in-new-sense](../bugs/wrapped-json-read-in-new-sense.md) |
 | [load-steps.patch](load-steps.patch) | 4fe673b1 | [gate](../overload/gate.md) |
 | [name-in-commit.patch](name-in-commit.patch) | 4e2a2dc4 | [names-in-the-commit](../calls/names-in-the-commit.md) |
+| [one-rule-switches.patch](one-rule-switches.patch) | 35d58a4c | [one-rule](../overload/one-rule.md) |
 | [owner-rig.patch](owner-rig.patch) | fa70a790 | [batches](../calls/batches.md) |
 | [look-ahead.patch](look-ahead.patch) | See its entry | [ordinary-call](../speed/ordinary-call.md) |
 | [paired-rig.patch](paired-rig.patch) | 99a00963 | [backlogs](../calls/backlogs.md) |
