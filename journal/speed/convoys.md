@@ -33,7 +33,7 @@ We had also guessed that every first touch waits for the directory. By the code,
 ## Shards: convoys
 
 `Convoy` had held back only requests to the directory, by their whole round trip. It now serves shards too, and goes by the part of a round trip that neither the answer nor the member's own queue explains.
-The gap is three times what that part exceeds the quickest one by, less 15 ms. It shrinks over 2 s. A read's wait for its convoy counts as a known queue, so it sends no `Guess`.
+The gap is three times what that part exceeds the quickest one by, less 15 ms. It shrinks over 2 s. The quickest counts for at most 100 ms: with 40, a member that was 70 ms away was paced with no queue. A read's wait for its convoy counts as a known queue, so it sends no `Guess`.
 
 The longest gap grows with the fleet, by 0.25 ms for each member, so that a fleet of any size can be held to 4,000 packets a second for each replica. A fleet of under 40 is not paced.
 
@@ -75,7 +75,7 @@ So 1,000 members sent more than the machines could take, and the silence went on
 
 Three changes follow:
 
-- Probes are at least the fleet's longest gap apart. To a replica that does not answer, that doubles up to eight times as much, or twice as much for the lease. A map is asked for at most once in 16 such gaps.
+- Probes are at least the fleet's longest gap apart. To a replica that does not answer, that doubles up to four times as much, or twice as much for the lease. A map is asked for at most once in 16 such gaps.
 - The layout is kept until an address changes.
 - While over half of the members are overdue, the leader ends no lease as long as it hears nobody or they keep coming back (`MassSilence`). A lease that ends later is always safe. A fleet of under 80 has no such wait.
 
@@ -83,12 +83,12 @@ Three changes follow:
 
 | | Before | After |
 |---|---|---|
-| A member's probes a second, in the pause's first and next 2 s | 128, 68 | 32, 13 |
+| A member's probes a second, in the pause's first and next 2 s | 128, 68 | 32, 18 |
 | Members that kept their lease | 0 | 1,000 |
-| The link's queue, 9 s after the pause | 4.4 s, and growing | 0.06 s |
-| Writes that failed, of 160,000 | 81,000, and 29,000 had no answer yet | 25,000, and 2,000 |
+| The link's queue, 9 s after the pause | 4.4 s, and growing | None |
+| Writes that failed, of 160,000 | 81,000, and 29,000 had no answer yet | 24,000, and 52 |
 
-The price is that a large fleet finds a new leader up to 250 ms later.
+The price is that a large fleet finds a new leader up to 250 ms later, and a replica that it was cut off from up to 1 s later. We first let that gap grow to 2 s. A tester found that a cut of 2.2 s then failed calls, and 1 s did as well in this table.
 
 We first ended the wait when few members had come back between two fixed looks. A look that fell just after the first had returned ended 400 leases. The count now begins with the first member that is heard.
 A fixed grace for every lease was dropped on paper: an election makes most members overdue too, and would then have delayed a dead zone's keys by all of it.

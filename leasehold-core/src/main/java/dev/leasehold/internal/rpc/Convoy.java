@@ -17,7 +17,7 @@ final class Convoy {
   private static final int GAP_PER_QUEUE = 3;
 
   /** The quickest round trip counts as the distance, unless it is so slow that it met a queue. */
-  private static final long FARTHEST_NANOS = 40 * Timing.MILLISECOND_NANOS;
+  private static final long FARTHEST_NANOS = 100 * Timing.MILLISECOND_NANOS;
 
   /** A gap that shrank faster would have the fleet fill the link several times a second. */
   private static final long SHRINKING_NANOS = 2 * Timing.SECOND_NANOS;

@@ -73,7 +73,7 @@ final class Probes {
    * groups on each machine, but has only one lease, which runs out if its group is found late.
    */
   private long longestFleetGapNanos() {
-    return (rpc.yields() ? 8 : 2) * rpc.fleetGapNanos();
+    return (rpc.yields() ? 4 : 2) * rpc.fleetGapNanos();
   }
 
   /** Asks those whose turn has come, and returns whether there were any. */

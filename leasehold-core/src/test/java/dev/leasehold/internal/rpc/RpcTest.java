@@ -686,17 +686,25 @@ class RpcTest implements Env, Clock {
   }
 
   @Test
+  void aReplicaThatIsOnlyFarAwayGetsEachRequestAtOnce() {
+    rpc = Rpc.yielding(this, new AddressBook(), () -> 1000);
+    group = rpc.group(GroupId.partition(0), List.copyOf(replicas.keySet()));
+    a.lateMillis = 70;
+    assertThat(packetsOfACallEachMillisecond(3000)).isGreaterThan(2990);
+  }
+
+  @Test
   void aMemberOfALargeFleetSeldomProbesReplicasThatHaveStalled() {
     rpc = Rpc.yielding(this, new AddressBook(), () -> 1000);
     group = rpc.group(GroupId.partition(0), List.copyOf(replicas.keySet()));
     replicas.values().forEach(replica -> replica.frozen = true);
     call();
     run(5000);
-    assertThat(replicas.values()).allSatisfy(each -> assertThat(each.probes).isBetween(1, 7));
+    assertThat(replicas.values()).allSatisfy(each -> assertThat(each.probes).isBetween(1, 8));
 
     b.frozen = false;
     elect(b);
-    run(2300);
+    run(1100);
     assertThat(replies).isOne();
   }
 
