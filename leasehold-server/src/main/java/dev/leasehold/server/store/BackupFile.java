@@ -89,7 +89,7 @@ final class BackupFile implements Closeable {
     try {
       lastSync.join();
     } catch (CompletionException e) {
-      throw new IOException(e.getCause().getMessage(), e.getCause());
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
     }
   }
 
