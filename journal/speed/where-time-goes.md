@@ -264,3 +264,7 @@ Its 83 million operations had no violation, with 14 ms allowed for the clocks, a
 **Both changes save calls, and neither shortens the median host's recovery.** So the shorter recovery came from the quieter machines, or from the other changes since fa70a790.
 Until 90% had finished, the survivors' machines computed for 54% of the time, spent 23% in the kernel and the network, lost 8% to other tenants and idled for 15%. The optimising compilers still took 32 cores, and the engines 34.
 The last tenth of the members waited longer for a core, with no more work and hardly slower machines.
+
+## 1,000 members, with shared packets to the shards
+
+The questions, written before the run: do [requests that share packets](convoys.md), and the other changes since 0e351f05, end the failures of the first run? How long does a zone's loss take at this size when nothing else disturbs it, and what do open links to every server gain?
