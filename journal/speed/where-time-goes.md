@@ -268,3 +268,35 @@ The last tenth of the members waited longer for a core, with no more work and ha
 ## 1,000 members, with shared packets to the shards
 
 The questions, written before the run: do [requests that share packets](convoys.md), and the other changes since 0e351f05, end the failures of the first run? How long does a zone's loss take at this size when nothing else disturbs it, and what do open links to every server gain?
+
+The set-up, the command and the seed were those of the first run with 1,000 members, on other machines, with 0525987e. It is one run, and the floor was not run again. A UDP round trip took 6 ms at the median and 115 ms at p99.
+Other tenants took 7% of the median member's machine, 22% at the 90th percentile and 56% of the worst. **No answer was wrong** in 474 million operations, with 14 ms allowed for the clocks. All keys' histories, of 67 million writes, were right too. No lease ended falsely.
+
+| At 2 million calls a second | 0e351f05 | 0525987e | The floor, on the first run's machines |
+|---|---|---|---|
+| A typical read; a typical write, ms | | 0.70; 67 | 0.31; 13 |
+| The median host's p99 of reads; of writes, ms | 450 to 630; 1,900 to failed | 180 to 330; 860 to 1,430 | 150; 264, for the whole fleet |
+| Calls that failed | 0.3 to 0.6% | **0.45%** | None |
+| The worst of the rising rate | 3.6% | 0.9% | |
+| Members' cores | 290 | 268 | 94 |
+| Hand-overs of shards' leads before the kill | 79 | 30 | |
+
+| The median machine, while steady | Computing | Kernel and network | On disk | Taken by other tenants | Idle |
+|---|---|---|---|---|---|
+| Members | 34% | 33% | 0% | 7% | 22% |
+| Store | 21% | 38% | 4% | 8% | 28% |
+| Coordinator | 17% | 44% | 6% | 4% | 27% |
+
+**The failures are no fewer, but they now have one cause.** Of the 364,000 in the 40 steady seconds, 221,000 were on one host, which had lost 56% of its CPU and had none idle, and 13,000 on another that had lost 48%.
+The median host had 160. The next 18 hosts had 2,500 to 3,000 each, and all lay within 34 places of the starved one. Neighbours share guild banks, so we infer that busy keys stayed with its members. The floor needs a third of the CPU, and so fits on such a machine.
+
+| The loss of a zone: 333 members and 6.7 million keys | Half of the members | 90% | The last | The aim |
+|---|---|---|---|---|
+| All of their orphans took a write after, s | **28.6** | 57.5 | 173.8 | 10 |
+
+In the 30 s, 15.1 million calls failed. That includes 7% of the calls on other keys. Another 5.8 million failed in the 33 s after the zone came back, while many survivors had not finished. Some hosts were late for their step.
+The limit is about 7 s, counted: the lease of 2 s, and then 6.7 million writes at 100 µs each on about 140 cores, which the floor's members and their tunnels would leave of the survivors' 448 after other tenants. Leasehold's steady load leaves none of those.
+
+In the first 20 s the survivors' machines had almost no idle time. Their engines took 87 cores, their compilers 72, the tunnels 82, the lab's load 30, their collectors 22, and the lab's own processes 23. The last tenth of the members waited longer for a core, with no more work.
+
+**Open links to every server gained nothing here.** Half of the hosts had them. Their median took 31.5 s and failed 134,000 calls, against 30.8 s and 130,000 without.
