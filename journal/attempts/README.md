@@ -39,5 +39,6 @@ for the code of its time, so look for its base at or shortly before the commit t
 | [shard-time-leap.patch](shard-time-leap.patch) | 77098f23 | [first-leaders-slow-clock](../bugs/first-leaders-slow-clock.md) |
 | [thread-for-each-waiting-callback.patch](thread-for-each-waiting-callback.patch) | 190d5c52 | [waiting-callbacks](../calls/waiting-callbacks.md) |
 | [two-sided-proof.patch](two-sided-proof.patch) | 37a060be | [argument-forms](../calls/argument-forms.md), [kept-arguments](../calls/kept-arguments.md) |
+| [standby-links.patch](standby-links.patch) | 367660f8 | [zone-recovery](../ownership/zone-recovery.md) |
 | [wide-lanes.patch](wide-lanes.patch) | See its entry | [orphan-burst](../ownership/orphan-burst.md) |
 | [large-store-run.patch](large-store-run.patch) | 6766a5dd | [long-moves](../store/long-moves.md). It is the script for timing moves and backups at 30 million rows, and has not been run. It needs helper programs that are not in this repository, in the folder `ST` |

@@ -20,10 +20,30 @@ This entry says what those seconds go to, and why the ideas that are left were n
 - **The last keys are those whose first write timed out.** With drills that was 2.4% of them. The sampled failures name the store.
 - **Four machines then led two shards each,** and had 10 to 19% of their time idle. They sent 75,000 packets a second, and their tunnels waited ten times as long as they ran. The machines that still led one shard had 20 to 43% idle.
 
-## Links to the followers
+## Links to the followers, which were not kept
 
-A member was connected only to leaders. So when one died, every member had to dial and shake hands with two followers before it could even ask who led. That takes about six of its engine's turns, just when a turn takes hundreds of milliseconds.
-`StandbyLinks` now keeps a link to every server that the engine may call. It dials one a second, and pings an idle link once a minute. A follower so holds as many connections as it would as the leader.
+A member is connected only to leaders. So when one dies, every member has to dial and shake hands with two followers before it can even ask who leads, just when its turns take hundreds of milliseconds.
+We guessed that this explained the store's late answers. [standby-links.patch](../attempts/standby-links.patch) keeps a link to every server.
+
+Half of the hosts had it in one run of 1,000 members, with 0525987e. The median host needed 31.5 s with it and 30.8 s without, and failed 134,000 and 130,000 calls. Those survivors had no CPU left at all, so a second could have been hidden.
+It was not tried with 400 members.
+
+## The other targets
+
+Each figure is one run.
+
+| Target | Wanted | Measured |
+|---|---|---|
+| 1,000 members | 10 s | 31 s on the median host. Engines took 87 cores, compilers 72, collectors 18, and the lab's own hosts 23. A survivor gets 10,000 orphans there, and is offered four times the calls |
+| A silent zone | 8 s | Not run at full size on this code. It took 20 s on fa70a790 |
+| 96 members on one machine | 4 s, and 59,000 calls fail | 23.8 s, and 415,000 calls failed until then, 1,003,000 in all three stages. That is worse than [before](orphans.md#what-it-gains) |
+| One owner killed or frozen | No call fails | None did, in two runs of 4 members on four cores, one of them with TLS. The keys were writable after 1.9 to 2.4 s. In a third run, which shared those cores with another lab, the second of two kills failed 3,900 calls |
+| A rolling restart | No call fails, and the write p99 stays within 1.5 times | None failed in those two runs. The median second's write p99 rose from 11 to 35 ms, and from 26 to 45. The new JVM compiles on the same four cores |
+
+In the run with TLS a killed leader failed no call either, and the longest call took 0.8 s. The longest write of its rolling restart took 0.3 s.
+
+**The machine of the 96 members was full before the kill.** It had no idle time, the optimizing compilers took 11 of its 32 cores in the steady seconds and the engines 5, and 316,000 calls had failed in the warm-up.
+So that command measures a cold fleet more than a failure. The run was of be688bc5, whose drills ran amid the failure: they judged a core to be free by how late a nap ended, and Linux gives a sleeper a core at once. They now spin for 200 ms instead.
 
 ## What was not built
 

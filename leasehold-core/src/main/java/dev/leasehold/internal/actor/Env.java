@@ -50,7 +50,7 @@ public interface Env extends Executor {
     return List.of();
   }
 
-  /** Names a server that may have to be called, so that the way to it is prepared. */
+  /** Names a server that may have to be called, so that its host is looked up beforehand. */
   default void expect(Address server) {}
 
   /** Whether many bytes are still on their way to or from a peer. */

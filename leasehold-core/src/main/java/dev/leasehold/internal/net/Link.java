@@ -220,10 +220,7 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
   @Override
   public void signal(Frame kind) {
     switch (kind) {
-      case PING -> {
-        idleSweeps = retiring ? idleSweeps : 0;
-        pong();
-      }
+      case PING -> pong();
       case RETIRE -> {
         otherRetired = true;
         retire();
@@ -351,14 +348,6 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
   private void closeIfRetired() {
     if (retiring && otherRetired && connection.hasRoom()) {
       close(null);
-    }
-  }
-
-  /** Keeps both ends, and any firewall between them, from taking it for idle. */
-  void keepOpen() {
-    if (idleSweeps > IDLE_SWEEPS / 3 && isUsable() && via == null && connection.hasRoom()) {
-      idleSweeps = 0;
-      sendSignal(Frame.PING);
     }
   }
 

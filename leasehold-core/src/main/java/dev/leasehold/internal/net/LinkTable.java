@@ -56,7 +56,6 @@ final class LinkTable {
   private final Sockets sockets;
   private final Map<Address, Peer> peers = new HashMap<>();
   private final Set<Link> links = new LinkedHashSet<>();
-  private final StandbyLinks standby = new StandbyLinks(this::peer, this::dial);
   private final ArrayDeque<Peer> toFlush = new ArrayDeque<>();
 
   /** What was unsent when last counted, and all that has been sent since. */
@@ -86,14 +85,6 @@ final class LinkTable {
     this.aliases = new HashSet<>(settings.aliases);
     this.clusterId = settings.clusterId;
     sockets.onAccept((channel, read) -> adopt(channel, null, null, read));
-  }
-
-  /** See {@link dev.leasehold.internal.actor.Env#expect}. */
-  void expect(Address server) {
-    whereabouts.expect(server);
-    if (settings.linksToServers) {
-      standby.expect(server);
-    }
   }
 
   void send(Address to, Message message) {
@@ -163,9 +154,6 @@ final class LinkTable {
       }
       peers.values().forEach(this::forgetOverdueDial);
       whereabouts.sweep(peers.values(), now);
-      if (!leaving) {
-        standby.sweep();
-      }
       peers.values().removeIf(peer -> unused(peer, now));
       detours =
           links.stream()

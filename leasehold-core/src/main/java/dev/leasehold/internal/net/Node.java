@@ -240,7 +240,7 @@ public final class Node implements AutoCloseable {
 
     @Override
     public void expect(Address server) {
-      linkTable.expect(server);
+      linkTable.whereabouts.expect(server);
     }
 
     @Override

@@ -22,7 +22,6 @@ public final class NodeSettings {
   Set<Address> aliases = Set.of();
   boolean admitsNewcomers;
   boolean sharesPort;
-  boolean linksToServers;
   @Nullable Supplier<@Nullable Address> relayTarget;
   @Nullable Supplier<List<String>> problems;
   boolean batchesPolls = true;
@@ -109,12 +108,6 @@ public final class NodeSettings {
   /** Has the node read each message as it comes: {@link BusyPolling}, not {@link PollBatching}. */
   public NodeSettings readAtOnce() {
     batchesPolls = false;
-    return this;
-  }
-
-  /** Has the node keep {@link StandbyLinks}. It must know each server by its own name alone. */
-  public NodeSettings linkToServers() {
-    linksToServers = !Boolean.getBoolean("x.nolinks");
     return this;
   }
 

@@ -46,7 +46,6 @@ public final class MemberProcess {
     NodeSettings engineSettings =
         new NodeSettings("leasehold-engine", Engine.READER)
             .readAtOnce()
-            .linkToServers()
             .listen(launch.listen())
             .advertise(launch.advertise())
             .security(launch.security())

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
@@ -274,29 +273,6 @@ class NodeTest {
     assertThat(b.nextNumber()).isEqualTo(2);
     assertThat(a.losses).isEmpty();
     assertThat(b.losses).isEmpty();
-  }
-
-  @Test
-  void aServerThatIsExpectedIsDialledAndItsLinkOutlastsAnIdleOne() throws Exception {
-    Station member = start(sweepingOften().linkToServers());
-    Station follower = start(sweepingOften());
-    Station other = start(server());
-    Env env = member.node.env();
-    while (follower.node.openLinks() == 0) {
-      env.execute(() -> env.expect(follower.address()));
-      Thread.sleep(5);
-    }
-    member.send(other.address(), new Note(1));
-    other.nextNumber();
-
-    while (other.node.openLinks() > 0) {
-      env.execute(() -> env.expect(follower.address()));
-      assertThat(follower.node.openLinks()).isEqualTo(1);
-      Thread.sleep(5);
-    }
-
-    assertThat(follower.node.openLinks()).isEqualTo(1);
-    assertThat(member.losses).isEmpty();
   }
 
   @Test
