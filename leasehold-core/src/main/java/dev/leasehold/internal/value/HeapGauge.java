@@ -16,11 +16,6 @@ public final class HeapGauge {
 
   private static final int SAMPLE_EVERY = 32;
 
-  /** While the samples of a size agree with its ratio, they are taken this much less often. */
-  private static final int STEADY_TIMES = 8;
-
-  private static final double MOST_STEADY_ERROR = 0.05;
-
   /** A ratio follows a change in the values' shape within about this many samples. */
   private static final int WINDOW = 8;
 
@@ -30,10 +25,6 @@ public final class HeapGauge {
   private final Codec<?> codec;
   private final double[] ratios = new double[Integer.SIZE + 1];
   private final int[] samples = new int[Integer.SIZE + 1];
-
-  /** How many samples in a row have agreed with the ratio. */
-  private final int[] agreeing = new int[Integer.SIZE + 1];
-
   private long calls;
 
   public HeapGauge(Codec<?> codec) {
@@ -47,11 +38,8 @@ public final class HeapGauge {
       int band = Integer.numberOfLeadingZeros(size);
       double ratio = ratios[band];
       // Drawn by a hash, so that traffic with a period cannot hide a shape.
-      int every = agreeing[band] < WINDOW ? SAMPLE_EVERY : SAMPLE_EVERY * STEADY_TIMES;
-      if (samples[band] < FIRST_SAMPLES || (Digest.mix(0, calls++) & (every - 1)) == 0) {
+      if (samples[band] < FIRST_SAMPLES || Digest.mix(0, calls++) % SAMPLE_EVERY == 0) {
         ratio = (double) decodedBytes(value) / size;
-        boolean agrees = Math.abs(ratio - ratios[band]) <= MOST_STEADY_ERROR * ratio;
-        agreeing[band] = agrees ? Math.min(WINDOW, agreeing[band] + 1) : 0;
         samples[band] = Math.min(WINDOW, samples[band] + 1);
         ratios[band] += (ratio - ratios[band]) / samples[band];
       }
