@@ -56,10 +56,33 @@ The speed halves when the machine's other cores are busy. Our best guess is that
 The stamp keeps what a codec decides in a map, copies a digest in place of looking SHA-256 up, and shares the decoding of a record that holds only numbers and texts. Its bytes are the same.
 With all of that, an id costs a write 2.2 µs on its caller's thread and 1.6 µs, a tenth, on the engine.
 
-Four smaller changes were kept on their shares of a profile, of about 1% each, and were not timed alone. A procedure is bound to its tables once, and not for each call. A table whose values keep their shape is weighed less often.
+Three smaller changes were kept on their shares of a profile, of about 1% each, and were not timed alone. A procedure is bound to its tables once, and not for each call.
 A key's two counts at the gate lie in one line of the cache. A list is written with no iterator.
 
 **Slices of 128 tasks stay.** In three runs of one saturated member, each beside the same build without them, a write took 12.5, 9.1 and 12.2 µs against 14.1, 10.9 and 13.5.
+
+## All of it, beside the baseline
+
+These are single, unchecked runs of `lab sweep` on a quiet 32-core machine, with steps of 6 s after a warm-up of 36 s at 500,000. The new build is 3558e05d, which also has the day's work on batches, overload and the store. Times are in ms.
+
+| `tidewater`, 16 members: read p99; write p99; cores | ccecbc1d | 3558e05d |
+|---|---|---|
+| `--ids 100` at 750,000 | 11; 58; 25.7 | 3.5; 21; 24.7 |
+| At 1,000,000 | 223; 1,892; 27.8, and 5,042 calls failed | 4.0; 49; 24.8 |
+| Calls that failed in that warm-up | 4,961 | 0 |
+| `--ids 0` at 1,000,000 | 2.0; 7.4; 23.1 | 2.5; 8.8; 23.4 |
+| At 2,000,000 | 6.3; 22; 24.9 | **20; 114;** 25.9 |
+
+Other tenants took about 1% of the baseline's CPU in the run with ids. Our time limit ended both of those runs before their step at 1,500,000.
+**No step held the tight limits in the new build, and the one at 2,000,000 was five times worse than the baseline's.** One step of 6 s cannot tell a stall from a slower build, so that is the first thing to repeat.
+
+| `saves`, one member on 8 cores, two runs of each side by side: thousands answered | ccecbc1d | 3558e05d |
+|---|---|---|
+| Of 80,000 | 69, 66 | 78, 80 |
+| Of 120,000 | 69, 63 | 100, 82 |
+| Calls that failed in the warm-up at 40,000 | 0, 0 | **34,177, 13,429** |
+
+The load of `saves` sheds what would leave over 4,000 calls unanswered, so a stall of 0.1 s fails calls there. What stalled the new build in its warm-up was not traced.
 
 ## What gained nothing
 
@@ -70,6 +93,7 @@ A key's two counts at the gate lie in one line of the cache. A list is written w
 | Stowing a key after 16 others, while it is still in the cache, and not after 256 | 13.3 µs against 13.5 |
 | So few keys that none is stowed | 18.7 µs against 20.0 |
 | The parallel collector; a young generation of 4 MB; more prefetching of new objects | 20.6, 21.6 and 22.2 µs against 21.7 |
+| Weighing a table's values an eighth as often while their shape stays the same | About 1% of a profile, but it misjudged a table of mixed shapes by a fifth. Taken back |
 | Huge pages, which only a JVM option can give | 17.9 µs against 19.0 |
 | No [padding](compilation.md), by `-XX:FreqInlineSize=400` | 18.0 µs against 20.0. It would double the compiler's work |
 

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.callback;
 
+import java.util.concurrent.ForkJoinTask;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.protocol.Timing;
@@ -234,11 +235,16 @@ public final class CallbackPool implements Executor {
 
   private void runQueued() {
     isAsked.set(false);
-    for (Runnable next = queue.poll(); next != null; next = queue.poll()) {
+    // A worker whose pool has been replaced leaves the rest to the new one.
+    while (!queue.isEmpty() && workers.equals(ForkJoinTask.getPool())) {
+      Runnable next = queue.poll();
       askForWorkerOrLeaveToRelievers();
-      byWorkers.note();
-      run(next);
+      if (next != null) {
+        byWorkers.note();
+        run(next);
+      }
     }
+    askForWorkerOrLeaveToRelievers();
   }
 
   /** From now on, quick callbacks run on the engine's thread; see {@link DirectCallbacks}. */
