@@ -266,6 +266,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [What a test of 0.12.0's calls found](releases/testers-0.12.0-calls.md)
 - [What a test of 0.12.0's moves, hand-overs, lease and TLS found](releases/testers-0.12.0-servers.md)
 - [Testing 0.12.0's batches, fresh ids and priorities](releases/testers-0.12.0-batches.md)
+- [Testing 0.12.0's pools, series with loans and request ids](releases/testers-0.12.0-pools.md)
 - [What a test of 0.12.0's HTTP module found](releases/testers-0.12.0-http.md)
 - [What a test of 0.12.0's migrations found](releases/testers-0.12.0-migrations.md)
 - [What a test of 0.12.0's indexes, mirrors and rankings found](releases/testers-0.12.0-indexes.md)
