@@ -13,7 +13,7 @@ Later in that run a profiler stalled the three coordinators, and 690 members los
 | **The shards' machines** | A leader took about three of its machine's four cores, mostly for packets, and a follower under one. Three machines held two shards. Their leads were often handed over, at times to the machine that had the other. In one such spell the median round trips of two machines were 126 and 1,742 ms, with 1,750 retransmissions a second. One shard of 36 is 2.8% of the store's calls |
 | Members that were short of CPU | At 2 million a second, 24% of the failures were on one host that had lost half of its cores |
 | Links that churn, at 13 dials a second for each host | The mesh was still forming. That is 2.2 for each member, or 400 of its 500 in three minutes. `Link.close` was seen only in a profile that included the zone's loss |
-| The hottest key's owner, at 1.00 core | That was one sample of 5 s, between others of 0.16. The busiest engines averaged 0.30 |
+| The hottest key's owner, at 1.00 core | That was one sample of 5 s, between others of 0.16. The busiest engines averaged 0.30. We wrongly cleared that key on this ground: [its lambdas fail](#the-second-run) |
 | `Segment.compact`, at 39% of a directory thread | Three quarters of it was the sweep after the lost leases |
 | `LeaseRole.layout`, at 37% of the lease group's thread | Each `AskMap` rebuilt the layout. Members send one whenever a shard or a partition has been silent for 200 ms |
 
@@ -92,6 +92,37 @@ The price is that a large fleet finds a new leader up to 250 ms later, and a rep
 
 We first ended the wait when few members had come back between two fixed looks. A look that fell just after the first had returned ended 400 leases. The count now begins with the first member that is heard.
 A fixed grace for every lease was dropped on paper: an election makes most members overdue too, and would then have delayed a dead zone's keys by all of it.
+
+## The second run
+
+The same machines then ran a build with these changes, and with others, such as fewer hand-overs of leads. So it shows no change alone. No lease was lost, and the coordinators' groups kept their leaders under the load until a zone was killed. They were not stalled again.
+
+At most 0.97% of the calls failed in any 5 s of the ramp, where 3.6% had. But at 2 million a second 0.5% still failed. These are 60 s of that, beside 30 s of the first run:
+
+| Hosts | Their calls that failed, first run | Second run | Share of the second run's failures |
+|---|---|---|---|
+| Two, and then three, that had lost 1.7 to 2.2 of their 4 cores to other tenants | 12.6% | 18.4% | 65% |
+| The 49 others with a member that uses the hottest key | 0.69% | 0.49% | 29% |
+| The 50 with one that uses the second hottest | 0.27% | 0.11% | 6% |
+| **The other 67, and then 66** | **0.26%** | **0.007%** | 0.5% |
+
+**Three hosts lacked CPU.** A host's members and its network need about 2.6 cores. The one that was left with 1.8 failed 49% of its calls, and its compilers still took 0.67 of a core after three minutes. Two that had 2.1 and 2.2 failed 2 to 3%, though some others with as little did not. Hosts that lost up to 1.5 cores failed no more than those that lost none. Only a cheaper call, or fewer calls for such a process, would help.
+
+**The hottest keys have more lambdas than a key can take.** The failures are on two runs of exactly 50 neighbouring hosts, the same in both runs, and a bank has 50 users. Those hosts make 460 and 365 more calls a second than the rest, and the two hottest keys would bring 540 and 270. Each of the first 50 failed about 60 calls a second, and its member writes that key 80 times a second. We have no log from those members, so the rest is inferred.
+
+One write in 20 is a lambda, which is 200 a second on that key. [The value must visit each lambda's process in turn](../calls/lambda-relay.md#the-limit), and a thread's commands wait behind its lambda. [HotLambdas.java](../programs/HotLambdas.java) has 50 simulated members write one key, with ids:
+
+| Round trip | Writes a second | With no lambdas | With one in 20 |
+|---|---|---|---|
+| 20 ms | 4,000 | None failed, p50 63 ms | None failed, p50 223 ms, p99 959 |
+| 40 ms | 1,000 | | None failed, p99 867 ms |
+| 40 ms | 2,000 | | 9% failed |
+| 40 ms | 4,000 | None failed, p50 114 ms | **37% failed**; 16% without ids |
+| 100 ms | 4,000 | None failed, p50 262 ms | |
+
+On those machines a datagram's round trip took 6.5 ms at the median and 32 at the 90th percentile, and an engine waited for a core 2.5 times as long as it ran. The floor's writes need no such chain. Read copies cannot help a key that is written 4,000 times a second.
+
+Left to try: let a key whose lambdas queue refuse them early, so that their threads' commands go on, and find why ids double the loss.
 
 ## Also changed
 
