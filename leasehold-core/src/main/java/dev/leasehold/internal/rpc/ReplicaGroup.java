@@ -421,6 +421,10 @@ public final class ReplicaGroup {
         window.stalled(probes.sentNanos(answer), now);
       }
       sendQueued();
+      if (awaitsReply()) {
+        // The next check was put off while it was silent, and lost calls are resent only by one.
+        rpc.checkBy(probeNanos());
+      }
     } else if (leader == null || now - progressNanos >= SILENCE_NANOS) {
       follow(from, now);
     }

@@ -33,6 +33,9 @@ public final class Routes {
   /** A shard that is slow is so for the whole fleet at once, and the answer is a whole map. */
   private static final int FLEET_GAPS_PER_ASK = 16;
 
+  /** A call to a group that has been removed must still find its successor before it times out. */
+  private static final long LONGEST_FLEET_ASK_GAP_NANOS = 1500 * Timing.MILLISECOND_NANOS;
+
   private final Rpc rpc;
   private final Tier tier;
   private final List<Address> coordinators;
@@ -160,7 +163,9 @@ public final class Routes {
         now - nextAskNanos > LONGEST_ASK_GAP_NANOS
             ? FIRST_ASK_GAP_NANOS
             : Math.min(LONGEST_ASK_GAP_NANOS, 2 * askGapNanos);
-    nextAskNanos = now + Math.max(askGapNanos, FLEET_GAPS_PER_ASK * rpc.fleetGapNanos());
+    long fleetsNanos =
+        Math.min(FLEET_GAPS_PER_ASK * rpc.fleetGapNanos(), LONGEST_FLEET_ASK_GAP_NANOS);
+    nextAskNanos = now + Math.max(askGapNanos, fleetsNanos);
     if (coordinator == null) {
       coordinator = rpc.group(GroupId.LEASES, coordinators);
     }

@@ -29,6 +29,8 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls to three scripted replicas, a millisecond apart, on a virtual clock. */
 class RpcTest implements Env, Clock {
@@ -706,6 +708,57 @@ class RpcTest implements Env, Clock {
     elect(b);
     run(1100);
     assertThat(replies).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberOfALargeFleetLearnsOfAShardsRemovalWithinACallsTimeout(boolean silently) {
+    rpc = Rpc.yielding(this, new AddressBook(), () -> 1000);
+    replicas.values().forEach(replica -> replica.believedLeader = replica);
+    RangeMap old = RangeMap.founding(List.of(List.of(a.address)));
+    Layout layout = new Layout("test", List.of(b.address), old, old, Duration.ZERO);
+    Routes routes = new Routes(rpc, layout, Tier.SHARDS);
+    a.frozen = silently;
+    a.killed = !silently;
+    reply = new MapIs(Tier.SHARDS, old);
+    routes.call(new Key("table", "key"), BODY, answer -> {});
+    run(200);
+    assertThat(b.requests).as("questions that had the old map for an answer").isPositive();
+
+    reply = new MapIs(Tier.SHARDS, old.with(2, List.of(List.of(c.address))));
+    run(2500);
+
+    assertThat(c.requests).isPositive();
+  }
+
+  @Test
+  void aLostCallIsResentSoonAfterALargeFleetsProbeIsAnswered() {
+    loseAllAnswersToALargeFleetsCallFor(2700);
+    int probes = a.probes;
+    for (int waited = 0; waited < 2000 && a.probes == probes; waited++) {
+      run(1);
+    }
+    run(300);
+
+    assertThat(replies).isOne();
+  }
+
+  /** An open bug of the known issues. It says what should hold, and is expected to fail. */
+  @Test
+  void aMemberOfALargeFleetWhoseMessagesToAShardAreLostForAWhile() {
+    loseAllAnswersToALargeFleetsCallFor(2200);
+    run(800);
+
+    assertThat(replies).as("This now holds: the call ends within its timeout").isZero();
+  }
+
+  private void loseAllAnswersToALargeFleetsCallFor(int lossMillis) {
+    rpc = Rpc.yielding(this, new AddressBook(), () -> 1000);
+    group = rpc.group(GroupId.shard(0), List.copyOf(replicas.keySet()));
+    replicas.values().forEach(replica -> replica.frozen = true);
+    call();
+    run(lossMillis);
+    replicas.values().forEach(replica -> replica.frozen = false);
   }
 
   private int packetsOfACallEachMillisecond(int calls) {

@@ -372,6 +372,7 @@ final class LeaseLeader {
     long pauseNanos = ListeningClock.TICK_NANOS;
     List<Long> overdue =
         table.holders().stream()
+            .filter(holder -> !count(holder).revoked)
             .filter(holder -> now - count(holder).heardNanos >= FIRST_SILENCE_NANOS)
             .map(holder -> holder.member.id())
             .toList();

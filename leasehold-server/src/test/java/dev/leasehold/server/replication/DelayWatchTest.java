@@ -158,6 +158,24 @@ class DelayWatchTest {
     assertThat(moves).hasSize(2);
   }
 
+  /** An open bug of the known issues. It says what should hold, and is expected to fail. */
+  @Test
+  void aLeaderWhoseDiskTurnsSlowSoonAfterItsPredecessorsLinkHasMended() {
+    Machine first = start(3);
+    Cause.LINK.inflict.accept(first);
+    run(8);
+    first.heal();
+    run(30);
+    assertThat(moves).hasSize(1);
+
+    Cause.DISK.inflict.accept(machines.get(leader));
+    run(600);
+
+    assertThat(moves).as("This now holds: it gives way to a sound peer").hasSize(1);
+    run(480);
+    assertThat(moves).hasSize(2);
+  }
+
   private final class Machine implements Env, Clock {
     final int number;
     final Address address;

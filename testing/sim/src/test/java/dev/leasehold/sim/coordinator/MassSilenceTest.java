@@ -4,6 +4,8 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.internal.rpc.GroupId;
+import dev.leasehold.internal.rpc.ServerMessages.Halted;
 import dev.leasehold.sim.world.Machine;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,6 +57,13 @@ class MassSilenceTest {
   void aFleetThatStaysCutOffExpiresInTheEnd() {
     cutOff(members, 60 * SECOND);
     fleet.within(8000, () -> fleet.expiredNanos.size() == MEMBERS);
+  }
+
+  @Test
+  void leasesThatAreBeingEndedOnPurposeAreNotWaitedFor() {
+    Halted lostData = new Halted(GroupId.shard(0), 1);
+    fleet.layout.coordinators().forEach(each -> members.get(0).send(each, lostData));
+    fleet.within(2200, () -> fleet.expiredNanos.size() == MEMBERS);
   }
 
   private void cutOff(List<Service> some, long nanos) {

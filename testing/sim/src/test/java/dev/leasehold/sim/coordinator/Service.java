@@ -103,6 +103,10 @@ final class Service implements Membership, Actor, Directory.Listener {
     engineNode.execute(task);
   }
 
+  void send(Address to, Message message) {
+    execute(() -> engineNode.send(to, message));
+  }
+
   Reply ask(Key key, Terms terms) {
     Reply reply = new Reply();
     execute(() -> reply.call = directory.acquire(key, terms, reply::set));
