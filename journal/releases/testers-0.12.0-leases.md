@@ -1,6 +1,6 @@
 # What a test of 0.12.0's pacing, mass silence and drills found
 
-The test covered what changed after 0e351f05 in leases, links and takeovers. It found no lost write and no wrong answer, and five ways in which calls wait or fail for longer than they need to.
+The test covered what changed after 0e351f05 in leases, links and takeovers. It found no lost write and no wrong answer, and six ways in which calls wait or fail for longer than they need to.
 
 ## The simulation's seeds never reach the pacing
 
@@ -13,7 +13,7 @@ A seed has two to five members, and a fleet of under 40 is not paced. So a scrat
 | 1,000, with `--recovery` | 150 from 7300000 | 0 |
 | 1,000, with `--expiry --stop` | 400 from 7400000 | 0 |
 
-The committed simulation still has no such option.
+After the fixes, 500 seeds from 7100000 passed with 1,000 claimed, and 400 from 7500000 with their true size. The committed simulation still has no such option.
 
 ## Found
 
@@ -22,8 +22,8 @@ The committed simulation still has no such option.
 | With 1,000 members, a map was asked for once in 4 s, which is longer than a call's timeout. A write to a shard that had just been removed timed out, with no fault (seed 7100372) | The gap is 1.5 s at most. That changes nothing up to 375 members. What the further questions cost a stalled coordinator was not measured |
 | When a silent leader answered a probe, a lost call was resent only at the next planned probe, up to 2 s later, unless a new call came | The answer now brings the next check forward |
 | `MassSilence` took the leases that were being ended on purpose, after a restore or a loss, for a queue. It kept them for 15 ms a member | Revoked leases do not count as overdue |
-| With 1,000 members, probes were up to 2 s apart. Cuts of 2.2 and 2.4 s from the store failed 30 and 134 calls, and none without pacing | They are now 1 s apart at most. What is left is a known issue |
-| With 70 ms added to each round trip and no queue, the median write took 246 ms in a fleet of 1,000, and 143 ms without pacing | A convoy now takes up to 100 ms for distance |
+| With 1,000 members, probes were up to 2 s apart. Cuts of 2.2 and 2.4 s from the store failed 30 and 134 calls, and none without pacing | They are now 1 s apart at most, and the same cuts fail 10 and 35. That is a known issue |
+| With 70 ms added to each round trip and no queue, the median write took 246 ms in a fleet of 1,000, and 143 ms without pacing | A convoy now takes up to 100 ms for distance, if the member was that far from the start. The delay here began later, and costs the same as before: a known issue |
 | A leader whose disk turns slow within a minute of its predecessor's passing trouble keeps the lead for 16 minutes, beside two sound peers | A known issue. `DelayWatch` cannot tell the two troubles from one that moves with the lead |
 
 The table of availability did not mention the wait of `MassSilence`, and now has a row for it.

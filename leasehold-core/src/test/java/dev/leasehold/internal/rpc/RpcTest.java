@@ -752,6 +752,20 @@ class RpcTest implements Env, Clock {
     assertThat(replies).as("This now holds: the call ends within its timeout").isZero();
   }
 
+  /** An open bug of the known issues. It says what should hold, and is expected to fail. */
+  @Test
+  void aMemberOfALargeFleetWhoseRouteGrowsLongerForGood() {
+    rpc = Rpc.yielding(this, new AddressBook(), () -> 1000);
+    group = rpc.group(GroupId.partition(0), List.copyOf(replicas.keySet()));
+    packetsOfACallEachMillisecond(1000);
+    a.lateMillis = 70;
+    packetsOfACallEachMillisecond(60_000);
+
+    assertThat(packetsOfACallEachMillisecond(1000))
+        .as("This now holds: distance alone holds no request back")
+        .isLessThan(990);
+  }
+
   private void loseAllAnswersToALargeFleetsCallFor(int lossMillis) {
     rpc = Rpc.yielding(this, new AddressBook(), () -> 1000);
     group = rpc.group(GroupId.shard(0), List.copyOf(replicas.keySet()));
