@@ -110,6 +110,8 @@ At most 0.97% of the calls failed in any 5 s of the ramp, where 3.6% had. But at
 
 **The hottest keys have more lambdas than a key can take.** The failures are on two runs of exactly 50 neighbouring hosts, the same in both runs, and a bank has 50 users. Those hosts make 460 and 365 more calls a second than the rest, and the two hottest keys would bring 540 and 270. Each of the first 50 failed about 60 calls a second, and its member writes that key 80 times a second. We have no log from those members, so the rest is inferred.
 
+The most starved host is among those 50, which suggests a busy key that is stuck there. But that host had lost only 0.2 of a core in the first run, when the same 50 failed more. And in the second its busiest engine used 0.10 of a core, where another of them had 0.26.
+
 One write in 20 is a lambda, which is 200 a second on that key. [The value must visit each lambda's process in turn](../calls/lambda-relay.md#the-limit), and a thread's commands wait behind its lambda. [HotLambdas.java](../programs/HotLambdas.java) has 50 simulated members write one key, with ids:
 
 | Round trip | Writes a second | With no lambdas | With one in 20 |
