@@ -46,6 +46,14 @@ final class Problem extends RuntimeException {
         : failure;
   }
 
+  /** Whether a codec has kept the call from changing anything. */
+  static boolean isOfCodec(Throwable thrown) {
+    Throwable failure = causeOf(thrown);
+    return failure instanceof CodecException
+        || (failure instanceof UpdateFailedException
+            && failure.getCause() instanceof CodecException);
+  }
+
   /**
    * Translates a failure.
    *
@@ -67,9 +75,7 @@ final class Problem extends RuntimeException {
           ? Fault.TOO_OLD.because(
               "This try has not run, and nothing tells whether an earlier one did. If it is the first, the client's clock is behind")
           : Fault.OUTCOME_UNKNOWN.because("Repeat it with the same Idempotency-Key");
-    } else if (failure instanceof CodecException
-        || (failure instanceof UpdateFailedException
-            && failure.getCause() instanceof CodecException)) {
+    } else if (isOfCodec(failure)) {
       return Fault.INCOMPATIBLE.because(guarded);
     } else if (failure instanceof UpdateFailedException) {
       return Fault.FAILED.because(guarded);

@@ -1,7 +1,6 @@
 package dev.leasehold.http;
 
 import dev.leasehold.AlreadyAppliedException;
-import dev.leasehold.CodecException;
 import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Limits;
@@ -91,12 +90,15 @@ record ProcedureCall<A, R>(
             workers.forValuesOf(offered.result(), loop));
   }
 
-  /** A procedure's class of values is erased, so only a codec can find that it is another. */
+  /**
+   * A procedure's class of values is erased, so only a codec can find that it is another. A write
+   * that took effect may have the same causes.
+   */
   private static boolean isMistypedValue(Throwable failure) {
-    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-        .limit(MOST_CAUSES)
-        .dropWhile(each -> !(each instanceof CodecException))
-        .anyMatch(each -> each instanceof ClassCastException);
+    return Problem.isOfCodec(failure)
+        && Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+            .limit(MOST_CAUSES)
+            .anyMatch(each -> each instanceof ClassCastException);
   }
 
   private Answer applied(@Nullable R result) {

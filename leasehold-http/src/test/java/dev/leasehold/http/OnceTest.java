@@ -4,6 +4,8 @@ import static dev.leasehold.http.Client.KEY;
 import static dev.leasehold.http.Client.newKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
+import dev.leasehold.Command;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.http.Client.Reply;
@@ -186,5 +188,63 @@ class OnceTest {
       assertThat(status).isIn(204, 412);
       times -= status == 204 ? 1 : 0;
     }
+  }
+
+  record Paid(Map<String, Object> gift) {}
+
+  /** The next build's class, whose cast fails on what the first build has answered. */
+  record StrictPaid(Map<String, Object> gift) {
+    StrictPaid {
+      gift = Map.of("gold", ((Number) gift.get("gold")).longValue());
+    }
+  }
+
+  private <R> Client paying(String secret, Class<R> type, R result) {
+    Command<Long, Long, R> reward =
+        new Command<>(
+            "reward",
+            1,
+            Codecs.int64(),
+            Codecs.json(type),
+            (cell, gold) -> {
+              cell.set(cell.get() + gold);
+              return result;
+            });
+    Leasehold member = game.cluster.member(builder -> builder.register(reward));
+    member.table("gold", Codecs.int64());
+    return new Client(game.serve(member, LeaseholdHttp.Builder::start).port(), secret);
+  }
+
+  @Test
+  void aCallThatTookEffectIsNeverCalledNotRunWhateverFailsInReadingItsResult() {
+    String secret = game.tokens.add("quests", "run:reward:gold");
+    game.gold.put("winner", 0L);
+    String id = Client.newKey();
+    paying(secret, Paid.class, new Paid(Map.of("gold", "many"))).run(id, "reward", "5", "gold/winner").is(200);
+
+    Client next = paying(secret, StrictPaid.class, new StrictPaid(Map.of("gold", 5)));
+
+    assertThat(next.run(id, "reward", "5", "gold/winner").text()).isEqualTo("{'resultLost':true}");
+    assertThat(game.gold.get("winner")).isEqualTo(5);
+  }
+
+  @Test
+  void knownIssueACastThatFailsInReadingAValueIsBlamedOnTheRight() {
+    try (Leasehold first = game.join()) {
+      first.table("paid", Codecs.json(Paid.class)).put("ada", new Paid(Map.of("gold", "many")));
+    }
+    Command<StrictPaid, Long, Boolean> look =
+        new Command<>("look", 1, Codecs.int64(), Codecs.bool(), (cell, unused) -> cell.get() != null);
+    Leasehold next = game.cluster.member(builder -> builder.register(look));
+    next.table("paid", Codecs.json(StrictPaid.class));
+    int port = game.serve(next, LeaseholdHttp.Builder::start).port();
+
+    Client.Reply reply =
+        new Client(port, game.tokens.add("quests", "run:look:paid"))
+            .run(Client.newKey(), "look", "0", "paid/ada");
+
+    assertThat(reply.text())
+        .as("If it is now 'incompatible', take it off the known issues")
+        .contains("wrong-type", "'outcome':'not-run'");
   }
 }

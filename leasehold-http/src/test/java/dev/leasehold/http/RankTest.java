@@ -70,4 +70,28 @@ class RankTest {
     points.close();
     ask("points").is(503, "unavailable");
   }
+
+  @Test
+  void aRightOnOneTableShowsNothingOfAnothersRanking() {
+    Client other = new Client(client.port(), game.tokens.add("other", "read:gold", "write:score"));
+
+    other.send("GET", "tables/score/rankings/points?key=ada", "").is(403, "forbidden");
+    other.send("GET", "tables/score/rankings/absent", "").is(403, "forbidden");
+    other.send("GET", "tables/gold/rankings/points", "").is(501, "not-served");
+    assertThat(other.send("GET", "openapi.json", "").is(200).text()).doesNotContain("rankings");
+    game.tokens.withdraw("site");
+    ask("points").is(401, "unauthorized");
+  }
+
+  @Test
+  void theEndsOfTheRangesAreServed() {
+    assertThat(keys("points?from=999999999&limit=1000")).isEmpty();
+    assertThat(keys("points?key=ada&around=1000")).containsExactly("ada", "b/o", "cy");
+    scores.put("cy", new Score(Long.MIN_VALUE));
+    scores.erase("ada");
+
+    assertThat(ask("points?catch-up=true").json().findValuesAsText("score"))
+        .containsExactly("200", "" + Long.MIN_VALUE);
+    ask("points?key=ada").is(404, "absent");
+  }
 }
