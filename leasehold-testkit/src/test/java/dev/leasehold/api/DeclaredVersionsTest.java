@@ -603,6 +603,79 @@ class DeclaredVersionsTest {
   }
 
   @Test
+  void anEventThatVersion0CannotHoldIsRefusedAlsoWhenNoOldBuildRuns() {
+    try (Leasehold old = member()) {
+      emit(old, OLD, new Old("Ada", 1));
+    }
+
+    assertThatThrownBy(() -> emit(member(), NEW, ADA.plus(0, 1))).hasMessageContaining("gems");
+  }
+
+  @Test
+  void noConsumerWithoutVersionsTakesALaterVersionForItsOwn() {
+    record Purse(long gold) {}
+    emit(member(), NEW, ADA);
+
+    for (Class<?> type : List.of(Old.class, Purse.class, Player.class)) {
+      List<Feed.Event<?>> news = new ArrayList<>();
+      member().events(new Topic<>("news", Codecs.json(type))).forEach(news::add);
+      assertThatThrownBy(news.get(0)::value, type.getName()).isInstanceOf(CodecException.class);
+    }
+  }
+
+  @Test
+  void aTimerWithAFieldThatTheFunctionDownHasLeftWaitsForANewBuild() {
+    try (Leasehold old = member(deliver(OLD))) {
+      announce(old.table("player", OLD), OLD, "ada", new Old("Ada", 1));
+    }
+    Codec<Player> leaving =
+        with(
+            json -> {
+              if (json.has("wallet")) {
+                json.remove("gold");
+              } else {
+                up(json);
+              }
+            },
+            json -> json.set("gold", json.get("wallet").get("gold")));
+    Command<Old, Player, Void> later =
+        new Command<>(
+            "deliver",
+            1,
+            leaving,
+            Codecs.none(),
+            (cell, player) -> {
+              cell.set(new Old("new", player.wallet.gold + player.wallet.gems));
+              return null;
+            });
+    Command<Old, Void, Void> plan =
+        new Command<>(
+            "plan",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (cell, none) -> {
+              cell.schedule("later", cell.now().plus(Duration.ofHours(30)), later, ADA.plus(0, 7));
+              return null;
+            });
+    try (Leasehold fresh = member(later)) {
+      fresh.table("player", OLD).apply("bo", plan, null);
+    }
+
+    try (Leasehold old = member(deliver(OLD))) {
+      Table<Old> players = old.table("player", OLD);
+      cluster.advanceTime(Duration.ofDays(2));
+      cluster.awaitTimers();
+      assertThat(players.get("ada")).isEqualTo(new Old("Ada", 1));
+      assertThat(players.get("bo")).isNull();
+    }
+    Table<Old> players = member(later).table("player", OLD);
+    cluster.advanceTime(Duration.ofDays(1));
+    cluster.awaitTimers();
+    assertThat(players.get("bo")).isEqualTo(new Old("new", 107));
+  }
+
+  @Test
   void aConsumerWithAClassOfItsOwnHoldsNoEmitterBack() {
     record Named(String name) {}
     Feed<Feed.Event<Named>> news = member().events(new Topic<>("news", Codecs.json(Named.class)));
