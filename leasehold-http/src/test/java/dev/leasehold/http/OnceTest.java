@@ -4,9 +4,8 @@ import static dev.leasehold.http.Client.KEY;
 import static dev.leasehold.http.Client.newKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
-import dev.leasehold.Command;
 import dev.leasehold.Codecs;
+import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
 import dev.leasehold.http.Client.Reply;
 import dev.leasehold.http.Game.Player;
@@ -16,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -220,7 +220,9 @@ class OnceTest {
     String secret = game.tokens.add("quests", "run:reward:gold");
     game.gold.put("winner", 0L);
     String id = Client.newKey();
-    paying(secret, Paid.class, new Paid(Map.of("gold", "many"))).run(id, "reward", "5", "gold/winner").is(200);
+    paying(secret, Paid.class, new Paid(Map.of("gold", "many")))
+        .run(id, "reward", "5", "gold/winner")
+        .is(200);
 
     Client next = paying(secret, StrictPaid.class, new StrictPaid(Map.of("gold", 5)));
 
@@ -234,7 +236,8 @@ class OnceTest {
       first.table("paid", Codecs.json(Paid.class)).put("ada", new Paid(Map.of("gold", "many")));
     }
     Command<StrictPaid, Long, Boolean> look =
-        new Command<>("look", 1, Codecs.int64(), Codecs.bool(), (cell, unused) -> cell.get() != null);
+        new Command<>(
+            "look", 1, Codecs.int64(), Codecs.bool(), (cell, unused) -> cell.get() != null);
     Leasehold next = game.cluster.member(builder -> builder.register(look));
     next.table("paid", Codecs.json(StrictPaid.class));
     int port = game.serve(next, LeaseholdHttp.Builder::start).port();

@@ -88,7 +88,8 @@ class MovesThroughRestartsTest {
       both.addAll(List.of(first.get(i), added.get(i)));
     }
 
-    crashDuring(both, "add-shard", added.stream().map(String::valueOf).collect(Collectors.joining(",")));
+    crashDuring(
+        both, "add-shard", added.stream().map(String::valueOf).collect(Collectors.joining(",")));
     retryAll();
     String backup = other.resolve("backup").toString();
     assertThat(cluster.run("backup", backup).status()).isZero();
@@ -103,7 +104,8 @@ class MovesThroughRestartsTest {
     retryAll();
   }
 
-  private void crashDuring(List<Address> replicas, String name, String argument) throws IOException {
+  private void crashDuring(List<Address> replicas, String name, String argument)
+      throws IOException {
     CompletableFuture<Outcome> command =
         CompletableFuture.supplyAsync(
             () -> cluster.run(name, argument), task -> new Thread(task).start());
@@ -147,7 +149,9 @@ class MovesThroughRestartsTest {
   private void raiseAll(long round) {
     RequestId id = RequestId.of("raise-" + round, issued);
     List<CompletableFuture<Long>> calls =
-        IntStream.range(0, PAID).mapToObj(i -> lots.async().apply("p" + i, RAISE, null, id)).toList();
+        IntStream.range(0, PAID)
+            .mapToObj(i -> lots.async().apply("p" + i, RAISE, null, id))
+            .toList();
     assertThat(calls.stream().map(CompletableFuture::join)).containsOnly(round);
   }
 
