@@ -287,8 +287,9 @@ Other tenants took 7% of the median member's machine, 22% at the 90th percentile
 | Store | 21% | 38% | 4% | 8% | 28% |
 | Coordinator | 17% | 44% | 6% | 4% | 27% |
 
-**The failures are no fewer, but they now have one cause.** Of the 364,000 in the 40 steady seconds, 221,000 were on one host, which had lost 56% of its CPU and had none idle, and 13,000 on another that had lost 48%.
-The median host had 160. The next 18 hosts had 2,500 to 3,000 each, and all lay within 34 places of the starved one. Neighbours share guild banks, so we infer that busy keys stayed with its members. The floor needs a third of the CPU, and so fits on such a machine.
+**The failures are no fewer, but they now fall on few hosts.** Of the 364,000 in the 40 steady seconds, 221,000 were on one host, which had lost 56% of its CPU and had none idle, and 13,000 on another that had lost 48%.
+The median host had 160. The floor needs a third of the CPU, and so fits on such a machine. Most of the rest were on the 50 hosts that use the hottest key. We first guessed that it had stayed with a starved owner,
+but the same hosts failed in the first run too, and [its lambdas are the likelier cause](convoys.md).
 
 | The loss of a zone: 333 members and 6.7 million keys | Half of the members | 90% | The last | The aim |
 |---|---|---|---|---|
