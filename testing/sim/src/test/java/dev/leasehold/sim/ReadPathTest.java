@@ -13,6 +13,7 @@ import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import java.util.function.Consumer;
 import org.jetbrains.lincheck.Lincheck;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -24,6 +25,12 @@ class ReadPathTest {
   private static final String OLD = "old";
   private static final String NEW = "new";
   private static final Codec<String> CODEC = Codecs.string();
+
+  /** The codec studies a class once, and Lincheck cannot follow that work. */
+  @BeforeAll
+  static void useTheCodecOnce() {
+    assertThat(new OwnedKey().read()).isEqualTo(OLD);
+  }
 
   @Test
   void theWindowOfANewValueNeverLetsTheOldOneThrough() {
