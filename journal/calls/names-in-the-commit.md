@@ -17,7 +17,7 @@ A model of 16 members with an id on every write put the look-up at 3.3 ms of a 1
 The names are an attachment of the write, which travels to the other shards with their parts, and which each leader takes off. They are listed apart from the receipts. So a write that leaves no receipt is checked too, and a name that was looked up and found free is not.
 
 A used name rejects the whole commit, and fences its keys. So an id that may be a true retry, since it is no later than what its key has archived, still looks first. Only a name that comes again with a later time is rejected,
-and its keys then look first for 10 s. PostgreSQL checks no names in a commit, so there every id looks first, as before.
+and its keys then look first for 10 s. PostgreSQL [does the same](../store/new-names.md#postgresql) since later.
 
 | Rule taken out | What notices |
 |---|---|

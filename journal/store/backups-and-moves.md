@@ -57,3 +57,10 @@ One run on a quiet machine, with 10 million rows, cold files and no other load. 
 **Both times miss their targets, and no gain in `add-shard` has been shown.** The second move ran at 280,000 records a second. We did not find out how the first 30 s divide between the servers' start, their leader's election and the first twelfth.
 
 At 30 million rows, beside another cluster on the same disk, `backup` later took 63 s for 4.4 GiB, and `add-shard` 176 s. [Moves were then rebuilt](long-moves.md).
+
+## Larger reads
+
+A profile of a backup had 57% in RocksDB's iterator. Each page began a new one, whose reads started again from one block of each sorted run. A part is now one pass, and long passes read 128 KiB at once, also for moves.
+The command syncs its file every 16 MiB in the background, where it had left gigabytes to the end.
+
+A backup of 30 million rows then took **49 s** for 4,470 MiB, in one run beside another cluster at full load on the same disk. The 45 s are missed by a tenth. All six readers still wait for the slowest in each round, and for the command; asking for the next round early is what is left.

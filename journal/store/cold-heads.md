@@ -85,3 +85,8 @@ One later run in the same way, with another cluster at full load on the same dis
 | A leader after all are killed, with cold files | 6.8 s: 2.6 for the JVM, 1.2 for the snapshot and 2.9 for the election and the replay | 5 s |
 
 The restart still misses. Not touching the heap would save about half of what is missing, but [first touches under load](../speed/jvm.md#memory-that-is-touched-for-the-first-time) are worse.
+
+Those runs had left out the huge pages that the archive's script asks for. With them, three restarts at 30 million rows under 45,000 writes a second took 5.5, 5.7 and 5.7 s: 1.3 for the JVM, 1.1 for the log and the snapshot, and 3.2 for the election and the replay.
+A profile of the start had 0.5 s in building all 42 commands of the command line, so a server now builds only its own. Unpacking RocksDB's library on another thread would save 0.15 s, but a start that fails early would leave its copy behind.
+Snapshots every 10 s should save about 0.9 s, and would add half to the writers' work under any steady load, so they were not taken.
+With the smaller command line, two restarts at 10 million rows took 4.8 and 5.4 s, of which the JVM had 1.0. **So the 5 s are met only when the last snapshot is young.**

@@ -62,3 +62,11 @@ With three replicas at each end, and a load with ids and history that saturated 
 
 **The new copy has not been timed at 30 million rows, nor on a quiet machine, so no gain in time has been shown.** The target's one writer takes 1.4 µs a record, which is 42 s at that size, so we expect 60 to 70 s in all.
 If that is so, the next step is to write parcels to RocksDB from several threads. A backup now reads six stretches at once in place of four, which was not timed either.
+
+## At 10 million rows
+
+One run on a quiet machine, with [larger reads](backups-and-moves.md#larger-reads), cold files and 8 cores at each end, took **40 s**, where the earlier moves had taken 63 s. Two went on the command's start, 14 on the new servers' start and the first twelfth, and 24 on the other 9.6 million records.
+Three times the rows would take about 110 s, so **the 60 s are still missed.** A run at 30 million was cut off by its time limit before the move ended.
+
+The guess above was wrong. The target's writer took 14 s of CPU, and the source's readers and writer 80 s, for two passes over 20 million records and the start of a restart's scan. So the source's scan is the limit, at up to 2 µs a record.
+The first twelfth costs a whole pass. Leaving it out would save a quarter of the time, but it is what lets a new shard compile its code under a small load.
