@@ -273,3 +273,4 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [What a test of 0.12.0's indexes, mirrors and rankings found](releases/testers-0.12.0-indexes.md)
 - [Testing 0.12.0's last features, the filters of receipts and the shorter check](releases/testers-0.12.0-features.md)
 - [What a test of 0.12.0's pacing, mass silence and drills found](releases/testers-0.12.0-leases.md)
+- [Following 0.12.0's manual as a newcomer](releases/testers-0.12.0-manual.md)
