@@ -76,7 +76,8 @@ These are three alternating pairs on a quiet machine, of seconds 9 to 32, with r
 **A write takes a quarter less CPU, and the rate has hardly moved,** since the leader's thread is now full at about 8 µs a write. The target is missed by a quarter. The twelve minutes were not repeated with the filters.
 The two long writes were not traced. In the first of those runs the lead seems to have changed hands, which also lowers its leader's figures. PostgreSQL slowed down at about the same time in both, so the disk may have stalled.
 
-A run of `lab run saves --ids 100 --history`, which was to give a figure through the public API, did not end within its 75 s.
+Through the public API, `lab run saves --members 2 --keys 100000 --rate 25000 --ids 100 --history --shards 1 --warm-up 30 --seconds 10` held its rate with everything on five cores. The median write took 5.1 ms and the p99 30 ms, the three replicas used 2.0 cores, no call failed and the check found no violation.
+That is one run, and no capacity. A run at 100,000 on the quiet machine gave no result within its 75 s.
 
 ## The store's CPU on `tidewater`
 
