@@ -26,8 +26,8 @@ The manual said to keep the name of an event's class. The code compares the pack
 
 - `testing/check` drops no test. The lint's lane still runs the format check, Error Prone and Javadoc, and its failure fails the run.
 - The 118 programs of `untimed.txt` no longer run code that C2 has compiled, and they see four processors. A search of their sources found no thread, sleep, kill or timed call. The 27 open ones are all marked `always`, so none can pass by missing its bug.
-- A program's class path now has its whole folder. The two programs about absent classes still compile and run as listed only if the full check says so; they were not run here.
-- `IndexCommandsTest` and the simulation's `Durable` are stricter. `FamiliesTest`, `BufferedCursorTest` and `TrustDiskTest` are as strict. `DeclaredVersionsTest` replaces a test of a bug with tests of its fix.
+- A program's class path now has its whole folder. The two programs about absent classes compile and remove those classes by themselves, so that does not weaken them.
+- `IndexCommandsTest` and the simulation's `Durable` are stricter. `FamiliesTest`, `BufferedCursorTest`, `SortedEntriesTest`, `LayeredIndexTest` and `TrustDiskTest` are as strict. `DeclaredVersionsTest` replaces a test of a bug with tests of its fix.
 
 ## Not tried
 
