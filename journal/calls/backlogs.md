@@ -81,6 +81,19 @@ Four members and one shard then ran on 8 cores, beside three other such runs.
 | `market`, JSON, 2 ms added to each round trip | 40 | 40: 25, 79 | 40: 23, 40 |
 | | 80 | 26 | 79: 39, 165 |
 
+**The gain of the eight pieces is not known.** The one set of runs that had them, and the last change to markets, lost up to 34% of its CPU to other tenants, and its `market` did not end in time.
+
+| On 369fb428 | Offered | Answered | CPU that others took |
+|---|---|---|---|
+| `hotbank` | 80, 120, 160 | 79, **64**, 85 | 25%, 2%, 0% |
+| `market`, all ids | 60, 90, 120 | 53, 57, 42 | 23%, 6%, 7% |
+| `market-flat`, whose keys had not yet met | 60, 80, 100 | 14, 17, 15 | 28 to 34% |
+| `markets` on 8 cores, twice | 100 | 100: 7.7, 32 and 99: 7.1, 22 | 0% |
+| `trades` on 8 cores | 100 | 100: 3.2, 16 | 0% |
+| `market-mixed` on 8 cores | 50, 90 | 50: 5.9, 49 and 88 | 0% |
+
+So the slow `markets` did not come again. `hotbank` stayed below its earlier 120,000 after a disturbed start, with up to 8,000 jobs a second waiting behind earlier writes: a call that brings a loan cannot be a follower.
+
 ## Where the owner's time goes
 
 Percent of its thread, on real processes at their limit, before the change to the pieces. The bytes are the rig's for `market`.
@@ -113,9 +126,11 @@ Collections stop the owner for another 5 to 10% of the time.
   With an id on each call that came to 14 µs a call, while the owner was 60% busy and no thread of the store over 25%. A call then adds 470 B, since its receipt is filed on both keys.
   Two commits in flight for a key, checking both shards' names at once, and one receipt for both keys are the ways left. Each changes the store's protocol, and none was built. Nor was [direct commit](direct-commit.md), which saves a chain of commits no round.
 - **Keys that are new to a market.** Each takes two synced rounds, and by P9 its thread's later transfers wait meanwhile. That was one call in nine at 100,000 a second.
+- **Calls with loans that must wait** become jobs, since only a job can give a loan back when its lender asks. That is the next thing to try for `hotbank`.
 - **A small heap.** A loan keeps about 2 KB alive for two commits. With a long backlog of loans the owner collected 40 times a second.
 
 ## Checks
 
 800 seeds passed with every new limit made tiny: slices of 1 call, batches of 3, generations of 8 ids, and busy company from 2 meetings.
 Each of these was taken out, and its new test failed: the slices, following a full batch, the cool keys' commit, the pieces, and the burst of own calls.
+Checked runs of `market` with all ids and of `hotbank`, with three members and one of them killed, had no violation. They ran on a starved machine, where many calls failed.
