@@ -31,6 +31,9 @@ public final class Main implements Callable<Integer> {
   /** A run of this many seeds fails unless they take some key through each of its transitions. */
   private static final int SEEDS_FOR_EVERY_TRANSITION = 1000;
 
+  /** One for the JVM, since a copy of all classes for each run would fill its cache of code. */
+  private static final ClassLoader LOADER = new AllocationLoader();
+
   @Option(names = "--first", description = "The first seed.")
   private long first = 1;
 
@@ -127,7 +130,7 @@ public final class Main implements Callable<Integer> {
 
   /** Runs the command on classes in which any allocation can fail, and returns its exit code. */
   static int run(String... args) throws ReflectiveOperationException {
-    Class<?> command = new AllocationLoader().loadClass(Main.class.getName());
+    Class<?> command = LOADER.loadClass(Main.class.getName());
     return new CommandLine(command.getConstructor().newInstance()).execute(args);
   }
 
