@@ -17,6 +17,8 @@ public class UnseenPauseServesStaleValue {
           agent.environment().remove("FAKETIME_DONT_FAKE_MONOTONIC");
           agent.environment().put("FAKETIME_TIMESTAMP_FILE", offset.toString());
           agent.environment().put("FAKETIME_NO_CACHE", "1");
+          // Without this, a timed wait under libfaketime never ends, and the member cannot start.
+          agent.environment().put("FAKETIME_FORCE_MONOTONIC_FIX", "1");
           Fleet.Member owner = f.launch("owner", agent).joined(), other = f.member("other");
           owner.must("put ada 100");
           owner.must("prefer ada");
