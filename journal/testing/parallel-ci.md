@@ -127,3 +127,14 @@ That module's test JVMs now get 2 GB. The other modules keep the JVM's default, 
   the compiled classes, which also shows an inner class without `@Nested`. These were planted too, and each fails its own lane alone: a failing test,
   a JVM that halts with status 0, a test that hangs, a module that the parent does not name, and a script with an unquoted variable.
 - **One stack trace pushed its test's name out of the summary,** which kept only the last 100 lines. It now leaves out the frames instead.
+
+## The first full runs with untimed lanes
+
+On a quiet 32-core machine 42229c2d passed in 26:27, with the earlier releases already built. The aim is 20 minutes. `testing/check quick` took 6:57 on eight cores, where the aim is 6; its lint and its simulation each took over 6.
+
+- **All lanes but one had ended after 21:06.** `UnseenPauseServesStaleValue` then ran into its limit of 400 s. A member's warm-up had gained a timed wait, and under libfaketime's faked monotonic clock that never ended.
+  The lane passed all the same, since a program that is marked `timing` may miss its check. It now sets `FAKETIME_FORCE_MONOTONIC_FIX=1`, and shows its bug in 16 s.
+- **`FullMachineStarvesServers` ran into that limit too,** in both runs. Its lab printed nothing after the first ten seconds of load. Alone on four cores, 0e351f05 reached its check in 4:39. The cause was not traced.
+- **On a busy machine the `sim` lane took 46 minutes.** Each sweep of seeds loaded all classes anew, until the JVM's cache of code was full and it stopped compiling. A seed then took five times as long. One loader now serves all sweeps, and the lane took 12:44 on the quiet machine.
+  We first suspected Lincheck's agent, but seeds ran at full speed after its test.
+- **A program in `untimed.txt` still has its calls' timeout of 3 s.** `ReorderedDefaultGoesUnnoticed` failed by that once, while other work overloaded the machine.
