@@ -134,7 +134,7 @@ On a quiet 32-core machine 42229c2d passed in 26:27, with the earlier releases a
 
 - **All lanes but one had ended after 21:06.** `UnseenPauseServesStaleValue` then ran into its limit of 400 s. A member's warm-up had gained a timed wait, and under libfaketime's faked monotonic clock that never ended.
   The lane passed all the same, since a program that is marked `timing` may miss its check. It now sets `FAKETIME_FORCE_MONOTONIC_FIX=1`, and shows its bug in 16 s.
-- **`FullMachineStarvesServers` ran into that limit too,** in both runs. Its lab printed nothing after the first ten seconds of load. Alone on four cores, 0e351f05 reached its check in 4:39. The cause was not traced.
+- **`FullMachineStarvesServers` ran into that limit too,** in both runs. Its lab printed nothing after the first ten seconds of load. Run alone, it reaches its check on both this code and 0e351f05. So it probably needs its cores to itself, and the untimed lanes now share them.
 - **On a busy machine the `sim` lane took 46 minutes.** Each sweep of seeds loaded all classes anew, until the JVM's cache of code was full and it stopped compiling. A seed then took five times as long. One loader now serves all sweeps, and the lane took 12:44 on the quiet machine.
   We first suspected Lincheck's agent, but seeds ran at full speed after its test.
 - **A program in `untimed.txt` still has its calls' timeout of 3 s.** `ReorderedDefaultGoesUnnoticed` failed by that once, while other work overloaded the machine.
