@@ -29,3 +29,12 @@ It now waits for that transaction. The test's own `ALTER TABLE` waits for the in
 | A connection that was let in just before a database was closed is not yet listed, survives, and fails the copy | It is ended in the next round |
 | Three tests needed a heartbeat of 1 s to arrive within the wait of 1.5 s before a move | `TimelyHeartbeats`: a process that has waited a whole period waits on for that heartbeat. One that has not still fails the test |
 | A rewrite committed once *anyone* waited for it, which could be a heartbeat | It waits for the reader's own process |
+
+## The same instant again, with a new index
+
+A full check of 0.12.0 failed `aQuickReadThatWaitedForARewriteGivesNoAnswer` with the same message. The two statements are the test's `ALTER TABLE leasehold.rows` and the store's `CREATE INDEX CONCURRENTLY rows_with_values`, and both update that index's row of `pg_index`.
+The tests' `awaitAlterations` counted four valid indexes by a pattern of names. That index was added later and does not match it, so the tests went on while it was still to be built.
+An operator can meet this too. The statement fails whole and can be run again, as the known issues say.
+
+The helper now names the indexes, and `TestServerTest` compares the result with a new database, so the next index cannot be forgotten. That test failed twice in two runs with the old list.
+Reading also showed that a closed store finishes the step of the migration that it has begun, which could reach the next test's schema. Each test now waits for that thread.

@@ -36,6 +36,10 @@ final class TestServer
   static final String CLUSTER = "test-cluster";
   static final Duration RETENTION = Duration.ofDays(1);
 
+  /** The indexes that an earlier release's tables lack. TestServerTest finds one that is left out. */
+  private static final List<String> BUILT_LATER =
+      List.of("receipts_name", "receipts_key", "rows_by_name", "rows_with_values");
+
   private final int servers;
   private final List<String> settings;
   private final List<StoreClient> members = new ArrayList<>();
@@ -71,11 +75,17 @@ final class TestServer
   }
 
   @Override
-  public void afterEach(ExtensionContext context) {
+  public void afterEach(ExtensionContext context) throws InterruptedException {
     members.parallelStream().forEach(member -> member.store().close());
     engines.forEach(ExecutorService::shutdown);
     members.clear();
     engines.clear();
+    // A closed store finishes the step that it has begun, which could reach the next test's schema.
+    for (Thread thread : Thread.getAllStackTraces().keySet()) {
+      if (thread.getName().equals("leasehold-postgres-migration")) {
+        thread.join(10_000);
+      }
+    }
   }
 
   @Override
@@ -190,10 +200,14 @@ final class TestServer
 
   /** Waits until a process has made the changes that it makes in the background. */
   void awaitAlterations() throws Exception {
-    String indexes =
-        "select 1 from pg_index where indisvalid and indexrelid::regclass::text ~ 'leasehold.(receipts|rows_by)'";
-    await(() -> sql(indexes).size() == 4);
+    await(() -> validIndexes().containsAll(BUILT_LATER));
     await(() -> sql("select leasehold.alter_rows()").contains("t"));
+  }
+
+  List<String> validIndexes() throws SQLException {
+    return sql(
+        "select relname from pg_index join pg_class on oid = indexrelid"
+            + " where indisvalid and relnamespace = to_regnamespace('leasehold')");
   }
 
   static List<String> run(String url, String sql) throws SQLException {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -22,5 +23,19 @@ class TestServerTest {
 
       assertThat(SERVER.sql("select pg_is_in_recovery()")).containsExactly("f");
     }
+  }
+
+  /** A rewrite of a table fails in the last step of a build, so none may be left. */
+  @Test
+  void noIndexIsLeftToBuildOnceItHasAwaitedTheAlterations() throws Exception {
+    SERVER.member("new").client().store().close();
+    List<String> all = SERVER.validIndexes();
+    SERVER.dropSchema();
+    Past.FORMAT_1.load(SERVER);
+
+    SERVER.member("upgraded");
+    SERVER.awaitAlterations();
+
+    assertThat(SERVER.validIndexes()).containsAll(all);
   }
 }
