@@ -36,7 +36,9 @@ final class TestServer
   static final String CLUSTER = "test-cluster";
   static final Duration RETENTION = Duration.ofDays(1);
 
-  /** The indexes that an earlier release's tables lack. TestServerTest finds one that is left out. */
+  /**
+   * The indexes that an earlier release's tables lack. TestServerTest finds one that is left out.
+   */
   private static final List<String> BUILT_LATER =
       List.of("receipts_name", "receipts_key", "rows_by_name", "rows_with_values");
 
