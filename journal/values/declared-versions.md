@@ -80,7 +80,15 @@ No entry lists the fields of an event or of a timer's argument, so at first a fu
 | **The new build asks the running old ones, and records their fields** | Chosen. Those count that have written the subject, or that consume it with a class of the same name |
 | **What a function down has made says so in its legend** | Chosen too, for when no old build was running. A consumer with a class of the same name then refuses a field that it lacks. A timer always did |
 
-A consumer whose class has another name, with no old writer running, stays a known issue. Nothing tells it from one that wants only some fields.
+That left a consumer whose class has another name, with no old writer running. Nothing tells it from one that wants only some fields, and it read the event without the field.
+
+| Option for that | Verdict |
+|---|---|
+| The emitter refuses while it does not know version 0 | The game's writes would fail in a sound deploy |
+| Every consumer reads all that a function down has made, or nothing | One that wants only some fields would wait in every deploy |
+| **The legend says whether the emitter compared the event with version 0's fields** | Chosen. If it did not, or version 0 has a part that is not compared, every consumer reads the event whole or waits. A consumer of some fields needs the versioned codec before the switch anyway |
+
+Timers were always read whole. A call's argument and result are never lowered. History and changes hold a table's values, which are compared with the table's entry, and a later version's are refused by their mark. `DeclaredVersionsTest` now shows that for a timer, a result and a past state with a class of another name.
 
 `migrate TABLE` now lists the entries, and names each topic or command that is in another version and that no running member uses. It cannot tell whether those have the table's class.
 

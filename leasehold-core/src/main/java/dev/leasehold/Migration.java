@@ -28,8 +28,9 @@ import java.util.function.Function;
  *       three back.
  *   <li>It learns version 0 of events and timers from the running builds without versions that have
  *       written them, or that consume them with a class of the same name. If none was running, a
- *       timer with a field that the old build lacks waits for a new build. So does such an event,
- *       unless the consumer's class has another name.
+ *       timer or an event with a field that the old build lacks waits for a new build. That also
+ *       stops a consumer whose class has only the fields that it needs, as does a version 0 with a
+ *       part that is not compared, such as a {@code JsonNode}.
  *   <li>Apart from a table's version 0, it does not compare a null, the form of a text, a text in
  *       place of a number or the reverse, or a subtype whose id is outside its object.
  * </ul>

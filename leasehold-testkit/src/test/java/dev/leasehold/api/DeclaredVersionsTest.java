@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import dev.leasehold.AlreadyAppliedException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
@@ -679,28 +682,109 @@ class DeclaredVersionsTest {
   void aConsumerWithAClassOfItsOwnHoldsNoEmitterBack() {
     record Named(String name) {}
     Feed<Feed.Event<Named>> news = member().events(new Topic<>("news", Codecs.json(Named.class)));
+    emit(member(), OLD, new Old("Bo", 1));
 
     emit(member(), NEW, ADA);
 
     List<String> names = new ArrayList<>();
     news.forEach(event -> names.add(event.value().name));
-    assertThat(names).containsExactly("Ada");
+    assertThat(names).containsExactly("Bo", "Ada");
   }
 
   @Test
-  void knownIssueAConsumerOfAnotherNameThatStartsLaterPassesOverWhatTheFunctionDownHasLeft() {
+  void aConsumerOfAnotherNameDoesNotPassOverWhatAnUncheckedFunctionDownHasLeft() {
     record Renamed(String name, long gold) {}
     try (Leasehold old = member()) {
       emit(old, OLD, new Old("Ada", 1));
     }
+    emit(member(), NEW, ADA);
     emit(member(), LAZY, ADA);
 
-    List<Long> gold = new ArrayList<>();
-    member()
-        .events(new Topic<>("news", Codecs.json(Renamed.class)))
-        .forEach(event -> gold.add(event.value().gold));
+    List<Feed.Event<Renamed>> news = new ArrayList<>();
+    member().events(new Topic<>("news", Codecs.json(Renamed.class))).forEach(news::add);
 
-    assertThat(gold).as("If it fails, take it off the known issues").containsExactly(1L, 100L);
+    assertThat(news.get(0).value().gold).isEqualTo(1);
+    assertThat(news.get(1).value().gold).isEqualTo(100);
+    assertThatThrownBy(news.get(2)::value).hasMessageContainingAll("wallet", "versioned codec");
+    List<Player> whole = new ArrayList<>();
+    member().events(new Topic<>("news", NEW)).forEach(event -> whole.add(event.value()));
+    assertThat(whole.get(2)).isEqualTo(ADA);
+  }
+
+  @Test
+  void norIfTheOldWritersClassHasAPartThatIsNotCompared() {
+    record Open(String name, long gold, @JsonAnyGetter @JsonAnySetter Map<String, Object> more) {}
+    record Renamed(String name, long gold) {}
+    emit(member(), Codecs.json(Open.class), new Open("Ada", 1, Map.of()));
+    emit(member(), LAZY, ADA);
+
+    List<Feed.Event<Renamed>> news = new ArrayList<>();
+    member().events(new Topic<>("news", Codecs.json(Renamed.class))).forEach(news::add);
+
+    assertThatThrownBy(news.get(1)::value).hasMessageContaining("wallet");
+  }
+
+  @Test
+  void aTimerOfAnotherClassDoesNotPassOverItEither() {
+    record Renamed(String name, long gold) {}
+    Codec<Renamed> renamed = Codecs.json(Renamed.class);
+    Command<Long, Renamed, Void> pay =
+        new Command<>(
+            "deliver",
+            1,
+            renamed,
+            Codecs.none(),
+            (cell, gift) -> {
+              cell.set(gift.gold);
+              return null;
+            });
+    try (Leasehold old = member(pay)) {
+      plan(old, "ada", pay, new Renamed("Ada", 1));
+    }
+    Command<Long, Player, Void> later =
+        new Command<>("deliver", 1, LAZY, Codecs.none(), (cell, player) -> null);
+    try (Leasehold fresh = member(later)) {
+      plan(fresh, "bo", later, ADA);
+    }
+
+    Leasehold old = member(pay);
+    Table<Long> purses = old.table("purse", Codecs.int64());
+    cluster.advanceTime(Duration.ofDays(2));
+    cluster.awaitTimers();
+
+    assertThat(purses.getAll(List.of("ada", "bo"))).isEqualTo(Map.of("ada", 1L));
+    assertThat(old.timers().of("purse", "bo", null, 1).items()).hasSize(1);
+  }
+
+  private static <A> void plan(Leasehold member, String key, Command<Long, A, ?> later, A gift) {
+    Command<Long, Void, Void> plan =
+        new Command<>(
+            "plan",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (cell, none) -> {
+              cell.schedule("later", cell.now().plus(Duration.ofHours(30)), later, gift);
+              return null;
+            });
+    member.table("purse", Codecs.int64()).apply(key, plan, null);
+  }
+
+  @Test
+  void aResultAndAPastStateOfALaterVersionAreNotReadByAClassOfAnotherName() {
+    RequestId id = RequestId.of("swap", Instant.now());
+    Table<Player> players = member().table("hero", NEW);
+    players.history().keepFor(Duration.ofDays(1));
+    players.put("ada", ADA);
+    players.apply("ada", swap(NEW), ADA.plus(1, 0), id);
+    cluster.migrate("hero", 0);
+
+    Table<Old> old = member().table("hero", OLD);
+
+    assertThatThrownBy(() -> old.apply("ada", swap(OLD), new Old("Ada", 101), id))
+        .isInstanceOfAny(UnverifiedRetryException.class, AlreadyAppliedException.class);
+    assertThatThrownBy(old.history().list("ada", null, 10).entries().get(1).after()::value)
+        .isInstanceOf(CodecException.class);
   }
 
   @Test

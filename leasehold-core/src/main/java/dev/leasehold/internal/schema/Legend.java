@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,13 +58,31 @@ public record Legend(int type, List<Fact> facts) {
   private static final List<Fact> LOWERED =
       List.of(new Fact(0, subjectOf("lowered"), meaningOf("true")));
 
+  /** Takes its place if the writer has found that the payload has only fields of version 0. */
+  private static final List<Fact> LOWERED_AND_CHECKED =
+      List.of(new Fact(0, subjectOf("lowered and checked"), meaningOf("true")));
+
   /** Returns the legend of what a function down has made of an object of some type. */
   static Legend ofLowered(String type) {
     return new Legend(typeOf(type), LOWERED);
   }
 
   boolean isLowered() {
+    return isUnchecked() || facts.equals(LOWERED_AND_CHECKED);
+  }
+
+  /** Whether a function down has made the payload, and may have left a later version's field. */
+  boolean isUnchecked() {
     return facts.equals(LOWERED);
+  }
+
+  /** Returns what a function down has made, with a legend that says that it has been checked. */
+  static Value vouchFor(Value sealed) {
+    Split split = split(Objects.requireNonNull(sealed.bytes()));
+    Legend legend = split.legend;
+    return legend == null || !legend.isUnchecked()
+        ? sealed
+        : Value.of(split.json).followedBy(new Legend(legend.type, LOWERED_AND_CHECKED).toBytes());
   }
 
   /** Returns the fact that the whole payload decodes to objects with some digest. */

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.schema;
 
 import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.Source;
@@ -133,6 +134,11 @@ public final class OpenSchemas implements Payloads {
   }
 
   @Override
+  public Value vouchFor(Value event) {
+    return Legend.vouchFor(event);
+  }
+
+  @Override
   public Value shield(Value event) {
     return Legend.shield(event);
   }
@@ -182,7 +188,7 @@ public final class OpenSchemas implements Payloads {
    * Decodes a payload that any build may have written, passing over the unset fields that this one
    * lacks.
    *
-   * @throws dev.leasehold.CodecException if this build would take a part of it in another sense
+   * @throws CodecException if this build would take a part of it in another sense
    *     than its writer
    */
   public <T> @Nullable T read(Codec<T> codec, Value payload, Source source) {
@@ -198,11 +204,19 @@ public final class OpenSchemas implements Payloads {
     if (codec instanceof JsonCodec<T> json && needsDecoding(payload)) {
       Reading reading = new Reading(json, payload, isProcedures);
       JsonCodec<T> passing = json.withGuests(reading::guestsOf);
-      return !isProcedures && reading.isLoweredFromOwnClass()
-          ? reading.json.decodeWhole(passing)
+      return !isProcedures && reading.mayHoldLaterFields()
+          ? reading.json.decode(passing, OpenSchemas::refuseLowered)
           : reading.json.decode(passing, source);
     }
     return payload.decode(codec, source);
+  }
+
+  private static void refuseLowered(Codec<?> codec, UnknownFields unknown) {
+    throw new CodecException(
+        ("A function down has made this of a later version, and it holds %s, for which this build"
+                + " has no place. It is unchanged. Read it with a build that has the versioned codec")
+            .formatted(unknown.example()),
+        null);
   }
 
   /** Whether an entry has admitted builds with both of two facts about one field's form. */
@@ -238,10 +252,15 @@ public final class OpenSchemas implements Payloads {
       }
     }
 
-    /** A field that this build lacks is then one that the function down should have removed. */
-    boolean isLoweredFromOwnClass() {
+    /**
+     * Whether a field that this build lacks may be one that a function down should have removed.
+     * Only a class of another name may want just some fields, and only once they have been checked.
+     */
+    boolean mayHoldLaterFields() {
       Legend legend = split.legend();
-      return legend != null && legend.isLowered() && legend.type() == PayloadType.of(codec).name;
+      return legend != null
+          && legend.isLowered()
+          && (legend.isUnchecked() || legend.type() == PayloadType.of(codec).name);
     }
 
     private LegendCheck check(Legend legend) {

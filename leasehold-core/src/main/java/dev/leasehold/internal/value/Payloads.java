@@ -40,6 +40,11 @@ public interface Payloads {
   /** Hears that a codec without versions writes a topic's events or a command's timers. */
   default void writes(Subject subject, JsonCodec<?> codec) {}
 
+  /** Returns a sealed event, which now says that it has only fields of version 0. */
+  default Value vouchFor(Value event) {
+    return event;
+  }
+
   /** Returns an event that has no legend as it is stored, so that no consumer cuts one off it. */
   default Value shield(Value event) {
     return event;

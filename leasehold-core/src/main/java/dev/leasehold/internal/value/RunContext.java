@@ -80,8 +80,12 @@ final class RunContext {
 
   <E> void emit(int cell, Topic<E> topic, E event) {
     Value encoded = ScratchCells.encodePayload(topic.codec(), event);
-    encoded = cells.asStored(Subject.topic(topic.name()), topic.codec(), encoded);
+    Subject subject = Subject.topic(topic.name());
+    // This comes first, since the entry may learn the fields at any moment.
+    boolean isChecked = cells.knowsVersion0(subject, topic.codec());
+    encoded = cells.asStored(subject, topic.codec(), encoded);
     Value sealed = seal(topic.codec(), event, encoded);
+    sealed = isChecked ? cells.vouchFor(sealed) : sealed;
     boolean isJson = VersionedCodec.plainOf(topic.codec()) instanceof JsonCodec;
     byte[] bytes = (isJson ? sealed : cells.shield(sealed)).bytes();
     Objects.requireNonNull(bytes, "An event must not be null");

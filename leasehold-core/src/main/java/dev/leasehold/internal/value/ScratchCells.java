@@ -152,6 +152,17 @@ public final class ScratchCells implements Cells {
     return encoded.restated(use.stored(bytes, encoded.shared()));
   }
 
+  /** Whether {@link #asStored} refuses, from now on, any field that version 0 does not have. */
+  boolean knowsVersion0(Subject subject, Codec<?> codec) {
+    VersionUse use =
+        codec instanceof VersionedCodec<?> versioned ? payloads.use(subject, versioned) : null;
+    return use != null && use.knowsVersion0();
+  }
+
+  Value vouchFor(Value event) {
+    return payloads.vouchFor(event);
+  }
+
   Value shield(Value event) {
     return payloads.shield(event);
   }

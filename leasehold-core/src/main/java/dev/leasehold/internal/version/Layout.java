@@ -8,12 +8,14 @@ import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.codec.json.Takes;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Layout(SortedMap<String, String> kinds) {
   private static final String OBJECT = "object";
+  private static final String OPEN_OBJECT = "open object";
 
   /** Starts the word of a path whose class is listed under another. */
   private static final String LIKE = "like ";
@@ -35,6 +38,10 @@ public record Layout(SortedMap<String, String> kinds) {
 
   /** Comes before the field that names the subtype, if all subtypes are listed. */
   private static final String CHOICE_BY = "one-of by ";
+
+  /** The words of the parts whose own parts are not compared. */
+  private static final Set<String> UNLISTED =
+      Set.of(OPEN_OBJECT, "row", "one-of", "any", "converted", Outline.COMPUTED);
 
   private static final int MOST_NAMED = 10;
 
@@ -97,7 +104,7 @@ public record Layout(SortedMap<String, String> kinds) {
     return switch (kind) {
       case OBJECT ->
           outline.isPartial() || outline.further() != null || !outline.tolerated().isEmpty()
-              ? "open object"
+              ? OPEN_OBJECT
               : kind;
       case "number", "float" -> NUMBER + outline.takes();
       case "one-of" ->
@@ -114,6 +121,11 @@ public record Layout(SortedMap<String, String> kinds) {
     other.kinds.forEach(
         (path, word) -> both.merge(path, word, (one, two) -> one.equals(two) ? one : "any"));
     return new Layout(both);
+  }
+
+  /** Whether {@link #strangerIn} finds any field that this version lacks, wherever it is. */
+  boolean isClosed() {
+    return !kinds.isEmpty() && Collections.disjoint(kinds.values(), UNLISTED);
   }
 
   long digest() {

@@ -16,7 +16,7 @@ public final class VersionUse {
 
   private volatile @Nullable Known known;
 
-  private record Known(Versions versions, Consumer<byte[]> check) {}
+  private record Known(Versions versions, Consumer<byte[]> check, boolean hasVersion0) {}
 
   VersionUse(Subject subject, VersionedCodec<?> codec) {
     this.subject = subject;
@@ -29,7 +29,14 @@ public final class VersionUse {
    * @param check throws {@link CodecException} for bytes that no build of their version can read
    */
   public void learn(Versions versions, Consumer<byte[]> check) {
-    known = new Known(versions, check);
+    Layout first = versions.written() == 0 ? versions.layouts().get(0) : null;
+    known = new Known(versions, check, first != null && first.isClosed());
+  }
+
+  /** Whether version 0 is written, and the entry lists every field that it can have. */
+  public boolean knowsVersion0() {
+    Known now = known;
+    return now != null && now.hasVersion0;
   }
 
   /** Returns why this build must not use the subject, or null if nothing says so yet. */
