@@ -33,6 +33,9 @@ public interface Ranking extends AutoCloseable {
    */
   record Place(long rank, String key, BigDecimal score) {}
 
+  /** Returns the name of the table that it ranks. */
+  String tableName();
+
   /** Returns how many keys have a place. */
   long size();
 

@@ -1,6 +1,7 @@
 package dev.leasehold.http;
 
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.UnknownFields;
 
 /**
  * Tells a client why a codec cannot read its value. A codec takes all bytes for stored ones, and so
@@ -8,6 +9,14 @@ import dev.leasehold.CodecException;
  */
 final class BadValues {
   private BadValues() {}
+
+  static Problem of(UnknownFields unknown) {
+    String detail =
+        unknown.ofAnotherBuild()
+            ? "The body holds %s, for which this member's class has no place. Check the names, or call a member with a newer build"
+            : "The body holds %s, which this member could not store as it was sent";
+    return Fault.BAD_VALUE.because(detail.formatted(unknown.example()));
+  }
 
   static Problem of(RuntimeException failure) {
     if (!(failure instanceof CodecException)) {

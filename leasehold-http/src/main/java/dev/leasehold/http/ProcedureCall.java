@@ -9,13 +9,12 @@ import dev.leasehold.RequestId;
 import dev.leasehold.TableKey;
 import dev.leasehold.Transaction;
 import dev.leasehold.Transfer;
+import dev.leasehold.internal.value.WrongClass;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +25,6 @@ record ProcedureCall<A, R>(
     implements Call {
   private static final String KEYS =
       "keys must list objects such as {\"table\":\"player\",\"key\":\"ada\"}";
-
-  private static final int MOST_CAUSES = 10;
 
   private record Named(String table, String key) {}
 
@@ -78,7 +75,7 @@ record ProcedureCall<A, R>(
               if (failure == null) {
                 return applied(result);
               }
-              if (isMistypedValue(failure)) {
+              if (Problem.isOfCodec(failure) && WrongClass.explains(failure)) {
                 String mistake =
                     "A value that it sets is not of its table's class. Mend the right run:";
                 return Fault.WRONG_TYPE.because(mistake + right).answer();
@@ -88,17 +85,6 @@ record ProcedureCall<A, R>(
                   : Problem.of(failure, mayRead).answer();
             },
             workers.forValuesOf(offered.result(), loop));
-  }
-
-  /**
-   * A procedure's class of values is erased, so only a codec can find that it is another. A write
-   * that took effect may have the same causes.
-   */
-  private static boolean isMistypedValue(Throwable failure) {
-    return Problem.isOfCodec(failure)
-        && Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-            .limit(MOST_CAUSES)
-            .anyMatch(each -> each instanceof ClassCastException);
   }
 
   private Answer applied(@Nullable R result) {

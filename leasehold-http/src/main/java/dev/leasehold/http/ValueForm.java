@@ -139,7 +139,7 @@ final class ValueForm<V> {
     }
     UnknownFields unknown = reading.unknown();
     if (unknown != null) {
-      throw Fault.BAD_VALUE.because("This member could not store all of " + unknown.example());
+      throw BadValues.of(unknown);
     }
     try {
       var unused =

@@ -231,7 +231,7 @@ class OnceTest {
   }
 
   @Test
-  void knownIssueACastThatFailsInReadingAValueIsBlamedOnTheRight() {
+  void aCastThatFailsInReadingAValueIsNotBlamedOnTheRight() {
     try (Leasehold first = game.join()) {
       first.table("paid", Codecs.json(Paid.class)).put("ada", new Paid(Map.of("gold", "many")));
     }
@@ -246,8 +246,6 @@ class OnceTest {
         new Client(port, game.tokens.add("quests", "run:look:paid"))
             .run(Client.newKey(), "look", "0", "paid/ada");
 
-    assertThat(reply.text())
-        .as("If it is now 'incompatible', take it off the known issues")
-        .contains("wrong-type", "'outcome':'not-run'");
+    assertThat(reply.is(503, "incompatible").text()).contains("'outcome':'not-run'");
   }
 }

@@ -1,6 +1,7 @@
 package dev.leasehold.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.Table;
@@ -39,6 +40,13 @@ class RankTest {
 
   private List<String> keys(String rest) {
     return ask(rest).is(200).json().findValuesAsText("key");
+  }
+
+  @Test
+  void aRankingCannotBeServedUnderAnotherTablesRight() {
+    assertThatThrownBy(() -> new HttpRanking(game.players, "points", points.ranking()))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("'score'", "'player'");
   }
 
   @Test

@@ -113,6 +113,8 @@ class ValuesTest {
         .isEqualTo("dev.leasehold.http.Game$Player has no field 'Gold'");
     assertThat(whyRefused("player/ada", "{'items':[{'Kind':'axe'}]}"))
         .endsWith("Game$Item has no field 'Kind'");
+    assertThat(whyRefused("player/ada", "{'gold':5,'level':1,'items':[],'gems':2}"))
+        .contains("Game$Player with the fields [gems]", "class has no place", "Check the names");
     assertThat(whyRefused("player/ada", "{'gold':null}"))
         .endsWith("Game$Player.gold cannot be stored as it was sent: null would read as 0");
     assertThat(whyRefused("hoard/h", "{'rank':1}")).contains("rank").doesNotContain("@");

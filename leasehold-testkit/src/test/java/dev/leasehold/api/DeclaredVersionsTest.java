@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.annotation.JsonAnyGetter;
-import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.leasehold.AlreadyAppliedException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.Codec;
@@ -707,15 +707,15 @@ class DeclaredVersionsTest {
     assertThat(news.get(1).value().gold).isEqualTo(100);
     assertThatThrownBy(news.get(2)::value).hasMessageContainingAll("wallet", "versioned codec");
     List<Player> whole = new ArrayList<>();
-    member().events(new Topic<>("news", NEW)).forEach(event -> whole.add(event.value()));
+    member().events(new Topic<>("news", LAZY)).forEach(event -> whole.add(event.value()));
     assertThat(whole.get(2)).isEqualTo(ADA);
   }
 
   @Test
   void norIfTheOldWritersClassHasAPartThatIsNotCompared() {
-    record Open(String name, long gold, @JsonAnyGetter @JsonAnySetter Map<String, Object> more) {}
+    record Open(String name, long gold, JsonNode wallet) {}
     record Renamed(String name, long gold) {}
-    emit(member(), Codecs.json(Open.class), new Open("Ada", 1, Map.of()));
+    emit(member(), Codecs.json(Open.class), new Open("Ada", 1, TextNode.valueOf("none")));
     emit(member(), LAZY, ADA);
 
     List<Feed.Event<Renamed>> news = new ArrayList<>();

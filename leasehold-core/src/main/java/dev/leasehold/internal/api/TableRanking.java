@@ -37,6 +37,11 @@ final class TableRanking implements Ranking {
   }
 
   @Override
+  public String tableName() {
+    return calls.table.name;
+  }
+
+  @Override
   public long size() {
     return board().size();
   }

@@ -106,7 +106,7 @@ final class Sweep {
     }
     order
         .progress()
-        .accept("%d %s read, %d converted.".formatted(tally.seen(), subject.items(), converted()));
+        .accept("%s read, %d converted.".formatted(Tally.counted(tally.seen(), subject.items()), converted()));
   }
 
   /** Returns the items of other versions, in batches. */

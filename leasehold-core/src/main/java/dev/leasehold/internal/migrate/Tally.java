@@ -67,4 +67,9 @@ public final class Tally {
   public synchronized List<String> problems() {
     return List.copyOf(named);
   }
+
+  /** Returns such words as "1 value" and "2 values", given the plural. */
+  public static String counted(long count, String items) {
+    return count + " " + (count == 1 ? items.substring(0, items.length() - 1) : items);
+  }
 }

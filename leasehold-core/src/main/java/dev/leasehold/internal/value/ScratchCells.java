@@ -482,7 +482,11 @@ public final class ScratchCells implements Cells {
       if (replacement != null && codec instanceof JsonCodec) {
         requireCurrent(index);
       }
-      become(Value.encode(codec, replacement));
+      try {
+        become(Value.encode(codec, replacement));
+      } catch (CodecException e) {
+        throw WrongClass.markIfCast(e);
+      }
     }
 
     /** Throws unless this build knows all of the value that it is about to replace. */

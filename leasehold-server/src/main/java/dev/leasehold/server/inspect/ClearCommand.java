@@ -1,5 +1,6 @@
 package dev.leasehold.server.inspect;
 
+import dev.leasehold.internal.migrate.Tally;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
@@ -35,7 +36,7 @@ public final class ClearCommand extends MemberCommand {
       terminal.line(
           keys == 0
               ? "The table '%s' has no keys, so nothing was changed.".formatted(table)
-              : "Deleted %d keys of the table '%s'.".formatted(keys, table));
+              : "Deleted %s of the table '%s'.".formatted(Tally.counted(keys, "keys"), table));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.server.inspect;
 
+import dev.leasehold.internal.migrate.Tally;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.api.ToolAccess;
 import dev.leasehold.internal.migrate.ClusterAccess.Item;
@@ -104,11 +105,10 @@ public final class MigrateCommand extends MemberCommand {
         terminal.line(
             part.items.equals("events")
                 ? "The stored events of %s stay as they are.".formatted(part.subject)
-                : "%s %d %s for %s."
+                : "%s %s for %s."
                     .formatted(
                         dryRun ? "Nothing was changed. Would convert" : "Converted",
-                        part.converted,
-                        part.items,
+                        Tally.counted(part.converted, part.items),
                         part.subject));
         terminal.line(stateOf(part));
       }
@@ -134,13 +134,13 @@ public final class MigrateCommand extends MemberCommand {
         problems.addAll(part.examples);
         if (part.failing > 0) {
           problems.add(
-              "%d %s cannot be converted, and stay as they are. Mend them or the migration, and run this again."
-                  .formatted(part.failing, part.items));
+              "%s cannot be converted, and will stay unchanged. Mend the data or the migration, and run this again."
+                  .formatted(Tally.counted(part.failing, part.items)));
         }
         if (part.losing > 0) {
           problems.add(
-              "%d %s would lose a part on the way down, and stay as they are. Change them, or mend the function down. With --lose-and-save FILE, that part is lost, and only the file has it."
-                  .formatted(part.losing, part.items));
+              "%s would lose a part on the way down, and will stay unchanged. Change the data, or mend the function down. With --lose-and-save FILE, that part is lost, and only the file has it."
+                  .formatted(Tally.counted(part.losing, part.items)));
         }
       }
       return problems;

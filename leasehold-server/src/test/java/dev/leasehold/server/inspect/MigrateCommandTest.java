@@ -127,7 +127,7 @@ class MigrateCommandTest {
 
     Outcome dry = cluster.run("migrate", "debts", "--to", "1", "--dry-run");
     assertThat(dry.status()).isEqualTo(3);
-    assertThat(dry.out()).contains("Would convert 1 values", "2 of version 0", "ada: ", "a debt");
+    assertThat(dry.out()).contains("Would convert 1 value for", "2 of version 0", "ada: ", "a debt");
     assertThat(cluster.run("get", "debts/bo").out()).contains("gold");
 
     purses.delete("ada");
@@ -291,7 +291,7 @@ class MigrateCommandTest {
       assertThat(season.get("ada")).isNotNull();
 
       System.setIn(new ByteArrayInputStream("yes\n".getBytes(UTF_8)));
-      assertThat(cluster.run("clear", "season").out()).contains("Deleted 1 keys");
+      assertThat(cluster.run("clear", "season").out()).contains("Deleted 1 key of");
       assertThat(season.get("ada")).isNull();
     } finally {
       System.setIn(keyboard);
