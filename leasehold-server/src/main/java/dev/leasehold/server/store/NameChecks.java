@@ -27,11 +27,15 @@ import org.jspecify.annotations.Nullable;
  * log nor the other replicas have a part in it.
  */
 final class NameChecks {
+  /** The probes are only counted, and a commit with one name can hold megabytes. */
+  private static final long MOST_WAITING_BYTES = 64 << 20;
+
   private final ShardState state;
   private final Archive archive;
   private final ReceiptProbes probes;
   private final Leading leading;
   private List<Check> due = new ArrayList<>();
+  private long waitingBytes;
 
   /** Whether this leader has applied all that earlier ones committed. */
   private boolean isCaughtUp;
@@ -52,20 +56,27 @@ final class NameChecks {
     if (commit == null || !hasOwnNames(commit)) {
       return false;
     }
-    if (!isCaughtUp) {
+    long bytes = Attempts.bytesIn(commit);
+    if (waitingBytes >= MOST_WAITING_BYTES) {
+      caller.busy();
+    } else if (!isCaughtUp) {
+      waitingBytes += bytes;
       leading.proposals.propose(
           Steps.Tick.BARRIER,
           outcome -> {
+            waitingBytes -= bytes;
             isCaughtUp = true;
             again.accept(request);
           });
     } else if (archive.isPreparing() || probes.isFull()) {
       caller.busy();
     } else {
+      waitingBytes += bytes;
       due.add(
           new Check(
               commit,
               checked -> {
+                waitingBytes -= bytes;
                 if (checked == null) {
                   caller.verdict(false);
                 } else if (request instanceof Prepare prepare) {

@@ -2,7 +2,13 @@ package dev.leasehold.server.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.Limits;
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.rpc.Busy;
+import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.rpc.GroupId;
+import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.SpanMessages.Prepare;
 import dev.leasehold.store.Attachment.NewNames;
@@ -16,6 +22,8 @@ import org.junit.jupiter.api.Test;
 
 /** A commit that brings callers' names which its owner has not looked up. */
 class NameChecksTest extends ThreeShards {
+  private static final Address OTHER_MEMBER = new Address("member", 2);
+
   private static RequestId id(String name, long afterMillis) {
     return RequestId.of(name, Instant.ofEpochMilli(TestShards.START_MILLIS + afterMillis));
   }
@@ -90,6 +98,24 @@ class NameChecksTest extends ThreeShards {
     assertThat(reuse.reply).isNull();
     home.resume();
     assertThat(reuse.join()).isFalse();
+  }
+
+  @Test
+  void theCommitsThatWaitForTheirCheckTakeABoundedPartOfTheHeap() {
+    home.changeLeader(false, true);
+    Row large = new Row(1, 0, new byte[0], new byte[Limits.MAX_VALUE_BYTES]);
+    Commit plain = cluster.commitOf(large, List.of(), a);
+    NewNames names = new NewNames(List.of(id("sword", 2000)));
+    Commit commit = plain.withOnly(List.of(plain.writes().get(0).with(names)));
+    for (int call = 1001; call <= 1020; call++) {
+      Request request = new Request(call, GroupId.shard(0), new CommitWrites(commit));
+      cluster.deliver(new TestShards.Packet(OTHER_MEMBER, home.replicas().get(1), request));
+    }
+    cluster.settle();
+
+    assertThat(cluster.delivered).filteredOn(each -> each.message() instanceof Busy).hasSize(4);
+    home.resume();
+    assertThat(lands(order("shield", 2, a))).isTrue();
   }
 
   @Test
