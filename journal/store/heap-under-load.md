@@ -46,3 +46,32 @@ So `FloodsExhaustServersHeap` tries to reach them, with the archive's options an
 In two runs on five busy cores no server ended. The replicas had at most 812 to 1,096 MiB after a collection, and up to four allocations each that waited for the collector.
 **0.11.1 passes it too,** so it guards the bounds and does not reproduce the error.
 Hundreds of members that read large values at one moment have not been tried.
+
+## What bounds each thing
+
+This is from reading a shard's code, and the limits of the coordinator and the gateway. A request that finds a queue full is answered "busy", and an answer that finds no room is dropped. Their sender tries again.
+
+| A load makes a shard hold | Bound | Where |
+|---|---|---|
+| Write buffers, heads, filters of receipts, recent index entries and resident rows | Three quarters of the heap together, and about 5% of overshoot | `ShardRole`, `Backlog` |
+| Requests that are half read | A sixteenth of the heap, and 16 KiB for each link | `Intake` |
+| Unsent answers | 32 MiB for one peer, and a quarter of the heap for all | `LinkTable` |
+| Requests that wait for a leader | 20,000 and 64 MiB | `Reception` |
+| Commits that wait for their keys' heads, and reads that wait for rows | 20,000 and 32 MiB | `RowReads` |
+| Commits that wait for a check of their names | 20,000 names and 64 MiB | `NameChecks`, `ReceiptProbes` |
+| Steps in the log that are not applied | 50,000 and 64 MiB at the leader, and 32 MiB behind the log | `Proposals`, `Applier` |
+| Transactions that this shard is the home of | 16,384 and 128 MiB | `Attempts` |
+| Requests that have met a lock | 8,192 and 128 MiB | `LockWaits` |
+| Claims, and reads that wait for their turn | 50,000 and 20,000, of one key each | `Claims`, `Queries` |
+| Scans, and reads of history, feeds, timers and indexes | 2,048 waiting of each kind. At most 48 pages of a kind are read at once | `RangeReads` |
+| Gaps among deleted keys | 16 MiB | `KeyGaps` |
+| In a move: held requests, and the keys written meanwhile | 64 MiB, and 128 MiB | `Handovers`, `Trail` |
+| **Prepared parts of other shards' transactions** | **None of its own.** Each home sends at most its 128 MiB | `Summary` |
+
+A coordinator gives half of its heap to owned keys and three sixteenths to waiting requests (`DirectoryMemory`), and a gateway an eighth to waiting requests (`GatewayRole`).
+
+**One queue had no bound in bytes.** A commit with a caller's request id waits for a new leader's first entry, and then for a look at the receipts. Only the names were counted, so 20,000 commits of 4 MiB could have waited for a slow disk, each resend among them.
+`NameChecksTest` fails without the new bound. No server was seen to die of it.
+
+**The sum is still not bounded by the heap.** The leader's own queues come to about 530 MiB, beside the 80%, 6% and 25% above, and the least heap has about 400 MiB beyond the 80%. To reach that, many members must write megabytes at once to a stalled leader whose memory is full of rows, while others read megabytes slowly.
+A proof needs one budget that all of these draw on, with the resident rows giving way, and a refusal of prepared parts. That changes every queue of the leader, and has not been built. A server that does run out ends, and loses nothing that it had confirmed.
