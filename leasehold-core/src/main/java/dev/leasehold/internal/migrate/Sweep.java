@@ -106,7 +106,9 @@ final class Sweep {
     }
     order
         .progress()
-        .accept("%s read, %d converted.".formatted(Tally.counted(tally.seen(), subject.items()), converted()));
+        .accept(
+            "%s read, %d converted."
+                .formatted(Tally.counted(tally.seen(), subject.items()), converted()));
   }
 
   /** Returns the items of other versions, in batches. */

@@ -188,8 +188,7 @@ public final class OpenSchemas implements Payloads {
    * Decodes a payload that any build may have written, passing over the unset fields that this one
    * lacks.
    *
-   * @throws CodecException if this build would take a part of it in another sense
-   *     than its writer
+   * @throws CodecException if this build would take a part of it in another sense than its writer
    */
   public <T> @Nullable T read(Codec<T> codec, Value payload, Source source) {
     return read(codec, payload, source, false);

@@ -1,11 +1,11 @@
 package dev.leasehold.server.inspect;
 
-import dev.leasehold.internal.migrate.Tally;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.migrate.Clearing;
+import dev.leasehold.internal.migrate.Tally;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.TableNames;
 import java.io.IOException;

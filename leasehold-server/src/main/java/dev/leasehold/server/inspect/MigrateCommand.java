@@ -1,10 +1,10 @@
 package dev.leasehold.server.inspect;
 
-import dev.leasehold.internal.migrate.Tally;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.api.ToolAccess;
 import dev.leasehold.internal.migrate.ClusterAccess.Item;
 import dev.leasehold.internal.migrate.Migrator;
+import dev.leasehold.internal.migrate.Tally;
 import dev.leasehold.internal.value.TableNames;
 import dev.leasehold.internal.version.Subject;
 import java.io.ByteArrayOutputStream;

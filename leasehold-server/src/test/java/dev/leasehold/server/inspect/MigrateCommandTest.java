@@ -127,7 +127,8 @@ class MigrateCommandTest {
 
     Outcome dry = cluster.run("migrate", "debts", "--to", "1", "--dry-run");
     assertThat(dry.status()).isEqualTo(3);
-    assertThat(dry.out()).contains("Would convert 1 value for", "2 of version 0", "ada: ", "a debt");
+    assertThat(dry.out())
+        .contains("Would convert 1 value for", "2 of version 0", "ada: ", "a debt");
     assertThat(cluster.run("get", "debts/bo").out()).contains("gold");
 
     purses.delete("ada");

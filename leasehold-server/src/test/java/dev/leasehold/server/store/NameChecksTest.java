@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.Limits;
 import dev.leasehold.RequestId;
-import dev.leasehold.internal.rpc.Busy;
-import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.rpc.Busy;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.SpanMessages.Prepare;
 import dev.leasehold.store.Attachment.NewNames;
