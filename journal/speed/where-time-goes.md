@@ -301,3 +301,11 @@ The limit is about 7 s, counted: the lease of 2 s, and then 6.7 million writes a
 In the first 20 s the survivors' machines had almost no idle time. Their engines took 87 cores, their compilers 72, the tunnels 82, the lab's load 30, their collectors 22, and the lab's own processes 23. The last tenth of the members waited longer for a core, with no more work.
 
 **Open links to every server gained nothing here.** Half of the hosts had them. Their median took 31.5 s and failed 134,000 calls, against 30.8 s and 130,000 without.
+
+## The runs before the release of 0.12.0
+
+The questions, written before the runs. One machine holds 400 members only with tuned JVMs, a fifteenth of the load and no network.
+
+1. How long does a silent zone take at 400 members, now that every member rehearses? It was last measured at 20 s, before most of the changes above.
+2. What do a killed zone at 400 members, and the target load at 1,000, take on the final code?
+3. Do 400 members keep every promise under `mixed`, with history, a feed and timers? That takes one whole machine of 32 cores.
