@@ -309,3 +309,22 @@ The questions, written before the runs. One machine holds 400 members only with 
 1. How long does a silent zone take at 400 members, now that every member rehearses? It was last measured at 20 s, before most of the changes above.
 2. What do a killed zone at 400 members, and the target load at 1,000, take on the final code?
 3. Do 400 members keep every promise under `mixed`, with history, a feed and timers? That takes one whole machine of 32 cores.
+
+### A silent zone at 400 members
+
+One run of 1e8f2c74 on 87 machines, as in the run with rehearsals above, but with `--faults pause-zone` and the seed 7401. The zone's servers were frozen with its members, for 30 s.
+Other tenants took 15% of the members' machines. Its 86 million operations had no violation, with 14 ms allowed for the clocks, and no lease ended falsely. One steady call of 9 million failed.
+
+| | Half | 90% | The last, or the slowest 1% | The aim |
+|---|---|---|---|---|
+| A steady read; a steady write, ms | 0.22; 10 | | 52; 155 | |
+| Members whose orphans all took a write, s | 8.2 | 9.6 | 18.3 | 8 for the last |
+
+365,000 calls failed, among them 0.76% of those on other keys. Only 2,400 failed when the zone woke, since its JVMs were warm.
+Until 90% had finished, the members' machines computed for 36% of the time, spent 19% in the kernel and the network, lost 9% to other tenants and idled for 36%. A third of them were the frozen ones, so **the survivors had no idle time.**
+Their optimising compilers took 29 cores, and their engines 35. The last tenth waited twice as long for a core as the median member, with no more work.
+
+### 400 members under `mixed` do not fit into 64 GiB
+
+A first try at the third question, on 1e8f2c74, used a machine with 62 GiB and no swap. Memory was full after four minutes, the coordinators stalled, and the lab gave up when `add-shard` got no answer. No record was checked.
+With no history, feed or timers, 0.9.0 had needed 43 GiB.
