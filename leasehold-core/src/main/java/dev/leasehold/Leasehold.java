@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * {@link AlreadyAppliedException}, {@link RequestIdReusedException} or {@link
  * UnverifiedRetryException}, which say that its id has run. A first call throws {@link
  * AlreadyAppliedException} if it took effect and this build cannot decode its result. If its key is
- * erased while the library sends it again, it can throw {@link UnverifiedRetryException}. A value or an
- * argument that cannot be encoded throws {@link CodecException}, and changes nothing. An argument
- * past one of the {@link Limits} throws {@link IllegalArgumentException} at once, from asynchronous
- * calls too.
+ * erased while the library sends it again, it can throw {@link UnverifiedRetryException}. A value
+ * or an argument that cannot be encoded throws {@link CodecException}, and changes nothing. An
+ * argument past one of the {@link Limits} throws {@link IllegalArgumentException} at once, from
+ * asynchronous calls too.
  */
 public interface Leasehold extends AutoCloseable {
   /** Returns a builder with safe defaults. Only the coordinators' addresses are required. */
