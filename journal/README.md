@@ -227,6 +227,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [How the simulation's checker missed an order](bugs/search-missed-an-order.md)
 - [A resumed move brought erased timers back](bugs/resumed-move-revives-timers.md)
 - [Scenarios on other seeds](testing/scenario-seeds.md)
+- [Four open questions about tests, before 0.12.0](testing/debts-0.12.0.md)
 
 ## Checks and figures of releases
 

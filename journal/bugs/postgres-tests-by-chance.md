@@ -34,6 +34,7 @@ It now waits for that transaction. The test's own `ALTER TABLE` waits for the in
 
 A full check of 0.12.0 failed `aQuickReadThatWaitedForARewriteGivesNoAnswer` with the same message. The two statements are the test's `ALTER TABLE leasehold.rows` and the store's `CREATE INDEX CONCURRENTLY rows_with_values`, and both update that index's row of `pg_index`.
 The tests' `awaitAlterations` counted four valid indexes by a pattern of names. That index was added later and does not match it, so the tests went on while it was still to be built.
+With a `commit_delay` of 100 ms, 108 runs did not meet it. With the rewrite also held until that build's last step, it failed 3 of 3 with the old helper, and none of 3 with the new one.
 An operator can meet this too. The statement fails whole and can be run again, as the known issues say.
 
 The helper now names the indexes, and `TestServerTest` compares the result with a new database, so the next index cannot be forgotten. That test failed twice in two runs with the old list.

@@ -41,7 +41,7 @@ The random runs have a few keys and a few dozen calls at a time. That is too lit
 | Small, `--saves`, with 6 to 19 keys, twice the sessions, longer bursts and more markets | 400 from 7,200,000 | 1,300,577 | One undecided |
 
 In seed 7,200,306 the search for an order gave up, among 2,297 steps on 18 keys. It found one once each landed write also had to take effect within 30 positions of its commit, which is a stricter demand.
-So P2 and P7 held there. P9 was not judged for that seed.
+So P2 and P7 held there. P9 was not judged then, and [held too](../testing/debts-0.12.0.md#seed-7200306).
 
 Two planted bugs show that such runs reach the code. With a cache that ignores what its filter has forgotten, one of 85 tiny seeds broke P6. With a shard's filter that misses the receipts of a move, two of four ordinary seeds did.
 

@@ -192,6 +192,40 @@ class WorkerTest {
     assertEachCameOnceAndInOrder();
   }
 
+  /** An open bug of the known issues. It says what should hold, and is expected to fail. */
+  @Test
+  void anOutageForAllThatOnlyOneWorkerNoticesAsItEnds() {
+    Member second = feed.start(2);
+    feed.runSeconds(3);
+    List<ConsumerState.Holder> before = holders();
+    // Rounds wait for the store, and the first after them may still find its link lost.
+    first.runs = false;
+    second.runs = false;
+    feed.runSeconds(20);
+    first.link = FeedCalls.Link.LOST;
+    first.runs = true;
+    feed.runSeconds(1);
+    first.link = FeedCalls.Link.ANSWERING;
+    first.runs = false;
+    second.runs = true;
+    feed.runSeconds(1);
+    first.runs = true;
+    feed.publish(200);
+    feed.runSeconds(1);
+
+    assertThat(holders())
+        .as("This now holds, so take it off the known issues: the parts stay")
+        .isNotEqualTo(before);
+    feed.runSeconds(5);
+    ConsumerState state = ConsumerState.of(feed.stored);
+    assertThat(state.workers()).map(state::shareOf).containsExactly(8L, 8L);
+    assertEachCameOnceAndInOrder();
+  }
+
+  private List<ConsumerState.Holder> holders() {
+    return ConsumerState.of(feed.stored).parts.stream().map(part -> part.holder).toList();
+  }
+
   @Test
   void aWorkerWhosePartsWereTakenCannotMoveTheirCursors() {
     first.hangs = true;

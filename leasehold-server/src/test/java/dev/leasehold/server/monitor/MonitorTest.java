@@ -131,15 +131,13 @@ class MonitorTest {
     try (TestCluster cluster = new TestCluster(folder, 3, Protection.LOOPBACK);
         Monitor monitor = new Monitor(ANY_PORT, folder)) {
       Table<String> table = cluster.member(builder -> builder).table("t", Codecs.string());
+      // The preferred replica, since any other leader soon hands over to it.
+      Address leader = cluster.file.shards().get(0).get(0);
+      List<Address> followers = cluster.file.shards().get(0).subList(1, 3);
+      monitor.watch(cluster.servers.get(leader));
+      TestCluster.until(
+          () -> get(monitor, "/metrics").contains("replica_leader{group=\"shard-0\"} 1.0"));
       table.put("a", "x");
-      List<Address> followers = new ArrayList<>(cluster.file.shards().get(0));
-      for (Address replica : cluster.file.shards().get(0)) {
-        monitor.watch(cluster.servers.get(replica));
-        if (get(monitor, "/metrics").contains("replica_leader{group=\"shard-0\"} 1.0")) {
-          followers.remove(replica);
-          break;
-        }
-      }
       cluster.servers.get(followers.get(0)).abort();
       for (int i = 0; i < 20; i++) {
         table.put("a", "x" + i);

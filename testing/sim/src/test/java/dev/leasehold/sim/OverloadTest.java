@@ -1,5 +1,6 @@
 package dev.leasehold.sim;
 
+import static dev.leasehold.sim.KnownIssuesTest.expectedToFail;
 import static dev.leasehold.sim.world.World.FOREVER;
 import static dev.leasehold.sim.world.World.MICROSECOND;
 import static dev.leasehold.sim.world.World.MILLISECOND;
@@ -92,6 +93,25 @@ class OverloadTest extends SlowMembers {
     assertThat(quietLater.millis(99)).isLessThan(250);
     assertThat(afterwards.failed()).isZero();
     assertThat(afterwards.millis(99)).isLessThan(usual.millis(99) + 100);
+  }
+
+  /** An open bug of the known issues. On some seeds a move of the key is such a pause. */
+  @Test
+  void aShortPauseJustAfterAnOverload() {
+    assertThat(failedInAPause()).isZero();
+
+    offer(12_000, 4, () -> call(Kind.COMMAND, 0));
+
+    expectedToFail("it costs no call", failedInAPause() == 0);
+  }
+
+  private int failedInAPause() {
+    world.runFor(SECOND / 2);
+    cluster.slowStore(800 * MILLISECOND, 800 * MILLISECOND);
+    Offered calls = offer(4000, 1, () -> call(Kind.COMMAND, 0));
+    world.runFor(3 * SECOND);
+    assertThat(calls.failures).allMatch(NotAppliedException.class::isInstance);
+    return calls.failed();
   }
 
   @Test
