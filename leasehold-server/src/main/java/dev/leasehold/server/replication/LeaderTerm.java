@@ -97,6 +97,10 @@ final class LeaderTerm<T> {
     return unapplied.isEmpty() && unconfirmed.isEmpty() && !confirming && changingFrom == null;
   }
 
+  boolean isCommitting() {
+    return isRoundUnderWay() || changingFrom != null;
+  }
+
   /** A round's heartbeats carry the index up to which the log is committed. */
   void announceCommits() {
     startRound();

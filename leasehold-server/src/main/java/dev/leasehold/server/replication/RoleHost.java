@@ -350,6 +350,11 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   }
 
   @Override
+  public boolean isCommitting() {
+    return leading != null && leading.isCommitting();
+  }
+
+  @Override
   public boolean isStalled() {
     return role().isStalled();
   }

@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>The leader polls its followers until one may take over.
- *   <li>It holds new calls back, and finishes those that it has begun.
+ *   <li>It holds new calls back, and finishes those that it has begun. A slow leader may never
+ *       be done, since its role's own work comes as often as a round ends, so it does not insist.
  *   <li>It stops proposing, and waits until the successor has applied everything.
  *   <li>It tells the successor to start an election, which that can then only win.
  * </ol>
@@ -108,6 +109,9 @@ final class Succession {
 
     /** Whether no proposal, confirmation or change of replicas is under way. */
     boolean isSettled();
+
+    /** Whether the log may yet grow, or commit more, though nothing new is proposed. */
+    boolean isCommitting();
 
     /** Does as {@link Role#isStalled}. */
     boolean isStalled();
@@ -218,6 +222,7 @@ final class Succession {
       }
     } else if (step == Step.WAITING_FOR_SUCCESSOR
         && follower.equals(successor)
+        && !leadership.isCommitting()
         && status.appliedIndex() >= leadership.appliedIndex()) {
       enter(Step.ELECTING, now);
       leadership.urgeElection(successor, term);
@@ -249,7 +254,9 @@ final class Succession {
   private void enter(Step next, long now) {
     step = next;
     boolean isLast = leaving || next == Step.ELECTING || delays.isSlow();
-    stepEndNanos = now + allowing(isLast ? LAST_STEP_NANOS : STEP_NANOS);
+    long usualNanos = isLast ? LAST_STEP_NANOS : STEP_NANOS;
+    // Renewals are held too, so a slow leader spends no more on the step that it can do without.
+    stepEndNanos = now + (next == Step.FINISHING ? usualNanos : allowing(usualNanos));
     pollNanos = now;
   }
 
@@ -265,6 +272,10 @@ final class Succession {
       return Long.MAX_VALUE;
     }
     long now = env.clock().nanos();
+    if (step == Step.FINISHING && now >= stepEndNanos && delays.isSlow()) {
+      // Calls that are left over go to the successor, as after any election.
+      enter(Step.WAITING_FOR_SUCCESSOR, now);
+    }
     if (holdsCalls() && now >= stepEndNanos) {
       LOG.info("{} goes on leading, as {} did not take over in time", settings.name(), successor);
       // However often this fails, calls are held for a small part of the time.

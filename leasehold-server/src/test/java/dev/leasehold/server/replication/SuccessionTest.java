@@ -38,6 +38,7 @@ class SuccessionTest {
   private final List<Address> urged = new ArrayList<>();
   private final ArrayDeque<Answer> answers = new ArrayDeque<>();
   private boolean settled = true;
+  private boolean hasOwnWork;
   private long applied = 1000;
   private long millis;
   private long heldMillis;
@@ -171,6 +172,27 @@ class SuccessionTest {
   }
 
   @Test
+  void aSlowLeaderHandsOverThoughItsRolesOwnWorkNeverEnds() {
+    answerMillis = 200;
+    hasOwnWork = true;
+    hear(200, true, 100, 1);
+    run(1000);
+    assertThat(urged).containsExactly(OTHER);
+  }
+
+  @Test
+  void aSlowLeaderUrgesNobodyUntilItsLastEntryIsCommitted() {
+    settled = false;
+    hear(200, true, 100, 1);
+    run(800);
+    assertThat(succession.holdsProposals()).isTrue();
+    assertThat(urged).isEmpty();
+    settled = true;
+    run(10);
+    assertThat(urged).containsExactly(OTHER);
+  }
+
+  @Test
   void aSlowLeaderThatCannotFinishItsWorkHoldsCallsForAFifthOfTheTime() {
     settled = false;
     hear(200, true, 1, 1);
@@ -230,7 +252,12 @@ class SuccessionTest {
 
     @Override
     public boolean isSettled() {
-      return settled;
+      return settled && !hasOwnWork;
+    }
+
+    @Override
+    public boolean isCommitting() {
+      return !settled;
     }
 
     @Override
