@@ -15,7 +15,7 @@ An owner did give its busy shared keys away for lack of CPU (`Slowness`), but no
 | `DelayWatch` | Every replica pings each peer about every 150 ms, on the Raft thread. A ping says how long its receiver has taken to answer, and what the sender's own delay is |
 | A replica's delay | The round trip that the quickest majority has seen of it, or the time of its log's writes if that is longer. Each is the mean of 20 samples, less the worst two |
 | Slow | Over four times the best peer's delay plus 6 ms, and then over half of that for 4 s |
-| `Succession` | A slow leader hands over to a follower that is so much quicker. Its steps get 300 ms and four round trips, since the usual 50 ms could never succeed. A failed attempt waits four times its own length |
+| `Succession` | A slow leader hands over to a follower that is so much quicker. Its steps get 300 ms, and the later ones four round trips more, since the usual 50 ms could never succeed. A failed attempt waits four times its own length |
 | Coming back | The preferred replica must be under half of the bar for the usual ten calm seconds |
 | A cause that only a leader meets | The replica goes on reporting the delay with which it lost the lead, for 1, 4, 16 and then 64 minutes. If it is still slow after 10 s as a follower, that memory is dropped, since the cause's end will show |
 | An owner's link | Its grade of `Slowness` includes the round trip of its lease's renewals, beyond 30 ms |
@@ -38,6 +38,17 @@ So the median is back to the usual. The p99 is two to four times that run's usua
 
 With all three of a shard's servers slow for 30 s, in each of the three ways, the lead never moved. Nor did it move for slowness in 24 runs that overloaded servers and members on shared cores, by up to ten times.
 In the simulation, an owner whose link adds 60 ms has given its busy key away within 8 s, and before that it kept it.
+
+## A slow leader that was never done
+
+`SlowServerKeepsLead` failed now and then with a slow link, always for the lease group. A hand-over first waited until no proposal or confirmation was under way.
+But that leader confirms its own lead every 250 ms (`Assurance`), whether or not calls are held, and a round took 200 ms. A confirmation that is asked during a round starts the next at once, so a gap came about once a second.
+The step had 0.9 to 1.1 s, and a failed attempt put the next off by four times that. In one traced run two attempts failed, and the lead moved after 16.8 s. Silences that the leader logs for the renewals which it holds can do the same.
+
+Now a slow leader gives that step 300 ms. It then stops proposing, waits until what it has proposed is committed, and urges its successor. Calls that are left over are repeated there, as after any election.
+Pausing `Assurance` alone would have left every other role's own work to do the same. A longer step would hold renewals for most of a lease.
+
+On four busy cores, the lease group's lead then moved after 5.8 to 6.2 s in ten trials of ten with that link, and after 5.2 to 5.8 s in 13 of 13 with a tenth of the CPU. No write failed.
 
 ## Options that lost
 

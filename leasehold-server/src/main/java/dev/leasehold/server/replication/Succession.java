@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>The leader polls its followers until one may take over.
- *   <li>It holds new calls back, and finishes those that it has begun. A slow leader may never
- *       be done, since its role's own work comes as often as a round ends, so it does not insist.
+ *   <li>It holds new calls back, and finishes those that it has begun. A slow leader may never be
+ *       done, since its role's own work comes as often as a round ends, so it does not insist.
  *   <li>It stops proposing, and waits until the successor has applied everything.
  *   <li>It tells the successor to start an election, which that can then only win.
  * </ol>
