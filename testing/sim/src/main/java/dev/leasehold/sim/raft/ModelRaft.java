@@ -14,6 +14,7 @@ import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
+import com.alipay.sofa.jraft.rpc.RaftClientService;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
@@ -21,6 +22,9 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosure;
+import com.alipay.sofa.jraft.rpc.impl.core.DefaultRaftClientService;
+import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.member.Invariant;
@@ -30,6 +34,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -222,13 +228,31 @@ public final class ModelRaft extends NodeImpl {
     return RequestVoteResponse.newBuilder().setTerm(disk.term).setGranted(granted).build();
   }
 
-  /** No leader hands over here, so this only raises the term. */
+  /** A hand-over is all that asks for this. It reads no answer. */
+  @Override
+  public RaftClientService getRpcService() {
+    return new DefaultRaftClientService(null, null) {
+      @Override
+      public Future<Message> timeoutNow(
+          Endpoint peer,
+          TimeoutNowRequest request,
+          int timeoutMillis,
+          RpcResponseClosure<TimeoutNowResponse> done) {
+        env.execute(() -> call(PeerId.parsePeer(request.getPeerId()), request, answer -> {}));
+        return new CompletableFuture<>();
+      }
+    };
+  }
+
   @Override
   public Message handleTimeoutNowRequest(TimeoutNowRequest request, RpcRequestClosure done) {
-    if (request.getTerm() > disk.term) {
+    boolean stands = request.getTerm() == disk.term && leading == null && !candidate;
+    if (stands) {
+      askForVotes(false);
+    } else if (request.getTerm() > disk.term) {
       stepDown(request.getTerm());
     }
-    return TimeoutNowResponse.newBuilder().setTerm(disk.term).setSuccess(false).build();
+    return TimeoutNowResponse.newBuilder().setTerm(disk.term).setSuccess(stands).build();
   }
 
   @Override

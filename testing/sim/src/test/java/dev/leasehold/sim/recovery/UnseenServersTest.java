@@ -178,11 +178,11 @@ class UnseenServersTest {
     return first;
   }
 
-  private static Site serving() {
+  static Site serving() {
     return serving(1);
   }
 
-  private static Site serving(long seed) {
+  static Site serving(long seed) {
     Site site = new Site(new World(seed, null));
     site.giveTickets();
     site.start(site.coordinators());
