@@ -49,6 +49,7 @@ Now a slow leader gives that step 300 ms. It then stops proposing, waits until w
 Pausing `Assurance` alone would have left every other role's own work to do the same. A longer step would hold renewals for most of a lease.
 
 On four busy cores, the lease group's lead then moved after 5.8 to 6.2 s in ten trials of ten with that link, and after 5.2 to 5.8 s in 13 of 13 with a tenth of the CPU. No write failed.
+`SlowLeaderTest` shows it in the simulation, and fails without the change at 200 and 260 ms. The model of Raft had no hand-over until then, so one seed in 15,000, whose leader turned slow, ended in a `NullPointerException`.
 
 ## Options that lost
 
