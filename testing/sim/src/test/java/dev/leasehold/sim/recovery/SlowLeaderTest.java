@@ -20,7 +20,8 @@ class SlowLeaderTest {
     site.world.runFor(5 * SECOND);
     Machine slow = renewers(site).iterator().next();
 
-    site.network.delay(packet -> packet.from().equals(slow), delayMillis * MILLISECOND, 60 * SECOND);
+    site.network.delay(
+        packet -> packet.from().equals(slow), delayMillis * MILLISECOND, 60 * SECOND);
     site.world.runFor(3 * SECOND);
     assertThat(renewers(site)).as("no election has ended its lead").containsExactly(slow);
     site.world.runFor(4 * SECOND);
