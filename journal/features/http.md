@@ -68,6 +68,7 @@ That check knows classes, and not places: it does not see a value copied to anot
 ## Ranks and metrics
 
 A client cannot start a ranking, as it could by naming fields: that reads a whole table into the heap. The program passes in those that it serves. A score is a string, like every `BigDecimal`.
+A ranking says which table it ranks, and is refused under any other, whose right would otherwise show its scores.
 Metrics go through a listener, so the module needs no Micrometer. Its tags are the kind of call and the status, of which a client cannot make up new ones.
 
 ## Speed
@@ -104,7 +105,30 @@ More threads raise the ceiling and slow a light load, since each then sleeps bet
 A Java caller also pays the third and fourth columns. The other three add about 250 µs, on top of what a read adds for the socket, the token and HTTP itself. The disk's noise hid the differences between whole calls.
 A read alone adds 0.24 to 0.31 ms at p99, so a command could meet 0.3 ms only if all three cost nothing, and parsing does not.
 
-None of the three is in the product. The last is unsafe, since a procedure that hangs would take its thread's connections with it. The first two would save about 0.1 ms together, and are worth building. They need a view of a member whose futures complete on a given executor, and a pool that wakes its newest thread and still has a bound.
+None of the three is in the product. The last is unsafe, since a procedure that hangs would take its thread's connections with it.
+
+The first two were measured again, alone and together, with the store's files in memory so that no disk would hide them. The member had two cores, and the servers and wrk shared a third. These are µs, in four alternating rounds of 3 s after one that was still warming up.
+
+| Design | Median of a whole command | The member's CPU for each | Medians of the first three hops and the last, added |
+|---|---|---|---|
+| In Java | 664, 668, 849, 690 | | |
+| As it is | 1,030, 1,414, 1,026, 1,083 | 531, 882, 374, 434 | 219 |
+| The engine answers straight to the connection's thread | 984, 1,267, 1,125, 977 | 554, 502, 424, 377 | 171 |
+| The worker that ran last runs next | 867, 1,170, 892, 1,020 | 361, 460, 291, 380 | 186 |
+| Both | 1,050, 1,040, 1,111, 852 | 373, 400, 449, 310 | 150 |
+
+By the hops, the first gains 48 µs and the second 33. The second also won each round of whole calls, but both together lost two of four, so whole calls differ mostly by noise. Their p99s ranged from 3 to 12 ms in no order.
+
+**Both stay out.** The first would decode each result, with the user's constructors, on a thread that serves many connections, and would add a look-up to every asynchronous call in Java. The second was tried as a pool with no bound. A bounded one needs a second pool or a queue of our own, since Java 17's fork-join pool stops for good once enough threads have idled out.
+Together they would take about 0.07 ms off a miss of 0.4 to 0.8 ms.
+
+### The targets
+
+| Target | Measured | Profile | Attempts | A way left |
+|---|---|---|---|---|
+| 50,000 reads a second on 4 cores | 66,000 to 82,000, and 47,000 on a host that was short of CPU | Above | | |
+| Under 0.3 ms added at p99, for a read | 0.24 and 0.31 ms | Half of the Java time converts the value's JSON | Two, above | One streaming pass over the value |
+| The same for a command | 0.7 and 1.1 ms, before the second worker was taken out | The hops, above | That worker, and three designs | None that reaches it. Two designs gain 0.07 ms, and a read's own cost and the first hop together exceed the target |
 
 ## What is left
 

@@ -12,6 +12,8 @@ A cast that fails in reading a stored value is still called `wrong-type`, and th
 
 The manual said to keep the name of an event's class. The code compares the package too, and the manual now says so.
 
+That cast, the renamed consumer below and the unchecked table of `HttpRanking` have been mended since. The write now marks its failure if it is the value that was set which cannot be cast (`WrongClass`).
+
 ## Tried, with nothing found
 
 | What | How |

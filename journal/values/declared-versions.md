@@ -154,6 +154,15 @@ If every class with conversion code of its own had to declare a version, the com
 The flow analysis would stay, since it answers a question about one build: whether state comes from a clock. `Codecs.json` still asks that of a versioned class.
 If every change had to be declared, `Guests`, `HeldFields`, `ReturnedFields`, the legends, the census, `OutdatedTypes`, `LastSetters` and `--retire` could go too, which is most of `schema`.
 
+## The targets
+
+| Target | Measured | What is left |
+|---|---|---|
+| The recipe has under 30 lines | 23, with its imports and blank lines | |
+| A million players go up and down under load and kills, with the gold exact | Exact, in one run | CI runs that program with fewer players |
+| A sweep takes under 30 s | 29.2 s each way, in one run. With the command, a member and the leader killed, 41 and 42 s | The last pass takes 7 s, and could read several ranges at once |
+| Another person fails to lose a field | Two testers lost no field of a stored value. They found three other faults, such as an event that was read without a field, and all are fixed | Nobody else has tried the last fix, which is for a renamed consumer |
+
 ## What still stands in the way
 
 - A retry through a build with another version of the argument is not compared, and is answered as unverified.

@@ -692,6 +692,19 @@ class DeclaredVersionsTest {
   }
 
   @Test
+  void knownIssueSuchAConsumerWaitsIfNoOldWriterHasToldTheFields() {
+    record Named(String name) {}
+    Feed<Feed.Event<Named>> feed = member().events(new Topic<>("news", Codecs.json(Named.class)));
+
+    emit(member(), NEW, ADA);
+
+    List<Feed.Event<Named>> news = new ArrayList<>();
+    feed.forEach(news::add);
+    assertThatThrownBy(news.get(0)::value, "If it is read, take it off the known issues")
+        .hasMessageContaining("versioned codec");
+  }
+
+  @Test
   void aConsumerOfAnotherNameDoesNotPassOverWhatAnUncheckedFunctionDownHasLeft() {
     record Renamed(String name, long gold) {}
     try (Leasehold old = member()) {
