@@ -23,3 +23,5 @@ So the test shows a real limit of the product, and is unchanged. It can fail aga
 | A longer election timeout in the test | It would no longer show that a burst costs no election |
 
 **Test.** `LargeRoundTest.itSendsNoHeartbeatWhileItCopiesTheEntryForAFollower` holds that thread where it fetches the entry, and expects the election.
+
+Before 0.12.0 the test failed again, in 3 of 13 runs on four cores that ran six to ten other JVMs.

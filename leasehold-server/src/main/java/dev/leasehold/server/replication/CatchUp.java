@@ -61,10 +61,16 @@ final class CatchUp {
     this.explainNanos = env.clock().nanos() + EXPLAIN_NANOS;
     // A lone replica asks nobody for a vote, so only its own can be withheld.
     withholding = settings.replicas().size() == 1;
-    disk.withholdVotes(withholding);
+    // If its log says that it is alone, JRaft would elect it while its queues are being taken over.
+    disk.withholdVotes(true);
     if (rule.hasLog()) {
       memory.sawLog();
     }
+  }
+
+  /** The node has loaded its disk, and is ready for rounds. */
+  void loaded() {
+    disk.withholdVotes(withholding);
   }
 
   /** Whether this replica has no log, and has not been allowed to begin one. */

@@ -109,6 +109,7 @@ final class RaftLink implements Actor {
   void start(Rounds started) {
     pipeline = started;
     rule.loaded(ReplicaLists.of(raft).get(0));
+    catchUp.loaded();
   }
 
   /**

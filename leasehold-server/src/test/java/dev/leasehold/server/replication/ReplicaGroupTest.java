@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -507,6 +508,50 @@ class ReplicaGroupTest {
     }
     assertThat(writes).allMatch(CompletableFuture::join);
     assertNothingLost();
+  }
+
+  @Test
+  void aLoneReplicaLeadsOnlyOnceItsStartHasEnded() throws Exception {
+    group = new TestGroup(root, 1);
+    Address only = group.leader();
+    add(3, SMALL);
+    group.kill(only);
+    // The cluster file lists a server that the log does not.
+    group.addresses.add(TestPorts.servers(1).get(0));
+
+    // A start makes a thread just before it ends, and is held there for longer than an election takes.
+    InheritableThreadLocal<Boolean> hold =
+        new InheritableThreadLocal<>() {
+          @Override
+          protected Boolean childValue(Boolean isStarter) {
+            if (isStarter && isMadeByReplica()) {
+              LockSupport.parkNanos(200_000_000);
+            }
+            return false;
+          }
+        };
+    hold.set(true);
+    try {
+      group.start(only);
+    } finally {
+      hold.remove();
+    }
+
+    assertThat(group.failures).isEmpty();
+    add(3, SMALL);
+    assertNothingLost();
+  }
+
+  private static boolean isMadeByReplica() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames
+                    .map(StackWalker.StackFrame::getClassName)
+                    .dropWhile(name -> !name.equals(Thread.class.getName()))
+                    .dropWhile(name -> name.equals(Thread.class.getName()))
+                    .findFirst())
+        .equals(Optional.of(Replica.class.getName()));
   }
 
   @Test
