@@ -519,7 +519,8 @@ class ReplicaGroupTest {
     // The cluster file lists a server that the log does not.
     group.addresses.add(TestPorts.servers(1).get(0));
 
-    // A start makes a thread just before it ends, and is held there for longer than an election takes.
+    // A start makes a thread just before it ends, and is held there for longer than an election
+    // takes.
     InheritableThreadLocal<Boolean> hold =
         new InheritableThreadLocal<>() {
           @Override
