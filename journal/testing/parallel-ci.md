@@ -134,7 +134,11 @@ On a quiet 32-core machine 42229c2d passed in 26:27, with the earlier releases a
 
 - **All lanes but one had ended after 21:06.** `UnseenPauseServesStaleValue` then ran into its limit of 400 s. A member's warm-up had gained a timed wait, and under libfaketime's faked monotonic clock that never ended.
   The lane passed all the same, since a program that is marked `timing` may miss its check. It now sets `FAKETIME_FORCE_MONOTONIC_FIX=1`, and shows its bug in 16 s.
-- **`FullMachineStarvesServers` ran into that limit too,** in both runs. Its lab printed nothing after the first ten seconds of load. Run alone, it reaches its check on both this code and 0e351f05. So it probably needs its cores to itself, and the untimed lanes now share them.
+- **`FullMachineStarvesServers` ran into that limit too,** in both runs. Its lab printed nothing after the first ten seconds of load. Run alone, it reaches its check on both this code and 0e351f05. We guessed that it needs its cores to itself, but it took 112 s beside a build.
+  On one core instead of two, its output began as in those runs. The lab waited over a minute for the starved members' reports, and only then told them when to stop, so the load that starved them went on: twice the planned calls. Cores are slower when the whole machine is busy.
+  Without faults, the lab now announces the end before the load begins. On one core the load then took 47 s instead of 82, and the run reached its check after 193 s instead of 250.
 - **On a busy machine the `sim` lane took 46 minutes.** Each sweep of seeds loaded all classes anew, until the JVM's cache of code was full and it stopped compiling. A seed then took five times as long. One loader now serves all sweeps, and the lane took 12:44 on the quiet machine.
   We first suspected Lincheck's agent, but seeds ran at full speed after its test.
 - **A program in `untimed.txt` still has its calls' timeout of 3 s.** `ReorderedDefaultGoesUnnoticed` failed by that once, while other work overloaded the machine.
+- **A later run took 20:58.** The sets hold about 160 minutes of lanes, of which the timed fault programs are 95, at one core of their four on average. Running two of those to a set would save the most, but their verdicts depend on spare cores.
+  The lint now runs among the untimed lanes, which takes five minutes off the sets.

@@ -97,6 +97,10 @@ final class Driver {
     for (int i = 0; i <= climb; i++) {
       fleet.offer(start + i, rate * (i + 1) / (climb + 1));
     }
+    if (!options.any()) {
+      // On a full machine this thread can fall minutes behind, and the load must end without it.
+      fleet.offer(from + seconds, 0);
+    }
     int steadyUntil = faults.firstSecond(from, from + seconds);
     fleet.tally().watchSteady(from, steadyUntil);
     watch(start, from, " (warming up)");
@@ -122,7 +126,9 @@ final class Driver {
       watch(until - 2, until - 1, "");
     }
     List<Span.Episode> episodes = harm == null ? List.of() : harm.get();
-    fleet.offer(until, 0);
+    if (harm != null) {
+      fleet.offer(until, 0);
+    }
     fleet.sleepUntil(until);
     Map<String, Double> cpu = Usage.cpuSeconds(processes);
     Activity activity = sampler.finish(fleet.host().count() == 1 ? "this one" : "members");
