@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How a leader answers queries. Tables take turns. Blocks that are not in memory are fetched in the
- * background. Pages are read on the role's thread, so writes wait for no disk and for one batch.
+ * background, while later batches go on. Pages are read on the role's thread, so writes wait for no
+ * disk, and for a bounded number of pages.
  */
 final class IndexQueries {
   private static final int MOST_IN_BATCH = 48;
@@ -23,12 +24,19 @@ final class IndexQueries {
   /** One thread reads a fetch's blocks in a row, so a batch is fetched in parts, side by side. */
   private static final int IN_ONE_FETCH = 4;
 
+  /** While more queries than this wait for their blocks, no batch begins. */
+  private static final int MOST_FETCHING = 2 * MOST_IN_BATCH;
+
   private record Asked(Caller caller, ReadIndex read) {}
 
   private final ShardState state;
   private final ShardIndexes indexes;
   private final Shelf shelf;
   private final RangeReads<Asked> reads;
+  private int fetching;
+
+  /** Completes when the next batch may begin. */
+  private CompletableFuture<List<Runnable>> room = new CompletableFuture<>();
 
   IndexQueries(ShardState state, ShardIndexes indexes, Shelf shelf, Leading leading) {
     this.state = state;
@@ -51,23 +59,26 @@ final class IndexQueries {
   private CompletableFuture<List<Runnable>> read(List<Asked> all) {
     List<Asked> batch = new ArrayList<>(all);
     batch.removeIf(asked -> answer(asked, false));
-    if (batch.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of());
-    }
-    CompletableFuture<List<Runnable>> done = new CompletableFuture<>();
-    int[] parts = {(batch.size() + IN_ONE_FETCH - 1) / IN_ONE_FETCH};
+    room = new CompletableFuture<>();
+    fetching += batch.size();
     for (int from = 0; from < batch.size(); from += IN_ONE_FETCH) {
       List<Asked> part = batch.subList(from, Math.min(batch.size(), from + IN_ONE_FETCH));
       shelf.fetch(
           part.stream().flatMap(asked -> needs(asked.read.query()).stream()).distinct().toList(),
           () -> {
+            fetching -= part.size();
+            offerRoom();
             part.forEach(asked -> answer(asked, true));
-            if (--parts[0] == 0) {
-              done.complete(List.of());
-            }
           });
     }
-    return done;
+    offerRoom();
+    return room;
+  }
+
+  private void offerRoom() {
+    if (fetching <= MOST_FETCHING) {
+      room.complete(List.of());
+    }
   }
 
   private List<Shelf.Place> needs(IndexQuery query) {
