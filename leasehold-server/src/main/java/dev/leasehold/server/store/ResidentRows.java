@@ -1,5 +1,8 @@
 package dev.leasehold.server.store;
 
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -8,23 +11,35 @@ import org.jspecify.annotations.Nullable;
  * that the database does. The rows that get read are those of keys that nobody has used lately, so
  * it keeps all that fit, and not the recent ones.
  *
- * <p>The records are spread over parts. A part that is full starts again, and then fills with the
- * records that are read and written. Each has a lock, since the storage's worker adds what has been
- * written while the role's thread reads.
+ * <p>The records are spread over parts. When the memory is full, the largest part starts again, and
+ * then fills with the records that are read and written. If each part had a limit of its own, all
+ * would reach it in the same moment, and every read would then go to the database. Each has a lock,
+ * since the storage's worker adds what has been written while the role's thread reads.
  */
 final class ResidentRows {
-  /** A part is this small so that its index grows without a long pause. */
-  private static final long PART_BYTES = 64 << 20;
+  /** The usual part is this small so that its index grows without a long pause. */
+  private static final long PART_BYTES = 32 << 20;
 
+  /** While the parts take their first turns at starting again, the last grows 2.7 times. */
+  private static final int MOST_SHARES = 3;
+
+  private static final long MOST_VALUE_BYTES = 64 << 10;
   private static final byte[] NOT_KEPT = {};
 
   private final long seed;
+  private final long mostBytes;
   private final long partBytes;
   private final Part[] parts;
+  private final AtomicLong usedBytes = new AtomicLong();
 
   ResidentRows(long seed, long bytes) {
+    this(seed, bytes, (int) (bytes / PART_BYTES) + 1);
+  }
+
+  ResidentRows(long seed, long bytes, int partCount) {
     this.seed = seed;
-    parts = new Part[(int) (bytes / PART_BYTES) + 1];
+    mostBytes = bytes;
+    parts = new Part[partCount];
     partBytes = bytes / parts.length;
     clear();
   }
@@ -38,14 +53,29 @@ final class ResidentRows {
   /** Hears a record's value, which is empty if it has been deleted. */
   void put(byte[] key, byte[] value) {
     if (isKept(key)) {
+      if (usedBytes.get() > mostBytes) {
+        makeRoom();
+      }
       // A large value costs as much to copy as to read, and would push out thousands of others.
-      partOf(key).put(key, value.length > partBytes / 1024 ? NOT_KEPT : value);
+      boolean isLarge = value.length > Math.min(MOST_VALUE_BYTES, mostBytes / 1024);
+      partOf(key).put(key, isLarge ? NOT_KEPT : value);
     }
+  }
+
+  private synchronized void makeRoom() {
+    if (usedBytes.get() > mostBytes) {
+      Collections.max(Arrays.asList(parts), Comparator.comparingLong(Part::bytes)).startAgain();
+    }
+  }
+
+  long bytes() {
+    return Arrays.stream(parts).mapToLong(Part::bytes).sum();
   }
 
   /** No other thread may be using it. */
   void clear() {
     Arrays.setAll(parts, unused -> new Part());
+    usedBytes.set(bytes());
   }
 
   private static boolean isKept(byte[] key) {
@@ -66,10 +96,24 @@ final class ResidentRows {
     }
 
     synchronized void put(byte[] key, byte[] value) {
-      if (table.bytes() > partBytes) {
-        table = table.successor();
+      if (table.bytes() > MOST_SHARES * partBytes) {
+        startAgain();
       }
+      long before = table.bytes();
       table.put(key, value);
+      if (table.bytes() != before) {
+        usedBytes.addAndGet(table.bytes() - before);
+      }
+    }
+
+    synchronized long bytes() {
+      return table.bytes();
+    }
+
+    synchronized void startAgain() {
+      long before = table.bytes();
+      table = table.successor();
+      usedBytes.addAndGet(table.bytes() - before);
     }
   }
 }
