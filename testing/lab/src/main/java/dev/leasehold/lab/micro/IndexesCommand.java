@@ -121,7 +121,8 @@ public final class IndexesCommand implements Callable<Integer> {
                 "x".repeat(100));
     Writer writer = writerOf("lot", Lot.class, lot);
     load(writer);
-    Pace.run(memberCount, rate, 2 * WARM_SECONDS, Long.MAX_VALUE, skewed(writer)).join();
+    Pace.run(memberCount, rate, WARM_SECONDS, Long.MAX_VALUE, skewed(writer)).join();
+    double before = timeWrites("no index", rate, writer, processes);
     Table<Lot> lots = members.get(memberCount).table("lot", Codecs.json(Lot.class));
     long startNanos = System.nanoTime();
     Index<Lot> byPrice = lots.index("type", "price");
@@ -158,9 +159,9 @@ public final class IndexesCommand implements Callable<Integer> {
         times.answered() * 2 / WARM_SECONDS, OtherCalls.show(writes.join()));
     boolean isRight = keys > 1_000_000 || new IndexAudit(byPrice).run().isEmpty();
 
-    // Earlier writes would still pay for compiling and for grants, and so flatter the indexes.
+    // Writes get cheaper as a run goes on, so the indexes are compared with both sides.
     both.forEach(Index::drop);
-    double without = timeWrites("dropped", rate, writer, processes);
+    double without = (before + timeWrites("dropped", rate, writer, processes)) / 2;
     System.out.printf("two indexes cost %.0f%% more CPU%n", 100 * (with / without - 1));
     return isRight;
   }
