@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 /** Queries at a leader whose disk stops answering. */
 class IndexQueriesTest {
   private static final Definition INDEX = Definition.of("table", "price");
+  private static final Definition OTHER = Definition.of("other", "price");
   private static final int KEYS = 100;
 
   private final List<Runnable> hungFetches = new ArrayList<>();
@@ -46,8 +47,10 @@ class IndexQueriesTest {
 
   @BeforeEach
   void fill() {
-    HistorySetting on = Definition.toggled(HistorySetting.none(INDEX.name()));
-    cluster.<HistorySetting>start(reply -> cluster.store.setHistory(on, reply)).join();
+    for (Definition index : List.of(INDEX, OTHER)) {
+      HistorySetting on = Definition.toggled(HistorySetting.none(index.name()));
+      cluster.<HistorySetting>start(reply -> cluster.store.setHistory(on, reply)).join();
+    }
     for (int i = 0; i < KEYS; i++) {
       Row row = new Row(1, 0, new byte[0], ("{\"price\":" + i + "}").getBytes(UTF_8));
       cluster.commit(cluster.commitOf(row, List.of(), cluster.claimed(0, "k" + i + "-"))).join();
@@ -81,8 +84,25 @@ class IndexQueriesTest {
     assertThat(queries).allMatch(query -> isRight(query.join()));
   }
 
+  @Test
+  void aFloodOfQueriesHoldsUpNoWriteAndAnotherTablesQueryPassesIt() {
+    var flood = Stream.generate(this::cheapest).limit(500).toList();
+    assertThat(cluster.commit(1, cluster.claimed(0, "new")).join()).isTrue();
+
+    var other = firstOf(OTHER);
+    hungFetches.remove(0).run();
+    cluster.settle();
+
+    assertThat(other.reply).isNotNull();
+    assertThat(flood).filteredOn(query -> query.reply != null).hasSize(1);
+  }
+
   private TestShards.Pending<Page> cheapest() {
-    IndexQuery query = new IndexQuery(INDEX.name(), new byte[0], new byte[] {-1}, false, 1);
+    return firstOf(INDEX);
+  }
+
+  private TestShards.Pending<Page> firstOf(Definition index) {
+    IndexQuery query = new IndexQuery(index.name(), new byte[0], new byte[] {-1}, false, 1);
     return cluster.start(reply -> cluster.store.readIndex(query, reply));
   }
 
