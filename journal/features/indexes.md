@@ -39,6 +39,7 @@ The same read removes a key whose time is up, which P10 requires before it is le
 
 The first version of the simulation's check failed 4 of 88 seeds. It counted a commit from when it landed, but an owner rightly shows the value before for up to 50 ms more, until it has acknowledged. The check was wrong, and now allows that for values only.
 One seed with expiry later failed for the same reason, in a page of keys, since a key whose time is up is read too. The allowance now also covers values that have a time to live, and it ends as soon as any caller of that commit has its answer. So it excuses no more than P14 does.
+To check that, a shard was made to index values with a time to live 30 ms late. Of the first three seeds, the check failed two. With the earlier allowance, which also excused acknowledged commits, it failed one.
 
 ## Planted mistakes
 
@@ -107,12 +108,86 @@ A profile of a leader showed waits for memory. Of a write's work, 60% was the tw
 | The member merges the shards' pages without a sort, decodes them without reflection, and makes the names off its engine's thread | Not timed alone. These were two thirds of the engine's work for a query |
 | A build takes up 600 entries in a turn and not 1,500 | No gain in the writes' p99, and the build was slower. Taken back |
 
-## What stands in the way
+## Where the slow queries waited
 
-- **The queries' p99 is unexplained.** It was 175 to 233 ms in all three runs, with the longest at 256 to 308 ms, while the longest write beside them took 96 to 176 ms. So it is a stall or two of queries alone, and shorter slices, which were the first guess, did not touch it.
-  A leader has one batch of queries under way, so one slow fetch holds up all others, even those whose blocks are cached. That fits the time after a merge, when no block is cached. A member's lane that narrows after a short stall would fit too. A run that prints each slow query's time and phase would tell them apart.
-- With the stalls gone, 5 ms would still be close: a query waits for the slowest of four threads that also apply the writes, and plain writes have a p99 of 4.9 ms there.
-- A follower sorts its overlay though nobody asks it. It could keep only the journal and sort that once for each merge, but a new leader could then not answer for some seconds.
-- A write that comes as a patch makes each replica read the old value on its role's thread. That is a read of the disk once the rows outgrow the heap.
+A [traced build](../attempts/trace-index-queries.patch) timed each stage of each query, sampled the stack of any turn over 6 ms, and logged merges and the freezing of write buffers. It ran once, at 10 million keys on four shards and 32 cores, with 10,000 queries and 50,000 writes a second.
+In every other window of 14 s, a switch let a leader have 64 batches of queries under way and not one.
+
+| Window | Batches under way | What else happened | p50 | p99 |
+|---|---|---|---|---|
+| Warm-up, 8 s | 1 | The first queries | 1.8 ms | 236 ms |
+| 1 | 1 | Nothing | 1.7 ms | 30 ms |
+| 2 | 64 | A merge began in its last second | 3.1 ms | 86 ms |
+| 3 | 1 | Merges, and rows were read from RocksDB | **2,671 ms** | **3,703 ms** |
+| 4 | 64 | Merges for half of it | 7.1 ms | 86 ms |
+
+| Stage, up to the end of it | One batch: mean, and share over 20 ms | 64 batches |
+|---|---|---|
+| At the member, until it is sent | 0.2 ms, none | 0.1 ms, none |
+| At a leader, until it is sure that it leads | 1.1 ms, 0.3% | 0.9 ms, 0.2% |
+| At a leader, until its batch begins | **22 ms, 25%** | 1.3 ms, 0.6% |
+| At a leader, until it is answered | 23 ms, 25% | 1.8 ms, 0.6% |
+| At the member, until all four have answered | 87 ms, 44% | 9.1 ms, 8.6% |
+
+**The member's lane was a wrong guess, and so was the collector.** No query waited over 15 ms for the lane, and no pause was over 5 ms. In window 3 the lab's own limit of 1,500 open calls added the rest of the wait. There were two causes.
+
+**One fetch held up its batch, and with it all queries.** Only 1% of the queries missed the cache. But a batch of 48 then often has such a query, and a fetch comes back only after the leader's next turn, 3.5 ms later in the mean. That caps a leader at about the rate that was offered.
+Now the next batch begins at once, unless over 96 queries wait for their blocks. A turn still begins only one batch, so writes wait no longer than before. That exact form has a test, but has not been timed.
+
+**The rows in memory were all dropped in the same moment.** Each of their 15 parts started again when it was full, and a hash fills all parts alike. A write that comes as a patch needs its row for the index, so the role's thread then read RocksDB for every other write.
+The trace shows this only indirectly. Each leader fell behind just after it froze a buffer, which is when the rows grow. Its thread was 98% busy, `RocksDB.get` under `storedValue` was the second most common stack in long turns, and the live heaps ended at 460 to 740 MB, where the rows alone may take 900.
+Now the parts share one limit, and only the largest starts again. This was measured alone, with one storage of 2.5 million rows in a heap of 3 GiB, on a busy machine. Each step is 400,000 patches, each with a read of its row.
+
+| Step | 1 to 9 | 10 | 11 | 12 | 14 | 16 |
+|---|---|---|---|---|---|---|
+| Before: reads that went to RocksDB, and CPU for a patch | 0%, 1.4 to 2.2 µs | 0%, 1.2 | **54%, 10.1** | 44%, 7.9 | 37%, 7.2 | 32%, 5.4 |
+| After | 0%, 1.2 to 2.5 µs | 2%, 2.0 | **1%, 1.9** | 3%, 2.2 | 3%, 2.3 | 5%, 2.2 |
+
+The price is that a shard with more rows than fit now keeps that memory nearly full, where it used to swing between empty and full. The peak is the same. What that costs the collector was not measured.
+A first version also restarted any part at twice its share. Several parts then reached that together, and half of the rows went at once.
+
+A page takes 39 to 43 µs of a leader's thread, against 13 to 16 µs in a program that does nothing else and keeps the blocks on its heap. In a profile on a busy machine, 34% of it was asking the overlay which entries are hidden, and 17% finding the first block. Two changes were tried in that program, twice each, and neither was kept.
+
+| Change | A page, against 13.5 and 16.1 µs |
+|---|---|
+| The blocks' borders are searched by their digests, as the overlay's are | 12.9 and 16.4 µs |
+| A shard is asked for 25 entries and not 28 | 11.8 and 13.5 µs. But the program's writes, which did not change, were a tenth faster in those runs too |
+
+## The CPU of a write, again
+
+The traced run timed plain writes both before the indexes were built and after their drop, as the lab now always does. A write took 131, then 150 with two indexes, and then 126 µs, which is **17% more** than the mean of both sides. By the earlier method it is 19%.
+The coordinator's share fell from 13.1 to 9.7 and 8.4 µs, so it does follow the age of the run, and the earlier method did lean against the indexes. The shards' share was 64, 88 and 65 µs.
+No change to the code explains the fall from 29%. That run had the flight recorder on and a window of 28 s, and a window of 14 s can miss a merge.
+
+## The targets
+
+Each figure is a single run on a 32-core machine, from before the two changes above. [Rank](ranking.md) has the board's details.
+
+| Target | Measured | Profile | Attempts | Ways that are left |
+|---|---|---|---|---|
+| A write with two indexes takes under 25% more CPU | 25%, 29% and 17%. **Not shown either way** | Overlays 60%, the row of a patch 20%, parsing 17% | Searches that overlap (4.2 to 3.3 µs); rows that stay in memory (10.1 to 1.9 µs, once they overflow) | `Lookahead` could load a patch's row early. A follower could keep only the journal, but could then not answer for some seconds as a new leader |
+| A page has a p99 of 5 ms at 10,000 a second | **Missed.** p50 1.7 to 7.1 ms and p99 30 to 86 ms, and seconds in the collapse. Its two causes are mended, but were not timed together | Pages take 40% of the one thread that also applies writes and merges. A query waits for the slowest of four such threads. Plain writes have a p99 of 5 to 12 ms there | Fetches side by side; cached pages at once; short slices; overlapping searches; batches that pass a fetch; rows that stay in memory | Read pages on other threads, which needs an overlay that they can share, or on followers. Both are redesigns |
+| A board of 10 million takes 100,000 durable updates a second | Met: 183,000 | | | |
+| Rank in 0.1 ms | Met at the median, 0.07 to 0.09 ms. The p99 is 1 to 3 ms | A cache miss for each of about 1,100 counts | | Counts in the parents' arrays |
+| A lag under 100 ms | Met: p99 70 ms. The longest was 106 ms, and 186 while keys were getting their owners | | | |
+| A board of a million is ready in 3 s and 80 MB | Met: 2.7 s and 56 MB | | | |
+| Twice Valkey's rate | At 10 million players each, filling: 270,000 against 86,000, but with our feed of changes off. Updates: 183,000 at 10 million against 86,000 at 2 million. **Updates at equal sizes were not measured** | | A further run of Valkey at 10 million failed after its load, on a mistake in the tracing | `lab indexes valkey` and `lab indexes board --shards 4` take about three minutes each |
+
+| What was asked for | What checks it |
+|---|---|
+| Fields, ranges, directions, cursors, and the order of numbers, text and times | `IndexTest`, `SortKeysTest` |
+| Entries commit with the value, whoever writes | `IndexContract`, on both stores. `IndexCommandsTest` has `import`, `restore-key` and `erase`, on the bundled store only |
+| P14 and P15, with planted mistakes | `sim --indexes`, `sim --mirrors` and `lab run --indexes` |
+| An index is added to a full table, refuses queries until it is ready, and is dropped | `IndexContract`, `IndexTest`, `IndexEntriesTest` |
+| A query's cost does not follow what was deleted | `LayeredIndexTest`. The first query steps over such entries once. On PostgreSQL a long report keeps them in the way |
+| Queries starve neither writes nor other tables | `IndexQueriesTest`. On PostgreSQL indexes take turns in their lane, which no test floods |
+| Top, rank, neighbours, ties, lag, waiting for a write, and mirrors | `MirrorTest` |
+| One interface for attachments | `Kind` and `Keeper`. On the bundled store, only `Kinds`, `HistoryTables` and `DatabaseOptions` name their types, besides their own files |
+| Backup, reshaping, `trust-disk`, a rolling deploy and a migration | `IndexCommandsTest`, `RestoreTest`, `TrustDiskTest`, `IndexedDeployTest` |
+| The commands, and the example | `IndexCommandsTest`, `GameServiceTest` |
+
+## What else stands in the way
+
+- A patch whose row is not in memory is still read on the role's thread. That is a read of the disk once the rows outgrow RocksDB's cache too.
 - A merge rewrites the whole base, so a build's work grows with the square of the entries. A second level of runs would mend that.
 - Nothing was timed on PostgreSQL.

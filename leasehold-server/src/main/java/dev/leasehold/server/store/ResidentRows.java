@@ -1,9 +1,9 @@
 package dev.leasehold.server.store;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
