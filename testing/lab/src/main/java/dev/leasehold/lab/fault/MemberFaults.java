@@ -85,6 +85,16 @@ final class MemberFaults implements Members {
     void inflict() throws IOException;
   }
 
+  /**
+   * The keys that some members have.
+   *
+   * @param asked those whose players will reconnect
+   * @param shares those that each survivor on this host will be asked for
+   * @param claims how often the asked keys had been claimed
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Loss(int keys, int[] asked, Map<Integer, int[]> shares, long claims) {}
+
   MemberFaults(
       Fleet fleet, @Nullable Cluster cluster, Owners owners, Agenda agenda, Consumer<String> say) {
     this.agenda = agenda;
@@ -236,11 +246,12 @@ final class MemberFaults implements Members {
             .filter(member -> member % fleet.host().count() % Zones.COUNT == Zones.COUNT - 1)
             .collect(Collectors.toSet());
     agenda.begin(at - ZONE_AIMING_SECONDS);
-    markOrphans(victims); // The first pass over millions of keys could make the kill late.
+    Loss loss = aimAt(victims);
     agenda.begin(at - AIMING_SECONDS);
     fail(
         silently ? "pausing a zone's" : "killing a zone's",
         victims,
+        loss,
         () -> {
           if (fleet.second() > at) {
             fleet.tally().missedBar("This host was over a second late for the loss of the zone.");
@@ -308,23 +319,23 @@ final class MemberFaults implements Members {
 
   void fail(String verb, Set<Integer> victims, Harm harm, long leastMillis)
       throws IOException, InterruptedException {
+    fail(verb, victims, aimAt(victims), harm, leastMillis);
+  }
+
+  private void fail(String verb, Set<Integer> victims, Loss aimed, Harm harm, long leastMillis)
+      throws IOException, InterruptedException {
     fleet.doom(victims);
-    markOrphans(victims);
     agenda.next(AIMING_SECONDS);
     long faultNanos = System.nanoTime();
     double faultSeconds = Sampler.now();
     harm.inflict();
-    // Again, for the keys that changed owner in the last moments.
-    int[] lost = markOrphans(victims);
-    int[] orphans =
-        IntStream.of(lost)
-            .filter(key -> Math.floorMod(State.tag(key), 100) < reconnectingPercent)
-            .toArray();
-    long claimsBefore = claims(orphans);
-    say.accept("%s %s, with %,d keys".formatted(verb, names(victims), lost.length));
+    // Again, for the keys that changed owner in the last moments. A host among many cannot see
+    // most of those, and a pass over a large fleet's keys would hold its players back for seconds.
+    Loss loss = fleet.host().count() == 1 ? aimAt(victims) : aimed;
+    say.accept("%s %s, with %,d keys".formatted(verb, names(victims), loss.keys));
     TimeUnit.MILLISECONDS.sleep(NOTICE_MILLIS - millisSince(faultNanos));
     fleet.announceAway();
-    Map<Integer, Visit> visits = fleet.reconnect(orphans);
+    Map<Integer, Visit> visits = fleet.reconnect(loss.shares);
     Visit visit = Visit.sum(List.copyOf(visits.values()));
     if (visit.unserved() > 0) {
       throw new IOException(visit.unserved() + " orphaned keys never took a write again");
@@ -337,10 +348,19 @@ final class MemberFaults implements Members {
               shares.add(
                   new Phase.Share(member, (own.lastServedNanos() - faultNanos) / 1e6, own.keys())));
       Phase phase = new Phase(faultSeconds, faultSeconds + millis / 1000, shares);
-      recoveries.add(new Span.Recovery(phase, claims(orphans) - claimsBefore));
+      recoveries.add(new Span.Recovery(phase, claims(loss.asked) - loss.claims));
       say.accept("all of those keys take writes again, %,.0f ms after the fault".formatted(millis));
     }
     TimeUnit.MILLISECONDS.sleep(leastMillis - millisSince(faultNanos));
+  }
+
+  private Loss aimAt(Set<Integer> victims) {
+    int[] lost = markOrphans(victims);
+    int[] asked =
+        IntStream.of(lost)
+            .filter(key -> Math.floorMod(State.tag(key), 100) < reconnectingPercent)
+            .toArray();
+    return new Loss(lost.length, asked, fleet.deal(asked, victims), claims(asked));
   }
 
   /**

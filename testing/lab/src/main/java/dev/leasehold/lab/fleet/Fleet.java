@@ -268,22 +268,31 @@ public final class Fleet {
     tell(to, worker -> worker.setAway(nowFailed, nowLeft));
   }
 
-  /** Has the survivors on this host ask for their share of the keys until each takes a write. */
-  public Map<Integer, Visit> reconnect(int[] orphans) {
+  /** Deals the victims' keys to the survivors, and returns the shares of those on this host. */
+  public Map<Integer, int[]> deal(int[] orphans, Set<Integer> victims) {
+    int[] survivors = survivors(victims);
+    Map<Integer, IntStream.Builder> shares = new TreeMap<>();
+    for (int key : orphans) {
+      int member = survivors[world.refuge(key, survivors.length)];
+      if (host().runs(member)) {
+        shares.computeIfAbsent(member, unused -> IntStream.builder()).add(key);
+      }
+    }
+    return shares.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, share -> share.getValue().build().toArray()));
+  }
+
+  private synchronized int[] survivors(Set<Integer> victims) {
+    return IntStream.range(0, world.members()).filter(m -> !failed.contains(m) && !victims.contains(m)).toArray();
+  }
+
+  /** Has survivors ask for the keys that were dealt to them, until each takes a write. */
+  public Map<Integer, Visit> reconnect(Map<Integer, int[]> shares) {
     Map<Integer, CompletableFuture<Visit>> visits = new TreeMap<>();
     synchronized (this) {
-      int[] survivors =
-          IntStream.range(0, world.members()).filter(m -> !failed.contains(m)).toArray();
-      Map<Integer, List<Integer>> shares =
-          IntStream.of(orphans)
-              .boxed()
-              .collect(
-                  Collectors.groupingBy(key -> survivors[world.refuge(key, survivors.length)]));
       shares.forEach(
-          (member, share) -> {
-            int[] keys = share.stream().mapToInt(Integer::intValue).toArray();
-            awake(List.of(member)).forEach(p -> visits.put(member, p.ask(w -> w.reconnect(keys))));
-          });
+          (member, keys) ->
+              awake(List.of(member)).forEach(p -> visits.put(member, p.ask(w -> w.reconnect(keys)))));
     }
     return visits.keySet().stream()
         .collect(
