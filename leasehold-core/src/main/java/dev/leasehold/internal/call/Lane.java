@@ -269,6 +269,9 @@ final class Lane implements Lines.Line {
     room = left;
     isFullForAll = backlog != null && line.size() - SHORT_LINE >= backlog.limit();
     holdsCalls = held() > 0 && window.isFull();
+    if (holdsCalls && kind == Lanes.Kind.COLD_WRITES) {
+      context.orphans.writesWait(nowNanos);
+    }
     if (held() > 0 || left <= 0) {
       // Most that makes room comes with a turn. Callbacks that catch up tell the engine nothing.
       context.timers.setBy(

@@ -11,6 +11,7 @@ public final class OrphanBurst {
   private int keys;
   private long countedUntilNanos = Long.MIN_VALUE;
   private long untilNanos = Long.MIN_VALUE;
+  private long backedUpUntilNanos = Long.MIN_VALUE;
 
   /** Hears of a key whose owner is silent, or has just lost its lease. */
   public void met(long nowNanos) {
@@ -21,6 +22,16 @@ public final class OrphanBurst {
     if (++keys >= LEAST_KEYS) {
       untilNanos = nowNanos + Tuning.ORPHAN_BURST_NANOS;
     }
+  }
+
+  /** Hears that writes to cold keys wait in line. */
+  public void writesWait(long nowNanos) {
+    backedUpUntilNanos = nowNanos + Tuning.ORPHAN_BURST_NANOS;
+  }
+
+  /** Whether more writes to cold keys have lately come than could start. */
+  public boolean isBackedUp(long nowNanos) {
+    return nowNanos < backedUpUntilNanos;
   }
 
   public boolean isOn(long nowNanos) {

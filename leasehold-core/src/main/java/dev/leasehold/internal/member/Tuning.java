@@ -136,6 +136,9 @@ public final class Tuning {
   /** For how long after a member has died its keys are expected. Half of it, if it is silent. */
   public static final long ORPHANS_NANOS = 10_000 * MS;
 
+  /** The same while writes to cold keys wait in line. A lasting overload needs its keys taken. */
+  public static final long BACKED_UP_ORPHANS_NANOS = 40_000 * MS;
+
   /** How long an orphan's row, once read, is kept for a write. An old one may cost a fence. */
   public static final long ORPHANS_ROW_NANOS = 4000 * MS;
 

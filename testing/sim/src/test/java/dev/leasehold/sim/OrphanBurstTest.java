@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.AsyncTable;
 import dev.leasehold.Codecs;
 import dev.leasehold.MovePolicy;
+import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.sim.world.Cores;
 import dev.leasehold.sim.world.World;
@@ -84,6 +85,43 @@ class OrphanBurstTest {
     }
 
     allCallsSucceed();
+  }
+
+  @Test
+  void noKeyIsTakenWhileOrphansWritesStillWaitInLine() {
+    victim.crash();
+    world.runFor(15 * SECOND);
+    AtomicInteger grants = countGrantsFrom(SECOND);
+
+    useOrphansTooFast(6 * SECOND);
+
+    assertThat(grants.get()).isLessThan(ORPHANS / 20);
+  }
+
+  @Test
+  void keysAreTakenInTheEndThoughTheLineStays() {
+    victim.crash();
+    world.runFor(40 * SECOND);
+    AtomicInteger grants = countGrantsFrom(3 * SECOND);
+
+    useOrphansTooFast(8 * SECOND);
+
+    assertThat(grants.get()).isGreaterThan(ORPHANS / 10);
+  }
+
+  private AtomicInteger countGrantsFrom(long nanos) {
+    AtomicInteger grants = new AtomicInteger();
+    world.after(nanos, () -> cluster.network.watch(packet -> grants.addAndGet(packet.body() instanceof Acquire ? 1 : 0), 20 * SECOND));
+    return grants;
+  }
+
+  private void useOrphansTooFast(long nanos) {
+    survivor.machine().runOn(new Cores(world, 1, 50 * MILLISECOND, 400 * MICROSECOND), nanos);
+    for (long call = 0; call < nanos / MILLISECOND; call++) {
+      calls.add(table.get("orphan-" + call % ORPHANS));
+      calls.add(table.put("orphan-" + call % ORPHANS, 1L));
+      world.runFor(MILLISECOND);
+    }
   }
 
   @Test
