@@ -107,7 +107,10 @@ public final class UnownedWrites {
 
   /** Whether one's lease has ended. In a fleet that is short of CPU, some are always silent. */
   private boolean hasLatelyDied(long nowNanos) {
-    long forNanos = context.orphans.isBackedUp(nowNanos) ? Tuning.BACKED_UP_ORPHANS_NANOS : Tuning.ORPHANS_NANOS;
+    long forNanos =
+        context.orphans.isBackedUp(nowNanos)
+            ? Tuning.BACKED_UP_ORPHANS_NANOS
+            : Tuning.ORPHANS_NANOS;
     return deathNanos > nowNanos - forNanos;
   }
 

@@ -111,7 +111,11 @@ class OrphanBurstTest {
 
   private AtomicInteger countGrantsFrom(long nanos) {
     AtomicInteger grants = new AtomicInteger();
-    world.after(nanos, () -> cluster.network.watch(packet -> grants.addAndGet(packet.body() instanceof Acquire ? 1 : 0), 20 * SECOND));
+    world.after(
+        nanos,
+        () ->
+            cluster.network.watch(
+                packet -> grants.addAndGet(packet.body() instanceof Acquire ? 1 : 0), 20 * SECOND));
     return grants;
   }
 

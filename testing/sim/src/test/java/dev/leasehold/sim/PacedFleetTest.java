@@ -83,13 +83,14 @@ class PacedFleetTest {
       counters.add(tables.get(key % survivors).get("counter/" + key));
     }
     world.runFor(4 * SECOND);
-    long answered = during.answered() + afterwards.answered();
-    long unknown = during.failures.stream().filter(OutcomeUnknownException.class::isInstance).count();
+    int answered = during.answered() + afterwards.answered();
+    long unknown =
+        during.failures.stream().filter(OutcomeUnknownException.class::isInstance).count();
     assertThat(afterwards.answered()).isEqualTo(1000);
     assertThat(counted).doesNotHaveDuplicates();
     assertThat(counters).allMatch(CompletableFuture::isDone);
     assertThat(counters.stream().mapToLong(CompletableFuture::join).sum())
-        .isBetween(answered, answered + unknown);
+        .isBetween((long) answered, answered + unknown);
   }
 
   /** Has the first members take turns to add 1 to a key, one call in each millisecond. */
@@ -99,7 +100,10 @@ class PacedFleetTest {
       calls++;
       AsyncTable<Long> table = tables.get(calls / CALLS_IN_A_ROW % members);
       String key = prefix + calls % KEYS;
-      writes.add(table.update(key, count -> count == null ? 1L : count + 1).thenAccept(count -> counted.add(key + "=" + count)));
+      writes.add(
+          table
+              .update(key, count -> count == null ? 1L : count + 1)
+              .thenAccept(count -> counted.add(key + "=" + count)));
       world.runFor(MILLISECOND);
     }
     return writes;

@@ -283,7 +283,9 @@ public final class Fleet {
   }
 
   private synchronized int[] survivors(Set<Integer> victims) {
-    return IntStream.range(0, world.members()).filter(m -> !failed.contains(m) && !victims.contains(m)).toArray();
+    return IntStream.range(0, world.members())
+        .filter(m -> !failed.contains(m) && !victims.contains(m))
+        .toArray();
   }
 
   /** Has survivors ask for the keys that were dealt to them, until each takes a write. */
@@ -292,7 +294,8 @@ public final class Fleet {
     synchronized (this) {
       shares.forEach(
           (member, keys) ->
-              awake(List.of(member)).forEach(p -> visits.put(member, p.ask(w -> w.reconnect(keys)))));
+              awake(List.of(member))
+                  .forEach(p -> visits.put(member, p.ask(w -> w.reconnect(keys)))));
     }
     return visits.keySet().stream()
         .collect(
