@@ -5,6 +5,7 @@ import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.migrate.Users;
 import dev.leasehold.internal.schema.CodecKinds;
 import dev.leasehold.internal.schema.SchemaEntry;
+import dev.leasehold.internal.schema.StoredFields;
 import dev.leasehold.internal.schema.ValueCheck;
 import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.VersionUse;
@@ -43,7 +44,10 @@ final class VersionWatch extends EntryWatch {
   @Override
   void learnt(SchemaEntry entry) {
     ValueCheck check = new ValueCheck(CodecKinds.admitting(entry, List.of(use.codec.kind())));
-    use.learn(entry.versions(), bytes -> check.require(use.subject.name(), bytes));
+    use.learn(
+        entry.versions(),
+        bytes -> check.require(use.subject.name(), bytes),
+        bytes -> new StoredFields(entry, bytes).withoutRetired());
   }
 
   @Override

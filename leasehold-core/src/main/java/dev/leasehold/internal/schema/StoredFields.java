@@ -99,13 +99,23 @@ public final class StoredFields {
   /** Returns the paths of the fields that no build has had, and that none drops. */
   public List<String> strangers() {
     return fields.stream()
-        .filter(
-            each ->
-                each.line == null
-                    && entry.find(each.place, Step.DROPPED, each.span().name()) == null)
+        .filter(each -> each.line == null && !isDropped(each))
         .map(Field::path)
         .distinct()
         .toList();
+  }
+
+  /** Returns the value without its retired fields, which a write may drop. */
+  public byte[] withoutRetired() {
+    BitSet cut = new BitSet();
+    fields.stream().filter(this::isDropped).forEach(field -> cut(field, cut));
+    return cut.isEmpty() ? bytes : left(cut, Map.of());
+  }
+
+  private boolean isDropped(Field field) {
+    return field.line == null
+        ? entry.find(field.place, Step.DROPPED, field.span().name()) != null
+        : field.line.notes().contains(Line.Note.RETIRED);
   }
 
   /** Whether a path leads through an object whose subtype only a class could tell. */
@@ -161,6 +171,10 @@ public final class StoredFields {
         cut(field, cut);
       }
     }
+    return left(cut, fillers);
+  }
+
+  private byte[] left(BitSet cut, Map<Integer, String> fillers) {
     ByteArrayOutputStream left = new ByteArrayOutputStream(bytes.length);
     for (int i = cut.nextClearBit(0); i < bytes.length; i = cut.nextClearBit(i + 1)) {
       if (i > 0 && cut.get(i - 1)) {

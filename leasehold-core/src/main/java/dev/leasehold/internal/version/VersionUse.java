@@ -1,9 +1,11 @@
 package dev.leasehold.internal.version;
 
 import dev.leasehold.CodecException;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One member's use of a subject through a versioned codec. Any thread may call it. */
@@ -16,7 +18,8 @@ public final class VersionUse {
 
   private volatile @Nullable Known known;
 
-  private record Known(Versions versions, Consumer<byte[]> check, boolean hasVersion0) {}
+  private record Known(
+      Versions versions, Consumer<byte[]> check, UnaryOperator<byte[]> kept, boolean hasVersion0) {}
 
   VersionUse(Subject subject, VersionedCodec<?> codec) {
     this.subject = subject;
@@ -27,10 +30,11 @@ public final class VersionUse {
    * Takes in the subject's entry.
    *
    * @param check throws {@link CodecException} for bytes that no build of their version can read
+   * @param kept returns a value of version 0 without the fields that its builds drop
    */
-  public void learn(Versions versions, Consumer<byte[]> check) {
+  public void learn(Versions versions, Consumer<byte[]> check, UnaryOperator<byte[]> kept) {
     Layout first = versions.written() == 0 ? versions.layouts().get(0) : null;
-    known = new Known(versions, check, first != null && first.isClosed());
+    known = new Known(versions, check, kept, first != null && first.isClosed());
   }
 
   /** Whether version 0 is written, and the entry lists every field that it can have. */
@@ -98,7 +102,7 @@ public final class VersionUse {
       }
       VersionedCodec.Converted converted = codec.convert(bytes, decoded, to);
       if (to < codec.range.newest()) {
-        requireFit(converted.bytes(), to);
+        requireFit(converted.bytes(), codec.mark.versionOf(bytes), to);
       }
       return new Conversion(
           converted.bytes(),
@@ -113,11 +117,14 @@ public final class VersionUse {
   }
 
   /** The functions may agree with each other, and yet make what an earlier build cannot read. */
-  private void requireFit(byte[] bytes, int version) {
+  private void requireFit(byte[] bytes, int from, int version) {
     Known now = known;
     try {
       if (now != null) {
         now.check.accept(bytes);
+        if (version == 0 && from > 0) {
+          requireNeedless(bytes, now.kept.apply(bytes));
+        }
       }
     } catch (CodecException e) {
       throw new CodecException(
@@ -125,6 +132,18 @@ public final class VersionUse {
                   + " only a later version can hold this value: it can then be stored after %s")
               .formatted(version, e.getMessage(), subject.command(codec.range.newest())),
           e);
+    }
+  }
+
+  /** A retired field may linger in a value, but this build must read the same without it. */
+  private void requireNeedless(byte[] bytes, byte[] kept) {
+    String loss =
+        Arrays.equals(bytes, kept)
+            ? null
+            : StrictReads.difference(codec.plain, codec.decode(bytes), codec.decode(kept));
+    if (loss != null) {
+      throw new CodecException(
+          "it uses a field that version 0 has retired and would drop, so " + loss, null);
     }
   }
 }
