@@ -163,6 +163,13 @@ If every change had to be declared, `Guests`, `HeldFields`, `ReturnedFields`, th
 | A sweep takes under 30 s | 29.2 s each way, in one run. With the command, a member and the leader killed, 41 and 42 s | The last pass takes 7 s, and could read several ranges at once |
 | Another person fails to lose a field | Two testers lost no field of a stored value. They found three other faults, such as an event that was read without a field, and all are fixed | Nobody else has tried the last fix, which is for a renamed consumer |
 
+## A name that version 0 has retired
+
+A third tester lost a field with two mistakes: version 1 reused a name that the old build lists in `@Retired`, and its function down left that field in place. The check of what goes down let it pass, since the old build can read it. That build's next write dropped it.
+
+Refusing every retired name would have stopped rollbacks, because such a field lingers in a value that only sweeps have rewritten. So the member removes the retired fields from what has gone down, reads that again, and refuses only if its object differs.
+A value with no retired field is parsed once more, and only while version 0 is written. Later versions need none of this where their layout is closed, since it lacks the retired name.
+
 ## What still stands in the way
 
 - A retry through a build with another version of the argument is not compared, and is answered as unverified.
