@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -20,6 +22,7 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.Migration;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestIdReusedException;
+import dev.leasehold.Retired;
 import dev.leasehold.Table;
 import dev.leasehold.Topic;
 import dev.leasehold.UnverifiedRetryException;
@@ -295,6 +298,71 @@ class DeclaredVersionsTest {
 
     assertThat(famous.get("ada").fame).isEqualTo(7);
     assertThatThrownBy(() -> member().table("player", DROPPED)).isInstanceOf(CodecException.class);
+  }
+
+  record Asked(String name, long gold) {
+    public boolean isRich() {
+      return gold > 1000;
+    }
+  }
+
+  record WithGems(String name, long gold, long gems) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  @JsonSubTypes(@JsonSubTypes.Type(value = Axe.class, name = "axe"))
+  interface Weapon {}
+
+  record Axe(int edge) implements Weapon {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  @JsonSubTypes(@JsonSubTypes.Type(value = RunicAxe.class, name = "axe"))
+  interface RunicWeapon {}
+
+  record RunicAxe(int edge, int runes) implements RunicWeapon {}
+
+  @Test
+  void knownIssueAFieldThatIsLeftInAnAnnotatedSubtypeOrBesideAGetterIsStoredAsTheEarlierVersion() {
+    isStoredAsVersion1("item", Weapon.class, RunicWeapon.class, new RunicAxe(2, 7));
+    isStoredAsVersion1("hero", Asked.class, WithGems.class, new WithGems("Ada", 1, 7));
+  }
+
+  private <V> void isStoredAsVersion1(String table, Class<?> first, Class<V> next, V value) {
+    Table<?> old = member().table(table, Codecs.versioned(Codecs.json(first), 1));
+    Table<V> fresh = member().table(table, Codecs.versioned(Codecs.json(next), idle(2)));
+
+    assertThatCode(() -> fresh.put("ada", value))
+        .as("This is now refused, so take it off the known issues")
+        .doesNotThrowAnyException();
+
+    assertThatThrownBy(() -> old.get("ada")).hasMessageContaining("has no place");
+    assertThat(fresh.get("ada")).isEqualTo(value);
+  }
+
+  @Test
+  void knownIssueAFirstGetterNeedsANewVersion() {
+    member().table("hero", Codecs.versioned(OLD, 1));
+
+    assertThatThrownBy(
+            () -> member().table("hero", Codecs.versioned(Codecs.json(Asked.class), 1)),
+            "This is now admitted, so take it off the known issues")
+        .hasMessageContaining("differs");
+  }
+
+  @Test
+  void knownIssueTheOldBuildDropsARetiredNameThatAFunctionDownHasLeft() {
+    @Retired("gems")
+    record Retiring(String name, long gold) {}
+    Table<Retiring> old = member().table("hero", Codecs.json(Retiring.class));
+    old.put("ada", new Retiring("Ada", 1));
+    Table<WithGems> fresh =
+        member().table("hero", Codecs.versioned(Codecs.json(WithGems.class), idle(1)));
+
+    assertThatCode(() -> fresh.put("ada", new WithGems("Ada", 1, 7)))
+        .as("This is now refused, so take it off the known issues")
+        .doesNotThrowAnyException();
+
+    old.update("ada", ada -> new Retiring("Ada", 2));
+    assertThat(fresh.get("ada").gems).isZero();
   }
 
   @Test
