@@ -33,7 +33,8 @@ import java.util.function.Function;
  *       part that is not compared, such as a {@code JsonNode} or one of the classes below.
  *   <li>Apart from a table's version 0, it does not compare a null, the form of a text, a text in
  *       place of a number or the reverse, or a subtype whose id is outside its object. Nor does it
- *       find a further field in a class with {@code JsonTypeInfo}, or with a getter that is no field's.
+ *       find a further field in a class with {@code JsonTypeInfo}, or with a getter that is no
+ *       field's.
  * </ul>
  */
 public final class Migration {
