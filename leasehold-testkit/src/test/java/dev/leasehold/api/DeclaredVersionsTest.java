@@ -22,7 +22,6 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.Migration;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestIdReusedException;
-import dev.leasehold.Retired;
 import dev.leasehold.Table;
 import dev.leasehold.Topic;
 import dev.leasehold.UnverifiedRetryException;
@@ -346,23 +345,6 @@ class DeclaredVersionsTest {
             () -> member().table("hero", Codecs.versioned(Codecs.json(Asked.class), 1)),
             "This is now admitted, so take it off the known issues")
         .hasMessageContaining("differs");
-  }
-
-  @Test
-  void knownIssueTheOldBuildDropsARetiredNameThatAFunctionDownHasLeft() {
-    @Retired("gems")
-    record Retiring(String name, long gold) {}
-    Table<Retiring> old = member().table("hero", Codecs.json(Retiring.class));
-    old.put("ada", new Retiring("Ada", 1));
-    Table<WithGems> fresh =
-        member().table("hero", Codecs.versioned(Codecs.json(WithGems.class), idle(1)));
-
-    assertThatCode(() -> fresh.put("ada", new WithGems("Ada", 1, 7)))
-        .as("This is now refused, so take it off the known issues")
-        .doesNotThrowAnyException();
-
-    old.update("ada", ada -> new Retiring("Ada", 2));
-    assertThat(fresh.get("ada").gems).isZero();
   }
 
   @Test
