@@ -91,3 +91,21 @@ With a shard's leader at a tenth of its CPU and 10,000 calls a second, no call f
 - **A limit should always fall gently.** It kept 15,000 calls waiting for seconds. Near `maxInFlight` it now falls at once.
 
 `theFirstSecondsOfASuddenOverload` now holds on 10 seeds of 12, with a quiet p99 of about 200 ms, against 320 to 709 before. On the other two it was 329 and 680 ms.
+
+## The targets
+
+The figures are those above, unless a row links to another entry. Only `market` was overloaded with an added round trip.
+
+| Target | Measured | Profile | Attempts | Ways that are left |
+|---|---|---|---|---|
+| Writes answered at 3 times capacity, 90% of the best; at 10 times, 80% | **Missed:** 64 to 105%; 56 to 115% | On `market` the load's own threads grow from 0.6 to 2.7 of the cores, and the engines fall from 1.6 to 1.1. `hotbank` was not traced | [The gate](gate.md), [`Brake` and an earlier refusal](priorities.md), and this entry's rule | A shorter wait for overloaded keys, and a refusal that allocates no `CallFuture` |
+| Quiet calls: under 0.1% fail | Met in all, with 11 of 24,000. The worst step had 0.17% | | The same three | |
+| Their p99 is under 50 ms | **Missed:** 31 to 146 ms beside hot keys, and 0.6 to 1.5 s where all cores are full | None of the quiet calls themselves. Owners and servers answer in order, so they wait behind what was admitted | `Floods`, and two lines in a lane | A shorter backlog than two thirds of the timeout, which would refuse bursts that are now answered |
+| Back to normal in 2 s | In the second second after an overload, calls failed in one run of eleven (451), apart from single ones | That run was not traced | A gentle limit, and one that falls at once | Trace it |
+| High priority at 10 times: 99.9% succeed | [Met on real processes](priorities.md#real-processes), with none of about 43,000 failed, before this entry's rule. In the simulation's flooded shard none of 2,500 fails on four seeds | Their write p99 is up to 590 ms, since servers answer in order | Lanes alone, `Brake`, and `Surge` | |
+| A slow server: from 10 s on no call fails | [Met](slow-machines.md) for CPU, disk and link. The lead moves after about 6 s | | | A second slow leader within a minute is taken for load, which is a known issue |
+| Its p99 is then within twice the usual | Met at 10,000 calls a second with a slow CPU: 9.9 and 10.4 ms, against 7.9 and 8.3. In two runs of `SlowServerKeepsLead` in the full check it was 0.9 to 1.6 times the usual. On busier machines it was up to 13 times | That program starts two JVMs on the servers' cores in those seconds | | |
+| A slow owner gives its busy keys away | Met for a hot key. **Missed for a market:** 14,500 transfers failed in 16 s | Its keys took that long to follow. There is no profile | Small markets stay; the host hands all over at once | None is known |
+| Commands do not wait for lambdas | **Missed:** [with 9 ms](../calls/lambda-relay.md) the p99 fell from about 180 to 121 ms in one quiet run, and they still wait | A command waits for a relay of up to five trips | Following, and relays of 4 and of 8 | Only running the code at the owner, which a registered command does |
+| A change that many watch | [Met](../features/shared-watches.md): 154 MB in 5.3 s | | | |
+| The gate's code shrinks | **Missed:** 1,827 lines became 1,930 | Each part was taken out alone | | `widens` in `Lane`, which no scenario needs |
