@@ -26,6 +26,7 @@ final class Lookahead {
 
   private final ShardState state;
   private final List<byte[]> heads = new ArrayList<>();
+  private final List<Commit> commits = new ArrayList<>();
   private final List<byte[]> records = new ArrayList<>();
 
   @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
@@ -69,6 +70,9 @@ final class Lookahead {
   void load() {
     if (!heads.isEmpty()) {
       loaded = state.heads.touch(heads) + state.storage.touch(records);
+      // A large entry's commits were decoded so long ago that they have left the cache too.
+      commits.forEach(commit -> loaded += (int) commit.bytes());
+      commits.clear();
       heads.clear();
       records.clear();
     }
@@ -96,6 +100,7 @@ final class Lookahead {
 
   private void expectWrites(@Nullable Commit commit) {
     if (commit != null) {
+      commits.add(commit);
       for (Commit.Write write : commit.writes()) {
         byte[] claimKey = expectHead(write.key());
         records.add(write.isPatch() ? Records.patchKey(claimKey) : Records.rowKey(claimKey));

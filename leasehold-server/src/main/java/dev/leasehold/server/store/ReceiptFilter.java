@@ -14,6 +14,11 @@ final class ReceiptFilter {
   private static final int BITS_OF_HASH = 5;
 
   private final List<PagedLongs> parts = new ArrayList<>();
+
+  /** The last hashes, whose bits are not set yet. Many words are loaded in the time of one. */
+  private final long[] unset = new long[64];
+
+  private int unsetCount;
   private long words;
   private long count;
 
@@ -30,18 +35,30 @@ final class ReceiptFilter {
   }
 
   void grow(int moreWords) {
+    setBits();
     parts.add(new PagedLongs(moreWords));
     words += moreWords;
   }
 
   void add(long hash) {
-    PagedLongs last = parts.get(parts.size() - 1);
-    int index = indexOf(hash, last);
-    last.set(index, last.get(index) | bitsOf(hash));
+    unset[unsetCount++] = hash;
     count++;
+    if (unsetCount == unset.length) {
+      setBits();
+    }
+  }
+
+  private void setBits() {
+    while (unsetCount > 0) {
+      long hash = unset[--unsetCount];
+      PagedLongs last = parts.get(parts.size() - 1);
+      int index = indexOf(hash, last);
+      last.set(index, last.get(index) | bitsOf(hash));
+    }
   }
 
   boolean mayContain(long hash) {
+    setBits();
     long bits = bitsOf(hash);
     boolean found = false;
     for (int i = 0; i < parts.size(); i++) {

@@ -57,6 +57,13 @@ final class RecordTable {
   /** Each slot is zero, or holds a hash that is not zero, a slab's number and an offset in it. */
   private PagedLongs slots;
 
+  /**
+   * The last records that were put anew, which have no slots yet. A new key's slot is seldom in the
+   * processor's cache, and many are loaded in the time of one.
+   */
+  private final long[] unsettled = new long[32];
+
+  private int unsettledCount;
   private int size;
   private int usedInLastSlab;
   private long slabBytes = FIRST_SLAB_BYTES;
@@ -73,15 +80,16 @@ final class RecordTable {
 
   /** Returns an empty table that can take as many records as this one without a pause to grow. */
   RecordTable successor() {
-    return new RecordTable(seed, size);
+    return new RecordTable(seed, size());
   }
 
   int size() {
+    settle();
     return size;
   }
 
   boolean isEmpty() {
-    return size == 0;
+    return size() == 0;
   }
 
   /** Returns the memory in use, which the caller must keep below a gigabyte. */
@@ -90,12 +98,23 @@ final class RecordTable {
   }
 
   byte @Nullable [] get(byte[] key) {
-    long slot = slots.get(find(key, hash(key)));
+    int hash = hash(key);
+    settleFor(hash);
+    long slot = slots.get(find(key, hash));
     return slot == 0 ? null : value(slot);
   }
 
   void put(byte[] key, byte[] value) {
-    put(key, value, false);
+    int hash = hash(key);
+    settleFor(hash);
+    int index = find(key, hash);
+    long slot = slots.get(index);
+    if (slot == 0 || field(slot, VALUE_ROOM) < value.length) {
+      // A row's ledger makes it a little longer or shorter with each commit.
+      slot = (long) hash << Integer.SIZE | allocate(key, value.length + value.length / 16);
+      occupy(index, slot);
+    }
+    setValue(slot, key, value);
   }
 
   /**
@@ -103,28 +122,52 @@ final class RecordTable {
    * the record never changes, and a thread that is handed the place may read it.
    */
   int putAnew(byte[] key, byte[] value) {
-    return put(key, value, true);
+    long slot = (long) hash(key) << Integer.SIZE | allocate(key, value.length + Integer.BYTES);
+    setValue(slot, key, value);
+    unsettled[unsettledCount++] = slot;
+    if (unsettledCount == unsettled.length) {
+      settle();
+    }
+    return (int) slot;
   }
 
-  private int put(byte[] key, byte[] value, boolean anew) {
-    int hash = hash(key);
-    int index = find(key, hash);
-    long slot = slots.get(index);
-    if (slot == 0) {
-      size++;
+  /** Gives each record its slot. No read changes the table after that, so threads may share it. */
+  void settle() {
+    if (unsettledCount == 0) {
+      return;
     }
-    if (slot == 0 || anew || field(slot, VALUE_ROOM) < value.length) {
-      // A row's ledger makes it a little longer or shorter with each commit.
-      int spare = anew ? Integer.BYTES : value.length / 16;
-      slot = (long) hash << Integer.SIZE | allocate(key, value.length + spare);
-      slots.set(index, slot);
+    int sum = 0;
+    for (int i = 0; i < unsettledCount; i++) {
+      sum += (int) slots.get(highHalf(unsettled[i]) & (slots.length - 1));
     }
-    INT.set(slab(slot), offset(slot) + VALUE_LENGTH, value.length);
-    System.arraycopy(value, 0, slab(slot), offset(slot) + KEY + key.length, value.length);
+    touched = sum;
+    for (int i = 0; i < unsettledCount; i++) {
+      long slot = unsettled[i];
+      int index = nextWith(highHalf(slot), highHalf(slot));
+      occupy(slots.get(index) == 0 ? index : find(key(slot), highHalf(slot)), slot);
+    }
+    unsettledCount = 0;
+  }
+
+  private void settleFor(int hash) {
+    for (int i = 0; i < unsettledCount; i++) {
+      if (highHalf(unsettled[i]) == hash) {
+        settle();
+      }
+    }
+  }
+
+  private void occupy(int index, long slot) {
+    size += slots.get(index) == 0 ? 1 : 0;
+    slots.set(index, slot);
     if (size > slots.length / 4 * 3) {
       grow();
     }
-    return (int) slot;
+  }
+
+  private void setValue(long slot, byte[] key, byte[] value) {
+    INT.set(slab(slot), offset(slot) + VALUE_LENGTH, value.length);
+    System.arraycopy(value, 0, slab(slot), offset(slot) + KEY + key.length, value.length);
   }
 
   /** Stores a number with a record that has been put anew. */
@@ -219,7 +262,7 @@ final class RecordTable {
    * table must not change while they are read.
    */
   Stream<Entry> entries() {
-    long[] order = new long[size];
+    long[] order = new long[size()];
     for (int i = 0, found = 0; found < size; i++) {
       if (slots.get(i) != 0) {
         order[found++] = slots.get(i) & PLACE_MASK;

@@ -160,6 +160,9 @@ public final class RocksStorage implements Storage {
       indexes.get(index.ordinal()).put(key, value);
     } else if (group != null) {
       groups.put(group, key, value);
+    } else if (Kinds.isLookedUp(key)) {
+      // Nearly every receipt is new, so there is no room of an older one to use.
+      buffer.putAnew(key, value);
     } else {
       buffer.put(key, value);
     }
@@ -224,6 +227,7 @@ public final class RocksStorage implements Storage {
       lastDrain.join();
     }
     freed.removeIf(CompletableFuture::isDone);
+    buffer.settle();
     prefetcher.outdate(buffer);
     RecordTable full = buffer;
     List<Database.Range> ranges = List.copyOf(expired);

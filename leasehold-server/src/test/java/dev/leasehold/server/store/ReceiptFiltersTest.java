@@ -30,6 +30,19 @@ class ReceiptFiltersTest {
   }
 
   @Test
+  void aReceiptCountsAtOnceAmongThoseOfOtherPeriods() {
+    ReceiptFilters filters = new ReceiptFilters(1 << 20);
+    filters.begin(5);
+    filters.begin(6);
+    for (byte[] key : keys(6, 0)) {
+      filters.add(key);
+      byte[] inEmpty = ReceiptLayout.inPeriod(5, key);
+      byte[] inUnseen = ReceiptLayout.inPeriod(4, key);
+      assertThat(filters.candidates(List.of(inEmpty, key, inUnseen))).containsExactly(1, 2);
+    }
+  }
+
+  @Test
   void aPeriodThatWasNotSeenFromItsBeginningProvesNothing() {
     ReceiptFilters filters = new ReceiptFilters(1 << 20);
     keys(5, 0).forEach(filters::add);

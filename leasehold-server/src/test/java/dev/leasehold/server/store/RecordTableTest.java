@@ -35,6 +35,36 @@ class RecordTableTest {
     assertThat(listed).isEqualTo(List.copyOf(model.entrySet()));
   }
 
+  @Test
+  void aRecordThatIsPutAnewCountsAtOnceAndInItsTurn() {
+    Random random = new Random(1);
+    RecordTable table = new RecordTable(1, 0);
+    Map<String, String> model = new TreeMap<>();
+    for (int i = 0; i < 50_000; i++) {
+      // Many keys come again within a few steps.
+      String key = Integer.toString(i / 4 + random.nextInt(16));
+      byte[] bytes = key.getBytes(ISO_8859_1);
+      String value = Integer.toString(i);
+      switch (random.nextInt(50)) {
+        case 0 -> {
+          byte[] found = table.get(bytes);
+          assertThat(found == null ? null : new String(found, ISO_8859_1))
+              .isEqualTo(model.get(key));
+        }
+        case 1 -> {
+          table.put(bytes, value.getBytes(ISO_8859_1));
+          model.put(key, value);
+        }
+        default -> {
+          table.putAnew(bytes, value.getBytes(ISO_8859_1));
+          model.put(key, value);
+        }
+      }
+    }
+    assertThat(table.entries().map(entry -> new String(entry.value(), ISO_8859_1)))
+        .containsExactlyElementsOf(model.values());
+  }
+
   /** A server's heap has regions of 1 MiB, and a larger array needs several in a row. */
   @Test
   void aLargeTableHoldsNoArrayThatOutgrowsARegion() throws IllegalAccessException {

@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.History;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
@@ -17,7 +18,10 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.store.Attachment;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.HistoryRecord;
+import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
@@ -32,15 +36,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Measures a shard's own CPU and allocation for each request: a leader and a follower on RocksDB,
- * with no Raft and no sockets. Arguments: a scratch folder, and the number of keys.
+ * with no Raft and no sockets. Arguments: a scratch folder, the number of keys, and "named" for
+ * only the writes that have a caller's id and history.
  */
 final class ShardBench implements Env, ReplicatedLog<ShardRole.Batch> {
   private static final Address SELF = new Address("shard", 1);
@@ -48,6 +55,9 @@ final class ShardBench implements Env, ReplicatedLog<ShardRole.Batch> {
   private static final com.sun.management.ThreadMXBean THREADS =
       (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final int IN_A_TURN = 100;
+
+  /** A full shard's rounds are so large that a commit has left the cache before it is applied. */
+  private static final int IN_A_FULL_TURN = 2000;
 
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final RandomGenerator random = new SplittableRandom(1);
@@ -81,7 +91,12 @@ final class ShardBench implements Env, ReplicatedLog<ShardRole.Batch> {
     Path folder = Files.createTempDirectory(Path.of(args[0]), "shard-bench");
     ShardBench bench = new ShardBench(folder, Integer.parseInt(args[1]));
     try {
-      bench.run(folder);
+      bench.load();
+      if (args.length > 2) {
+        bench.runNamed();
+      } else {
+        bench.run(folder);
+      }
     } finally {
       bench.leader.close();
       bench.follower.close();
@@ -89,11 +104,25 @@ final class ShardBench implements Env, ReplicatedLog<ShardRole.Batch> {
     }
   }
 
-  private void run(Path folder) throws Exception {
+  private void load() throws Exception {
     int keys = versions.length;
     System.out.println("                 leader         follower      process");
     measure("new claim", keys, i -> new ClaimKey(key(i), 1));
     measure("whole commit", keys, i -> commit(i, false));
+  }
+
+  private void runNamed() throws Exception {
+    int keys = versions.length;
+    HistorySetting day = new HistorySetting("inventory", 1, 1, 86_400_000, HistorySetting.NOT_YET);
+    Stream.of(leader, follower)
+        .forEach(role -> role.state().keepers.get(ShardHistory.class).keep(day));
+    for (int round = 0; round < 6; round++) {
+      measure("named commit", keys, IN_A_FULL_TURN, i -> namedCommit((int) (i * 7919L % keys)));
+    }
+  }
+
+  private void run(Path folder) throws Exception {
+    int keys = versions.length;
     for (int round = 0; round < 3; round++) {
       leader.snapshot().writeTo(Files.createDirectory(folder.resolve("l" + round)));
       follower.snapshot().writeTo(Files.createDirectory(folder.resolve("f" + round)));
@@ -135,13 +164,46 @@ final class ShardBench implements Env, ReplicatedLog<ShardRole.Batch> {
         new Commit(1, calls, 50, List.of(new Commit.Write(key(number), 1, row, archive, margins))));
   }
 
+  private Message namedCommit(int number) {
+    long version = ++versions[number];
+    long now = System.currentTimeMillis();
+    RequestId id =
+        RequestId.of(
+            "order-" + new UUID(random.nextLong(), random.nextLong()), Instant.ofEpochMilli(now));
+    Receipt receipt =
+        new Receipt(id, random.nextLong(), Receipt.Outcome.APPLIED, new byte[8], 0, new byte[26]);
+    HistoryRecord record =
+        new HistoryRecord(
+            new History.Id(version, 0),
+            now,
+            History.Kind.PROCEDURE,
+            id,
+            "add",
+            1,
+            History.ArgumentStatus.KEPT,
+            new byte[8],
+            List.of(),
+            new byte[18]);
+    Row row = new Row(version, now, new byte[17], new byte[1]);
+    Commit.Write write =
+        new Commit.Write(key(number), 1, row, List.of(receipt), new Margins(7, 504))
+            .with(new Attachment.NewNames(List.of(id)))
+            .with(new Attachment.Records(List.of(record)));
+    return new CommitWrites(new Commit(1, calls, 0, List.of(write)));
+  }
+
   private void measure(String name, int count, IntFunction<Message> request) throws Exception {
+    measure(name, count, IN_A_TURN, request);
+  }
+
+  private void measure(String name, int count, int inATurn, IntFunction<Message> request)
+      throws Exception {
     Meter onLeader = new Meter();
     Meter onFollower = new Meter();
     long processNanos = processNanos();
     long ownNanos = THREADS.getCurrentThreadCpuTime();
     for (int done = 0; done < count; ) {
-      for (in.clear(); waiting < IN_A_TURN && done < count; waiting++) {
+      for (in.clear(); waiting < inATurn && done < count; waiting++) {
         Messages.put(in, new Request(++calls, request.apply(done++)));
       }
       while (storages.stream().anyMatch(Storage::congested)) {
