@@ -52,6 +52,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [A gate that goes by a key's whole wait](overload/gate.md)
 - [Priorities, and the first second of a flood](overload/priorities.md)
 - [One rule for when calls are refused](overload/one-rule.md)
+- [A new fleet that is short of CPU fails more calls than it did](overload/late-turns.md)
 - [Work leaves a machine that is slow but alive](overload/slow-machines.md)
 - [One account of what a member can reach](overload/reach.md)
 - [Three stalls that stay](overload/stalls-that-stay.md)

@@ -114,3 +114,47 @@ A sixth less compiling would not bring 14% of failed calls under 5%, and it make
 - **One member** made 60,000 to 100,000 writes a second in `CallCost`, by how busy the machine was. The target of 200,000 needs 5 µs a write, and no step that is left has more than a fifth of the time. The way that remains is [several engines in a member](one-member.md#splitting-the-engine).
 - **`tidewater`** spends a quarter to a half of its engines' time in the kernel, on a write and a wake-up for each few messages. [Resting between turns](wake-ups.md) trades that against the read p99, which is the limit that fails first.
 - **A cold fleet** needs about 10 s of compiling in each JVM, and a library cannot make the compilers give way to its engine.
+
+## Two suspicions, measured again
+
+Each cell has three runs on a 32-core machine, taken in turns, with 16 members and their histories unchecked. Times are in ms.
+
+**`tidewater`'s write p99 at 2,000,000 a second is worse than the baseline's.** The step lasted 6 s, after 30 s of warm-up at 1,000,000, with 160,000 keys and `--ids 0`. Both sides answered every call of it.
+The new build is 1e8f2c74 with [a change to the windows](../overload/late-turns.md#the-attempt) that was not kept. The runs ended before any drill could begin. The cause was not traced. One guess is that [an overstated queue](../overload/late-turns.md#the-likely-cause-slices-overstate-the-queue) closes lanes after a pause.
+
+| | ccecbc1d | New |
+|---|---|---|
+| CPU that other tenants took, % | 2, 1, 0 | 1, 2, 0 |
+| Read p99 | 23.7, 8.0, 5.9 | 16.1, 16.9, 7.7 |
+| Write p50 | 10.7, 5.9, 4.7 | 6.0, 7.6, 4.8 |
+| Write p99 | 62.7, 23.6, 20.1 | **188, 39.9, 79.4** |
+| Cores | 25.1, 24.8, 24.4 | 25.2, 25.1, 24.8 |
+| Write p99 in the last 5 s at 1,000,000 | 17.7, 11.5, 8.5 | 13.3, 32.5, 8.3 |
+| Calls that failed in the warm-up | 35,475, 0, 0 | 6,091, 15,051, 0 |
+
+**`market`'s [worse p99](../releases/figures-0.12.0-late.md) at 100,000 a second did not come again.** Here two steps of 4 s followed 24 s of warm-up at 50,000, where the earlier runs had warmed up at 35,000. Both builds counted what their slow calls waited for.
+
+| | 0e351f05 | 1e8f2c74 |
+|---|---|---|
+| CPU that other tenants took, % | 12, 0, 0 | 5, 2, 0 |
+| Write p99 in the first step | Failed, failed, 40.4 | 22.1, 27.9, 46.1 |
+| In the second | Cut off, 31.5, 44.5 | Cut off, 18.0, 20.1 |
+
+In the new build, calls of over 25 ms waited mostly for the owner's thread: 12 to 37 ms each. In the worst two seconds, which were of the step that was cut off, the callers' lanes for that owner closed, and added about 14 ms.
+So the tail is that of one thread which is over half busy, whenever it loses some time.
+
+## Where the targets stand
+
+**All of them are missed, and a way is left for each.** Figures without a link are from this entry.
+
+| Target | Measured | The profile | Attempts | Ways left |
+|---|---|---|---|---|
+| `market`: 300,000 a second within 25 ms, then 600,000 | 100,000 in three steps of five, and 50,000 [in every run](../releases/figures-0.12.0-late.md). 150,000 are answered | [5.4 µs a transfer](../calls/backlogs.md#where-the-owners-time-goes) on one thread, with no large part | Batches, series and slices were kept. [Five more](../calls/backlogs.md#what-each-change-does-to-the-cost) gained 0 to 12% | Sockets and codecs on other threads, for about a sixth; two commits in flight for a key |
+| With an id on every call: within 20% of that | [About 60,000](../calls/backlogs.md#real-processes), with a p99 of 106 ms | 9 µs at the owner, and 14 µs a call in the store's steps | A second mark, `RestedNames`, the archive's ring | Checking both shards' names at once; one receipt for both keys. Both change the protocol |
+| `market-flat`: 100,000 | [50,000 at 47 ms](../calls/backlogs.md#real-processes); 93,000 are answered | 12 µs, a seventh of it for waking keys | Cool keys in the market's commit; prefetching | As for `market` |
+| `hotbank`: 200,000 | [80,000 at 37 ms](../calls/backlogs.md#real-processes); 64,000 to 120,000 at most | 6.7 µs | Loans in series; slices | Followers that bring loans |
+| `tidewater` with ids: 1,500,000 within the tight limits | No step held them. 750,000 had p99s of 3.5 and 21 ms | A quarter to a half is in the kernel | Pools; a cheaper stamp; resting between turns | None that is known to spare the read p99, short of several engines |
+| `tidewater`'s write p99 at 2,000,000: 15 ms | **40 to 188 ms, where the baseline has 20 to 63** | None at this rate | None | Print the slow calls' phases for that step, and see whether lanes close |
+| One member's writes: 200,000 | 60,000 to 100,000 | 9 to 16 µs, with no step over 29% | Pools and slices were kept; eight trials gained little or nothing | [Several engines](one-member.md#splitting-the-engine) |
+| The fleet shape: 12 cores | Not measured in this entry | 97 µs a call: waking, sockets and TLS | Only the changes to every call | Not looked for |
+| A cold fleet: under 5% fail | 14% when last run. **A smaller one fails [1.6 to 3.3 times](../overload/late-turns.md) as many calls as the baseline** | Compilers take twice the engines' CPU | Less inlining; wider windows. Neither was kept | [Three](../overload/late-turns.md#what-is-left-to-try) for the regression |
