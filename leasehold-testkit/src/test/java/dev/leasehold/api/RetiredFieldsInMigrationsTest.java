@@ -99,7 +99,8 @@ class RetiredFieldsInMigrationsTest {
 
   @Test
   void knownIssueVersion1DropsItIfItsClassHasAGetter() {
-    Table<Asked> old = cluster.member().table("hero", Codecs.versioned(Codecs.json(Asked.class), 1));
+    Table<Asked> old =
+        cluster.member().table("hero", Codecs.versioned(Codecs.json(Asked.class), 1));
     Migration idle = Migration.json(2, json -> {}, json -> {});
     Table<WithGems> fresh =
         cluster.member().table("hero", Codecs.versioned(Codecs.json(WithGems.class), idle));
