@@ -80,6 +80,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [Commits that span shards](store/cross-shard-commit.md)
 - [Keeping what expires apart from what lasts](store/expiring-records.md)
 - [What a write with an id and history costs, and where it went](store/new-names.md)
+- [The last tuning of a shard, and where its targets stand](store/last-tuning.md)
 - [One keeper for each kind of attached record](store/kinds.md)
 - [Patches: writing less to the store's disk](store/patches.md)
 - [Changing the shape under load](store/reshaping.md)
