@@ -45,6 +45,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [A dead owner's keys, without the directory](ownership/orphans.md)
 - [Less work for a burst of orphans](ownership/orphan-burst.md)
 - [Where a zone's recovery stands](ownership/zone-recovery.md)
+- [A burst of orphans that outlasts ten seconds](ownership/long-bursts.md), with where the targets for a zone's loss stand
 - [A lease of 2 s](ownership/lease-length.md)
 
 ## Overload

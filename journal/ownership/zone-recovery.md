@@ -4,6 +4,7 @@
 
 With 400 members, a killed zone's keys should be writable after 5 s on 90% of the hosts and 7 s on all. [Wide lanes](orphan-burst.md) and [drills](../speed/survivors-compilers.md) took most of the failed calls away, but 90% still needed 7.1 s.
 This entry says what those seconds go to, and why the ideas that are left were not built. The large run is that of [3eec59f9](../speed/where-time-goes.md#400-members-with-wide-lanes-and-rehearsals).
+[A later entry](long-bursts.md) mends the lab, repeats the run of 96 members, and has the latest table of the targets.
 
 ## Where the seconds go
 
