@@ -29,6 +29,8 @@ for the code of its time, so look for its base at or shortly before the commit t
 | [one-rule-switches.patch](one-rule-switches.patch) | 35d58a4c | [one-rule](../overload/one-rule.md) |
 | [queue-of-a-slice.patch](queue-of-a-slice.patch) | f2627572 | [late-turns](../overload/late-turns.md) |
 | [late-turns.patch](late-turns.patch) | f2627572 | [late-turns](../overload/late-turns.md) |
+| [wait-of-a-message.patch](wait-of-a-message.patch) | 52e2a956 | [late-turns](../overload/late-turns.md) |
+| [lane-switches.patch](lane-switches.patch) | 52e2a956 | [late-turns](../overload/late-turns.md) |
 | [owner-rig.patch](owner-rig.patch) | fa70a790 | [batches](../calls/batches.md) |
 | [look-ahead.patch](look-ahead.patch) | See its entry | [ordinary-call](../speed/ordinary-call.md) |
 | [paired-rig.patch](paired-rig.patch) | 99a00963 | [backlogs](../calls/backlogs.md) |

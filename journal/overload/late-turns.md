@@ -4,7 +4,7 @@
 
 In [single runs](../speed/ordinary-call.md), `unsticky` and `saves` failed 13,000 to 59,000 calls in their warm-ups, where the baseline, ccecbc1d, failed almost none.
 
-**For `unsticky` the regression is real, and it is not mended.** A mend that worked in the simulation gained nothing on real processes.
+**For `unsticky` the regression is real, and it is not mended.** A mend that worked in the simulation gained nothing on real processes, and neither did [a true report of the queue](#the-queue-mended-and-the-rules-taken-out).
 
 ## How it was measured
 
@@ -36,7 +36,7 @@ The baseline has the same rule for windows, but its lanes for reads mostly staye
 These were each taken out or softened in single runs, with no clear gain: the closing of a window by `Surge`, its closing by a starved engine, the owners' lanes, and the limits on keys with few writes in flight.
 In one pair of profiles both builds' engines took the same CPU, and the newer one's compilers a tenth more.
 
-## The likely cause: slices overstate the queue
+## A suspect: slices overstate the queue
 
 Since 81eda3a9 a long turn is taken in slices, and the sockets are polled before each. `TurnDelay` still charges a message for the whole last turn and for all earlier slices of this one, though it has waited for only one slice.
 [queue-of-a-slice.patch](../attempts/queue-of-a-slice.patch) starts that count anew for each slice. Each column is one run of six members at 50,000 a second, on five busy cores.
@@ -74,11 +74,46 @@ With all three, the library's and the simulation's tests pass. The fault program
 **The wrong guess** was that fewer calls do not shorten such a queue. The scenario was built on it. In a real JVM a call in cold code is dear too, so a part of the queue is the calls' own.
 The patch may still help a fleet that is only a little short of CPU, which was not measured on a quiet machine.
 
+## The queue mended, and the rules taken out
+
+[wait-of-a-message.patch](../attempts/wait-of-a-message.patch), on 52e2a956, charges a message for the last slice and the present one. A member's own tasks are still charged for whole turns. Its two tests pass, and the one of the loop fails without the new count. No other class of tests and no fault program was run on it.
+
+[lane-switches.patch](../attempts/lane-switches.patch) goes on top of it, and switches that fix and each of the new rules with `-Dv`. The fleets were the four above, on a quiet machine, with their histories unchecked. The first four rows ran side by side, and then the last four.
+
+| Three runs each | Thousands of calls that failed | That were answered | Reads in an open lane, % | Read p50, ms |
+|---|---|---|---|---|
+| ccecbc1d | **329, 178, 209** | 872, 1,002, 943 | 67, 82, 79 | 156, 123, 131 |
+| 52e2a956 | **573, 394, 530** | 567, 735, 614 | 2, 2, 3 | 270, 208, 219 |
+| A. With the fix | **706, 538, 530** | 423, 601, 604 | 2, 3, 2 | 483, 326, 320 |
+| B. A, and the baseline's usual queue of 80 ms | 737, 630, 685 | 415, 551, 472 | 7, 8, 11 | 416, 292, 286 |
+| C. B, with no `Surge` and no `Contest` | 355, 266, 283 | 669, 817, 738 | 45, 63, 52 | 977, 605, 648 |
+| D. C, and busy writes do not yield | 296, 339, 335 | 791, 750, 659 | 26, 34, 49 | 752, 800, 931 |
+| D, with no slices | 304, 297, 332 | 877, 868, 812 | 31, 36, 28 | 198, 191, 219 |
+| D, with no limits on keys | 330, 289, 337 | 775, 782, 760 | 50, 50, 57 | 627, 639, 768 |
+
+**The overstated queue was a wrong guess.** With the fix, writes reported 120 to 161 ms in place of 146 to 176, but the lanes stayed closed. More calls failed in two runs and as many in the third, so it was not kept.
+A likely reason is that the false report held writes back, and so shortened the turns which a member's own calls wait for. That was not measured.
+
+**`Surge` and `Contest` are what keeps the lanes for reads closed.** No lane of 52e2a956 was closed by a queue that had stood, which is the window's own rule. `Surge` closed 71 to 97 in a run, and the rule for a starved engine 88 to 99.
+`Surge` needs only one answer that queued for 25 ms while a lane starts 1.5 times its usual number of calls. Late turns start calls in bunches, so steady load can look like that. After any refused write, `Contest` holds reads to a queue of 10 ms, plus an extra that falls with their number.
+
+Taking both out halves the failures of B, but reads then take twice as long, and the baseline still answers more. The fleets of the last four rows also had other neighbors than those of the first four.
+A smaller fleet was then run on 6 cores of a busy machine, with 6 members at 50,000 a second and without the fix. There the two rules changed the lanes, but not the failures.
+
+| | 52e2a956 | No `Surge` | No `Contest` | Neither |
+|---|---|---|---|---|
+| Thousands of calls that failed, of about 590 | 83, 80; a third run was cut off | 87, 93, 81 | 87, 96, 91 | 93, 113, 69 |
+| Reads in an open lane, % | 3, 3 | 17, 17, 18 | 4, 2, 3 | 57, 23, 58 |
+
+Both rules stay. They are what holds [a sudden flood](one-rule.md) back and [keeps writes going](gate.md) on full cores, and no run here measured what that would lose.
+
+**Slices cost a starved fleet too.** Without them, D answered 11 to 23% more calls, and its reads took a quarter of the time. Each slice polls and writes, while a member's own calls wait for all of the slices before theirs.
+
 ## What is left to try
 
-- Compare the patch for slices on a quiet machine, alone and with the three rules. Give own calls their own measure of the wait.
-- Find what first closes the lanes for reads, and keeps them closed. `Contest` halves their patience after any refused write.
-- Bisect from ccecbc1d with the four fleets above. One round takes 45 s.
+- Let a slice grow with the turn's delay, so that a starved engine takes its backlog whole. Compare that with `saves` and `market`, which slices were made for.
+- Have `Surge` count calls by when they were made, and not by when a late turn starts them.
+- Measure the shipped code without slices. They were taken out only together with the other rules.
 
 ## `saves`
 

@@ -120,7 +120,7 @@ A sixth less compiling would not bring 14% of failed calls under 5%, and it make
 Each cell has three runs on a 32-core machine, taken in turns, with 16 members and their histories unchecked. Times are in ms.
 
 **`tidewater`'s write p99 at 2,000,000 a second is worse than the baseline's.** The step lasted 6 s, after 30 s of warm-up at 1,000,000, with 160,000 keys and `--ids 0`. Both sides answered every call of it.
-The new build is 1e8f2c74 with [a change to the windows](../overload/late-turns.md#the-attempt) that was not kept. The runs ended before any drill could begin. The cause was not traced. One guess is that [an overstated queue](../overload/late-turns.md#the-likely-cause-slices-overstate-the-queue) closes lanes after a pause.
+The new build is 1e8f2c74 with [a change to the windows](../overload/late-turns.md#the-attempt) that was not kept. The runs ended before any drill could begin. The cause was not found. [A longer step](#a-long-step-at-2000000) did not bear out the guess that an overstated queue closes lanes after a pause.
 
 | | ccecbc1d | New |
 |---|---|---|
@@ -143,6 +143,26 @@ The new build is 1e8f2c74 with [a change to the windows](../overload/late-turns.
 In the new build, calls of over 25 ms waited mostly for the owner's thread: 12 to 37 ms each. In the worst two seconds, which were of the step that was cut off, the callers' lanes for that owner closed, and added about 14 ms.
 So the tail is that of one thread which is over half busy, whenever it loses some time.
 
+## A long step at 2,000,000
+
+One fleet of 52e2a956, again with only 160,000 keys, ran that step for 93 s, after 27 s of warm-up. Every 3 s all members changed to the next of five [variants](../attempts/lane-switches.patch), so each had six stretches. The baseline ran a step of 25 s. The machine was quiet, no call failed, and the histories were not checked.
+The percentiles are from a sample of one call in 16. Times are in ms.
+
+| | Write p99 | In each stretch | Thousands of calls over 25 ms | Their mean wait for the owner's thread; the caller's; a callback | Thousands that a lane held |
+|---|---|---|---|---|---|
+| ccecbc1d | 30 | 53, 24, 36, 24, 27, 31, 19 | | | |
+| 52e2a956 | 35 | 18, 38, 33, 38, 17, 67 | 221 | 35; 22; 9 | 22 |
+| With [the true queue](../overload/late-turns.md#the-queue-mended-and-the-rules-taken-out) | 44 | 24, 31, 19, 84, 46, 34 | 249 | 20; 27; 11 | 15 |
+| That, no `Surge`, and owners' lanes from 80 ms | 43 | 31, 39, 19, 81, 27, 37 | 296 | 30; 22; 9 | 22 |
+| No lane ever holds a call | 25 | 17, 20, 19, 37, 26, 30 | 132 | 46; 16; 8 | 0 |
+| That, and no slices | 24 | 18, 22, 16, 25, 23, 32 | 115 | 65; under 9; under 9 | 0 |
+
+**Here the new build's p99 was near the baseline's, and the true queue gained nothing.** The fix nearly ended the owners' lanes: 28 answers called for one, against 9,701. But about as many calls were held.
+With no lanes the p99 was lower. That is weak evidence, since it is one run whose stretches overlap, and lanes held at most a tenth as many calls as were slow. The store's phases were each under 4% of the slow calls' time. The members' collectors took 12 to 13 ms a second each, against 11 in the baseline.
+
+The slow calls also waited 72 to 146 ms each for a takeover, in every variant. Those were probably the calls of the [drills](survivors-compilers.md), which begin after 60 to 120 s and which the counters did not tell apart. They would then also be in the last three columns, but not in the percentiles.
+The four worst stretches all came after that time, which the baseline's run hardly reached. The earlier steps of 6 s came right after the rate had doubled, and this count leaves out the first seconds.
+
 ## Where the targets stand
 
 **All of them are missed, and a way is left for each.** Figures without a link are from this entry.
@@ -154,7 +174,7 @@ So the tail is that of one thread which is over half busy, whenever it loses som
 | `market-flat`: 100,000 | [50,000 at 47 ms](../calls/backlogs.md#real-processes); 93,000 are answered | 12 µs, a seventh of it for waking keys | Cool keys in the market's commit; prefetching | As for `market` |
 | `hotbank`: 200,000 | [80,000 at 37 ms](../calls/backlogs.md#real-processes); 64,000 to 120,000 at most | 6.7 µs | Loans in series; slices | Followers that bring loans |
 | `tidewater` with ids: 1,500,000 within the tight limits | No step held them. 750,000 had p99s of 3.5 and 21 ms | A quarter to a half is in the kernel | Pools; a cheaper stamp; resting between turns | None that is known to spare the read p99, short of several engines |
-| `tidewater`'s write p99 at 2,000,000: 15 ms | **40 to 188 ms, where the baseline has 20 to 63** | None at this rate | None | Print the slow calls' phases for that step, and see whether lanes close |
+| `tidewater`'s write p99 at 2,000,000: 15 ms | **40 to 188 ms, where the baseline has 20 to 63** | [Slow calls wait for the engines' threads](#a-long-step-at-2000000), and not for the store. That longer step had 35 ms against 30 | A true queue; no `Surge`. Neither gained | Lanes that hold nothing had 25 ms in one run; a long step without drills |
 | One member's writes: 200,000 | 60,000 to 100,000 | 9 to 16 µs, with no step over 29% | Pools and slices were kept; eight trials gained little or nothing | [Several engines](one-member.md#splitting-the-engine) |
 | The fleet shape: 12 cores | Not measured in this entry | 97 µs a call: waking, sockets and TLS | Only the changes to every call | Not looked for |
 | A cold fleet: under 5% fail | 14% when last run. **A smaller one fails [1.6 to 3.3 times](../overload/late-turns.md) as many calls as the baseline** | Compilers take twice the engines' CPU | Less inlining; wider windows. Neither was kept | [Three](../overload/late-turns.md#what-is-left-to-try) for the regression |
