@@ -59,6 +59,7 @@ Both cost something if the lost keys are simply used too fast for good, since on
 
 **B was kept, with a limit of 40 s,** as the smallest change, and one that leaves the first 10 s alone. In `OrphanBurstTest` a backed-up survivor asks for no grant, where it asked for 684.
 **On real processes it then showed no gain:** 25, 25, 22 and 17 s with it, and 16, 25, 18 and 26 s without, in one round. So it rests on the simulation and on the large run's claims, and should go if a large run does not bear it out.
+[In the next one](../speed/where-time-goes.md#1000-members-on-the-final-code) the claims fell to a third, so it stayed.
 
 ## 96 members on one machine
 
@@ -88,7 +89,7 @@ Random seeds with 60 more members were too dear: 20 had not ended after two minu
 
 ## Where the targets stand
 
-The rows for separate machines are from before this entry's changes, with one run each.
+The rows for separate machines are from before this entry's changes, with one run each. [The final code's runs](../speed/where-time-goes.md#the-runs-before-the-release-of-0120) came later.
 
 | Target | Measured | The profile | Attempts | Ways that are left |
 |---|---|---|---|---|

@@ -328,3 +328,66 @@ Their optimising compilers took 29 cores, and their engines 35. The last tenth w
 
 A first try at the third question, on 1e8f2c74, used a machine with 62 GiB and no swap. Memory was full after four minutes, the coordinators stalled, and the lab gave up when `add-shard` got no answer. No record was checked.
 With no history, feed or timers, 0.9.0 had needed 43 GiB.
+
+### 1,000 members on the final code
+
+One run of a5931572 on 225 machines, with the earlier command and the seed 7403. The floor was not run again. Other tenants took 11% of the members' machines.
+**No answer was wrong** in 481 million operations, with 12 ms allowed for the clocks. All keys' histories, of 67 million writes, were right too. Two leases ended falsely, both on one host.
+
+The lab now [sends a lost zone's players on time](../ownership/long-bursts.md#the-lab), where it held them back for 11 s. So the second table's columns do not compare the product alone.
+
+| At 2 million calls a second | 0525987e | a5931572 | The floor, on the first run's machines |
+|---|---|---|---|
+| A typical read; a typical write, ms | 0.70; 67 | 0.71; 65 | 0.31; 13 |
+| The median host's p99 of reads; of writes, ms | 250; 950 | 232; 946 | 150; 264, for the whole fleet |
+| Calls that failed | 0.45% | **0.22%** | None |
+| Members' cores | 268 | 268 | 94 |
+
+While steady, the members' machines computed for 35% of the time, spent 33% in the kernel and the network, and idled for 22%. The median host failed 126 calls and the worst 21,000.
+The last tenth of the members waited for others, on machines that were no slower. That fits [the hottest key's lambdas](convoys.md), which were not traced again. No starved host added its failures this time, so the lower share is no gain of the code.
+
+| The loss of a zone | 0525987e | a5931572 | The limit; the aim |
+|---|---|---|---|
+| Half of the members had finished after, s | 28.6 | 24.6 | |
+| 90% | 57.5 | 63.6 | |
+| The last | 174 | **96** | About 7; 10 |
+| Calls that failed in the 30 s | 15.1 million | **24.3 million** | |
+| The share of those on other keys | 7% | **15%** | |
+| Calls that failed when the zone came back | 5.8 million | 5.8 million | |
+| Claims for each orphan | 0.54 | 0.18 | About 1 at most |
+
+Until 90% had finished, the members' machines computed for 44% of the time, spent 23% in the kernel and the network, and lost 10% to other tenants. The 24% that was idle includes the lost zone's half minute.
+Engines took 112 cores, and compilers 97. The last tenth waited twice as long for a core as the median member, on machines that lost twice as much to others.
+
+**Sending the players 11 s sooner gained the median member only 4 s,** and failed more calls. So the survivors' CPU sets the time, and the lab's delay had hidden some of the harm.
+Taking no keys while writes wait in line was to stay only if the claims stayed low. They fell to a third, so it stays, though the run shows no shorter recovery from it.
+
+### A killed zone at 400 members, on the final code
+
+Two runs, each on 87 other machines, with the earlier command. The second had one later commit, which changes only the checks of migrations. It was made because the first was so much worse than 3eec59f9's.
+Neither had a violation in its 83 million operations, with up to 11 ms allowed for the clocks, and no lease ended falsely. The lab's players come about a second sooner than they did for 3eec59f9.
+
+| | 3eec59f9 | Seed 7404 | Seed 7405 | The aim |
+|---|---|---|---|---|
+| What other tenants took of the members' machines while steady | 5% of the median | 18% | 10% | |
+| A typical steady read; the slowest 1%, ms | 0.16; 17 | 0.30; 38 | 0.17; 25 | |
+| A typical steady write; the slowest 1%, ms | 7.8; 63 | 12.5; 103 | 10.5; 142 | |
+| Steady calls that failed, of 9 million | 1 | 26 | 3 | |
+| Members' cores while steady | 51 | 65 | 55 | The floor took 30 |
+| Half of the members had finished after, s | 5.7 | 8.3 | **5.2** | The limit is about 3.5 |
+| 90% | 7.1 | 12.6 | **5.4** | 5 |
+| The last | 12.9 | **33.8** | **6.1** | 7 |
+| Calls that failed in the 30 s | 133,000 | **658,000** | **86,000** | 150,000 |
+| Of those on other keys | 0.20% | 1.7% | 0.12% | 0.1% |
+| Calls that failed when the zone's members came back | 30,000 | 88,000 | 27,000 | |
+
+The limit is the 4.5 s that was counted for a lease of 3 s, less the second by which the lease is now shorter.
+
+| Until 90% had finished | Computing | Kernel and network | Taken by other tenants | Idle | Compilers; engines, in cores |
+|---|---|---|---|---|---|
+| Seed 7404 | 53% | 24% | 11% | 13% | 39; 34 |
+| Seed 7405 | 54% | 22% | 8% | 15% | 44; 36 |
+
+In the first run the last tenth of the members were on machines that lost 26% to other tenants, against 10% for the median member, and they had no more work. The second run had no long tail.
+The first run's hosts were also out of step, and its median host failed 10,000 calls. So a few slow machines do not explain all of the difference, and the rest was not traced.
+**The same code meets two targets on one set of machines, and misses them by four times on another.** Two runs cannot say which is usual.
