@@ -168,7 +168,24 @@ If every change had to be declared, `Guests`, `HeldFields`, `ReturnedFields`, th
 A third tester lost a field with two mistakes: version 1 reused a name that the old build lists in `@Retired`, and its function down left that field in place. The check of what goes down let it pass, since the old build can read it. That build's next write dropped it.
 
 Refusing every retired name would have stopped rollbacks, because such a field lingers in a value that only sweeps have rewritten. So the member removes the retired fields from what has gone down, reads that again, and refuses only if its object differs.
-A value with no retired field is parsed once more, and only while version 0 is written. Later versions need none of this where their layout is closed, since it lacks the retired name.
+A value with no retired field is parsed once more, and only while version 0 is written.
+
+I took later versions to be safe, since their layouts lacked the retired name, **and was wrong.** A getter or `@JsonTypeInfo` made an object open, so that any name passed. Events and timers of version 0 had the same gap, and no check at all if no old writer had told its fields.
+
+| Option | Verdict |
+|---|---|
+| Treat such objects as closed, and list no more | It would refuse a lingering field, an alias, and a getter's result that an early release stored |
+| Remove what the earlier version lacks, if this build reads the same without it | It would hide a wrong function until the first player has gems |
+| Mark each lowered value, and let the old build refuse | Version 0 can have no mark, and a refused write is better than a key that cannot be read |
+| **The layout lists retired names, aliases and tolerated names** | Chosen. Such objects are closed now, and every version gets the check above. Where the layout cannot follow the JSON, as in a row, any field of a name that is retired below that place counts |
+| **An old build refuses a retired field that is set in an unchecked event or timer** | Chosen too, since no writer can know the name then |
+
+Retired names are a part of a version, because a build that added one would drop what the recorded layout lets pass. Getters and aliases are not, so a first getter no longer needs a new version.
+
+The tests found two more losses. A timer that a rollback had converted had no legend, so nothing said that it was lowered. And the check of a table's version 0 passed over a retired name that has a setter.
+A reader cannot tell a lingering field from a reused one, so a timer is encoded anew before it goes down to version 0. That works only from the build's newest version. From an earlier one, a timer with a lingering field waits for a build with versions.
+
+Three cases remain, in the known issues. Nobody can name the retired fields of a version that the cluster has never seen, and 0.11.1 neither tells its fields nor reads this legend. A table's entry, whose format is released, lists no names inside a class with a serializer of its own.
 
 ## What still stands in the way
 

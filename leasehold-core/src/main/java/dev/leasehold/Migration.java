@@ -30,11 +30,15 @@ import java.util.function.Function;
  *       written them, or that consume them with a class of the same name. If none was running, a
  *       timer or an event with a field that the old build lacks waits for a new build. That also
  *       stops a consumer whose class has only the fields that it needs, as does a version 0 with a
- *       part that is not compared, such as a {@code JsonNode} or one of the classes below.
+ *       part that is not compared, such as a {@code JsonNode}, a class with {@code JsonTypeInfo},
+ *       or one with a getter that is no field's.
  *   <li>Apart from a table's version 0, it does not compare a null, the form of a text, a text in
  *       place of a number or the reverse, or a subtype whose id is outside its object. Nor does it
- *       find a further field in a class with {@code JsonTypeInfo}, or with a getter that is no
- *       field's.
+ *       find a further field inside a class that is stored as an array or by code of its own, or
+ *       that has {@code JsonAnySetter}.
+ *   <li>A field that the earlier version lists in {@link Retired} must not hold anything that this
+ *       build reads. Where only a class could tell which object is which, as in one that is stored
+ *       as an array, that goes for every field of such a name.
  * </ul>
  */
 public final class Migration {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -320,31 +321,42 @@ class DeclaredVersionsTest {
   record RunicAxe(int edge, int runes) implements RunicWeapon {}
 
   @Test
-  void knownIssueAFieldThatIsLeftInAnAnnotatedSubtypeOrBesideAGetterIsStoredAsTheEarlierVersion() {
-    isStoredAsVersion1("item", Weapon.class, RunicWeapon.class, new RunicAxe(2, 7));
-    isStoredAsVersion1("hero", Asked.class, WithGems.class, new WithGems("Ada", 1, 7));
+  void aFieldThatIsLeftInAnAnnotatedSubtypeOrBesideAGetterIsRefused() {
+    assertThatThrownBy(() -> putAsVersion1(Weapon.class, RunicWeapon.class, new RunicAxe(2, 7)))
+        .hasMessageContaining("$<axe>.runes");
+    assertThatThrownBy(() -> putAsVersion1(Asked.class, WithGems.class, new WithGems("Ada", 1, 0)))
+        .hasMessageContaining("$.gems");
   }
 
-  private <V> void isStoredAsVersion1(String table, Class<?> first, Class<V> next, V value) {
-    Table<?> old = member().table(table, Codecs.versioned(Codecs.json(first), 1));
-    Table<V> fresh = member().table(table, Codecs.versioned(Codecs.json(next), idle(2)));
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Row<T>(T hero) {}
 
-    assertThatCode(() -> fresh.put("ada", value))
-        .as("This is now refused, so take it off the known issues")
-        .doesNotThrowAnyException();
+  record Seated(Row<Old> row) {}
+
+  record RichSeated(Row<WithGems> row) {}
+
+  @Test
+  void knownIssueOneThatIsLeftInAPartWhichIsNotComparedIsStoredAsTheEarlierVersion() {
+    RichSeated rich = new RichSeated(new Row<>(new WithGems("Ada", 1, 7)));
+
+    Table<?> old = putAsVersion1(Seated.class, RichSeated.class, rich);
 
     assertThatThrownBy(() -> old.get("ada")).hasMessageContaining("has no place");
-    assertThat(fresh.get("ada")).isEqualTo(value);
+  }
+
+  private <V> Table<?> putAsVersion1(Class<?> first, Class<V> next, V value) {
+    String table = first.getSimpleName();
+    Table<?> old = member().table(table, Codecs.versioned(Codecs.json(first), 1));
+    member().table(table, Codecs.versioned(Codecs.json(next), idle(2))).put("ada", value);
+    return old;
   }
 
   @Test
-  void knownIssueAFirstGetterNeedsANewVersion() {
-    member().table("hero", Codecs.versioned(OLD, 1));
+  void aGetterNeedsNoNewVersion() {
+    member().table("hero", Codecs.versioned(OLD, 1)).put("ada", new Old("Ada", 1));
 
-    assertThatThrownBy(
-            () -> member().table("hero", Codecs.versioned(Codecs.json(Asked.class), 1)),
-            "This is now admitted, so take it off the known issues")
-        .hasMessageContaining("differs");
+    assertThat(member().table("hero", Codecs.versioned(Codecs.json(Asked.class), 1)).get("ada"))
+        .isEqualTo(new Asked("Ada", 1));
   }
 
   @Test

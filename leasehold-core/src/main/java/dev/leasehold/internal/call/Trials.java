@@ -12,8 +12,12 @@ import dev.leasehold.internal.peer.TrialMessage.Converted;
 import dev.leasehold.internal.peer.TrialMessage.Tried;
 import dev.leasehold.internal.peer.TrialMessage.TryToRead;
 import dev.leasehold.internal.peer.TrialMessage.UsageIs;
+import dev.leasehold.internal.schema.PayloadType;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.version.Conversion;
+import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.Usage;
+import dev.leasehold.internal.version.VersionUse;
 import dev.leasehold.internal.version.VersionedCodec;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -71,8 +75,17 @@ public final class Trials {
     return router.host.keys.schemas.versions.usesOf(question.subject()).stream()
         .filter(use -> use.written() != null && use.codec.range.reads(version))
         .limit(1)
-        .flatMap(use -> question.values().stream().map(each -> use.convert(each, null, version)))
+        .flatMap(use -> question.values().stream().map(each -> converted(use, each, version)))
         .toList();
+  }
+
+  /** A timer's legend tells the old build that a function down has made its argument. */
+  private static Conversion converted(VersionUse use, byte[] stored, int version) {
+    Conversion made = use.convert(stored, null, version);
+    return use.subject.kind() == Subject.Kind.TIMERS
+        ? new Conversion(
+            PayloadType.withLegend(use.codec, Value.of(made.bytes())).bytes(), made.problem())
+        : made;
   }
 
   /** The application's code must not hold up the engine. */

@@ -14,6 +14,7 @@ import dev.leasehold.internal.value.Payloads;
 import dev.leasehold.internal.value.ScratchCells;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.version.OpenVersions;
+import dev.leasehold.internal.version.RetiredFields;
 import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.VersionUse;
 import dev.leasehold.internal.version.VersionedCodec;
@@ -211,10 +212,14 @@ public final class OpenSchemas implements Payloads {
   }
 
   private static void refuseLowered(Codec<?> codec, UnknownFields unknown) {
-    throw new CodecException(
+    throw leftByFunctionDown(unknown.example());
+  }
+
+  private static CodecException leftByFunctionDown(String part) {
+    return new CodecException(
         ("A function down has made this of a later version, and it holds %s, for which this build"
                 + " has no place. It is unchanged. Read it with a build that has the versioned codec")
-            .formatted(unknown.example()),
+            .formatted(part),
         null);
   }
 
@@ -248,6 +253,11 @@ public final class OpenSchemas implements Payloads {
           && !legend.isLowered()
           && !(legend.saysNothing() && PayloadType.of(codec).spellsAllOut)) {
         check(legend).requireSameSense(OpenSchemas.this::admitsBoth);
+      } else if (legend != null && legend.isUnchecked()) {
+        String retired = RetiredFields.oneSetIn(PayloadType.of(codec).layout(), split.json());
+        if (retired != null) {
+          throw leftByFunctionDown("a field with the retired name '" + retired + "'");
+        }
       }
     }
 

@@ -10,6 +10,7 @@ import dev.leasehold.internal.codec.json.Takes;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.version.Layout;
 import dev.leasehold.internal.version.VersionedCodec;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,6 +44,7 @@ public final class PayloadType {
 
   final BuildFields build;
   final JsonCodec<?> codec;
+  private volatile @Nullable Layout layout;
 
   /** The digest of its name. */
   final int name;
@@ -95,6 +97,15 @@ public final class PayloadType {
       return encoded;
     }
     return encoded.followedBy(of(own).legendOf(json));
+  }
+
+  Layout layout() {
+    Layout known = layout;
+    if (known == null) {
+      known = Layout.of(codec);
+      layout = known;
+    }
+    return known;
   }
 
   private byte[] legendOf(byte[] json) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,9 @@ public final class StoredFields {
   }
 
   final List<Field> fields = new ArrayList<>();
+
+  /** The further ones that some build takes, although they are none of its fields. */
+  private final List<Field> ignored = new ArrayList<>();
 
   /** The arrays that are lists or sets. */
   final List<Span> collections = new ArrayList<>();
@@ -108,7 +112,10 @@ public final class StoredFields {
   /** Returns the value without its retired fields, which a write may drop. */
   public byte[] withoutRetired() {
     BitSet cut = new BitSet();
-    fields.stream().filter(this::isDropped).forEach(field -> cut(field, cut));
+    Stream.concat(fields.stream(), ignored.stream())
+        .filter(this::isDropped)
+        .sorted(Comparator.comparingInt(Field::index))
+        .forEach(field -> cut(field, cut));
     return cut.isEmpty() ? bytes : left(cut, Map.of());
   }
 
@@ -295,6 +302,8 @@ public final class StoredFields {
       } else if (!typeIds.contains(part.name())
           && entry.at(place).stream().noneMatch(each -> each.name().equals(part.name()))) {
         enter(first(place, Step.FURTHER), path, part, List.of());
+      } else {
+        ignored.add(new Field(place, path, null, object, i));
       }
     }
     for (Line line : entry.at(place)) {

@@ -27,25 +27,34 @@ import org.jspecify.annotations.Nullable;
  * must have the same. It is empty for an application's own codec. The words are stored.
  */
 public record Layout(SortedMap<String, String> kinds) {
-  private static final String OBJECT = "object";
-  private static final String OPEN_OBJECT = "open object";
+  static final String OBJECT = "object";
+  static final String OPEN_OBJECT = "open object";
+
+  /** The word of a name that an object's class passes over, and drops with its next write. */
+  static final String RETIRED = "retired";
+
+  /** The word of one of {@link Outline#tolerated}. */
+  private static final String TOLERATED = "tolerated";
+
+  /** Comes before the name of the field that another name is read as. */
+  private static final String ALIAS_OF = "alias of ";
 
   /** Starts the word of a path whose class is listed under another. */
-  private static final String LIKE = "like ";
+  static final String LIKE = "like ";
 
   /** Comes before a number's word of {@link Takes}. */
   private static final String NUMBER = "number ";
 
   /** Comes before the field that names the subtype, if all subtypes are listed. */
-  private static final String CHOICE_BY = "one-of by ";
+  static final String CHOICE_BY = "one-of by ";
 
   /** The words of the parts whose own parts are not compared. */
   private static final Set<String> UNLISTED =
-      Set.of(OPEN_OBJECT, "row", "one-of", "any", "converted", Outline.COMPUTED);
+      Set.of(OPEN_OBJECT, TOLERATED, "row", "one-of", "any", "converted", Outline.COMPUTED);
 
   private static final int MOST_NAMED = 10;
 
-  static Layout of(Codec<?> codec) {
+  public static Layout of(Codec<?> codec) {
     SortedMap<String, String> kinds = new TreeMap<>();
     if (codec instanceof JsonCodec<?> json) {
       Outline top = json.outline();
@@ -94,6 +103,16 @@ public record Layout(SortedMap<String, String> kinds) {
       String step = name.isEmpty() ? "[]" : isChoice ? "<" + name + ">" : "." + name;
       list(path + step, member.kind(), member.value(), kinds, met);
     }
+    outline.retiredByLeaf().forEach(name -> kinds.put(path + "." + name, RETIRED));
+    if (outline.kind().equals(OBJECT)) {
+      for (Outline.Member member : outline.members()) {
+        member.aliases().forEach(n -> kinds.putIfAbsent(path + "." + n, ALIAS_OF + member.name()));
+      }
+      outline.retired().forEach(name -> kinds.putIfAbsent(path + "." + name, RETIRED));
+      outline.tolerated().forEach(name -> kinds.putIfAbsent(path + "." + name, TOLERATED));
+      Stream.ofNullable(outline.further())
+          .forEach(each -> list(path + "[]", each.kind(), each.value(), kinds, met));
+    }
     if (type == null && !isChoice) {
       // Whether two lists or numbers share an outline is the codec's affair, and may change.
       met.remove(outline);
@@ -102,10 +121,7 @@ public record Layout(SortedMap<String, String> kinds) {
 
   private static String wordOf(String kind, Outline outline) {
     return switch (kind) {
-      case OBJECT ->
-          outline.isPartial() || outline.further() != null || !outline.tolerated().isEmpty()
-              ? OPEN_OBJECT
-              : kind;
+      case OBJECT -> outline.isPartial() || outline.further() != null ? OPEN_OBJECT : kind;
       case "number", "float" -> NUMBER + outline.takes();
       case "one-of" ->
           outline.typeProperty() != null && !outline.isPartial() && !outline.members().isEmpty()
@@ -128,16 +144,29 @@ public record Layout(SortedMap<String, String> kinds) {
     return !kinds.isEmpty() && Collections.disjoint(kinds.values(), UNLISTED);
   }
 
+  boolean retiresAny() {
+    return kinds.containsValue(RETIRED);
+  }
+
+  /** Returns all but the getters and aliases, in which the builds of one version may differ. */
+  public SortedMap<String, String> shared() {
+    SortedMap<String, String> shared = new TreeMap<>(kinds);
+    shared.values().removeIf(word -> word.equals(TOLERATED) || word.startsWith(ALIAS_OF));
+    return shared;
+  }
+
   long digest() {
-    return Digest.ofText(kinds.toString());
+    return Digest.ofText(shared().toString());
   }
 
   /** Names the paths in which another differs, or returns null. */
   public @Nullable String differenceFrom(Layout other) {
+    Map<String, String> own = shared();
+    Map<String, String> others = other.shared();
     String paths =
-        Stream.concat(kinds.keySet().stream(), other.kinds.keySet().stream())
+        Stream.concat(own.keySet().stream(), others.keySet().stream())
             .distinct()
-            .filter(path -> !Objects.equals(kinds.get(path), other.kinds.get(path)))
+            .filter(path -> !Objects.equals(own.get(path), others.get(path)))
             .limit(MOST_NAMED)
             .collect(Collectors.joining(", "));
     return paths.isEmpty() ? null : paths;
@@ -148,13 +177,27 @@ public record Layout(SortedMap<String, String> kinds) {
     return strangerIn("$", JsonTrees.read(json));
   }
 
+  /** Returns the path under which the parts of another are listed. */
+  String listing(String path) {
+    String word = kinds.getOrDefault(path, "");
+    return word.startsWith(LIKE) ? word.substring(LIKE.length()) : path;
+  }
+
+  /** Returns the path of an object's field. An alias stands for a field that the object lacks. */
+  String fieldOf(String path, JsonNode object, String name) {
+    String word = kinds.getOrDefault(path + "." + name, "");
+    String meant = word.startsWith(ALIAS_OF) ? word.substring(ALIAS_OF.length()) : name;
+    return path + "." + (object.has(meant) ? name : meant);
+  }
+
   /** In doubt a part passes, as does a subtype whose id is not one of its fields. */
   private @Nullable String strangerIn(String asked, JsonNode json) {
-    String first = kinds.getOrDefault(asked, "");
-    String path = first.startsWith(LIKE) ? first.substring(LIKE.length()) : asked;
+    String path = listing(asked);
     String word = kinds.getOrDefault(path, "");
     if (word.equals(OBJECT)) {
       return strangerInFields(path, json);
+    } else if (word.equals(OPEN_OBJECT)) {
+      return null;
     } else if (word.startsWith(CHOICE_BY) && json instanceof ObjectNode object) {
       JsonNode id = object.remove(word.substring(CHOICE_BY.length()));
       if (id == null) {
@@ -178,9 +221,12 @@ public record Layout(SortedMap<String, String> kinds) {
     String stranger = null;
     for (Iterator<String> names = json.fieldNames(); stranger == null && names.hasNext(); ) {
       String name = names.next();
-      String field = path + "." + name;
+      String field = fieldOf(path, json, name);
+      String word = kinds.get(field);
       stranger =
-          kinds.containsKey(field) ? strangerIn(field, json.path(name)) : "the field " + field;
+          word == null || word.startsWith(ALIAS_OF)
+              ? "the field " + field
+              : strangerIn(field, json.path(name));
     }
     return stranger;
   }

@@ -30,7 +30,7 @@ public final class VersionUse {
    * Takes in the subject's entry.
    *
    * @param check throws {@link CodecException} for bytes that no build of their version can read
-   * @param kept returns a value of version 0 without the fields that its builds drop
+   * @param kept returns a table's value of version 0 without the fields that its builds drop
    */
   public void learn(Versions versions, Consumer<byte[]> check, UnaryOperator<byte[]> kept) {
     Layout first = versions.written() == 0 ? versions.layouts().get(0) : null;
@@ -100,9 +100,12 @@ public final class VersionUse {
       if (!codec.range.reads(to)) {
         return new Conversion(null, "This build has " + codec.range);
       }
-      VersionedCodec.Converted converted = codec.convert(bytes, decoded, to);
+      // An old build could not tell a retired field that lingers in a timer from a later one.
+      boolean isRewritten = to == 0 && subject.kind() == Subject.Kind.TIMERS;
+      VersionedCodec.Converted converted =
+          codec.convert(isRewritten ? codec.rewritten(bytes) : bytes, decoded, to);
       if (to < codec.range.newest()) {
-        requireFit(converted.bytes(), codec.mark.versionOf(bytes), to);
+        requireFit(bytes, converted.bytes(), to);
       }
       return new Conversion(
           converted.bytes(),
@@ -117,13 +120,13 @@ public final class VersionUse {
   }
 
   /** The functions may agree with each other, and yet make what an earlier build cannot read. */
-  private void requireFit(byte[] bytes, int from, int version) {
+  private void requireFit(byte[] source, byte[] bytes, int version) {
     Known now = known;
     try {
       if (now != null) {
         now.check.accept(bytes);
-        if (version == 0 && from > 0) {
-          requireNeedless(bytes, now.kept.apply(bytes));
+        if (codec.mark.versionOf(source) > version) {
+          requireNeedless(now, source, bytes, version);
         }
       }
     } catch (CodecException e) {
@@ -136,14 +139,31 @@ public final class VersionUse {
   }
 
   /** A retired field may linger in a value, but this build must read the same without it. */
-  private void requireNeedless(byte[] bytes, byte[] kept) {
+  private void requireNeedless(Known now, byte[] source, byte[] lowered, int version) {
+    if (Arrays.equals(lowered, kept(now, lowered, version))) {
+      return;
+    }
+    // One that only lingers may still feed a setter, which the earlier version has too.
+    byte[] bytes = codec.convert(codec.rewritten(source), null, version).bytes();
     String loss =
-        Arrays.equals(bytes, kept)
-            ? null
-            : StrictReads.difference(codec.plain, codec.decode(bytes), codec.decode(kept));
+        StrictReads.difference(
+            codec.plain, codec.decode(bytes), codec.decode(kept(now, bytes, version)));
     if (loss != null) {
       throw new CodecException(
-          "it uses a field that version 0 has retired and would drop, so " + loss, null);
+          "it uses a field that version %d has retired and would drop, so %s"
+              .formatted(version, loss),
+          null);
     }
+  }
+
+  /** Returns bytes of some version without the fields that its builds drop. */
+  private byte[] kept(Known now, byte[] bytes, int version) {
+    Layout layout = now.versions.layouts().get(version);
+    if (layout == null) {
+      return version == 0 ? now.kept.apply(bytes) : bytes;
+    } else if (!layout.retiresAny()) {
+      return bytes;
+    }
+    return codec.mark.add(version, RetiredFields.without(layout, codec.mark.split(bytes).body()));
   }
 }

@@ -190,6 +190,13 @@ public final class VersionedCodec<V> implements Codec<V> {
     return new Converted(lowered, StrictReads.difference(plain, value, read(lowered, false)));
   }
 
+  /** Returns stored bytes of the newest version without the retired fields that linger in them. */
+  byte[] rewritten(byte[] stored) {
+    return layout.retiresAny() && mark.versionOf(stored) == range.newest()
+        ? encode(decode(stored))
+        : stored;
+  }
+
   @Override
   public String kind() {
     return plain.kind();

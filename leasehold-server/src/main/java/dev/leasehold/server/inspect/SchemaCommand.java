@@ -240,7 +240,7 @@ public final class SchemaCommand extends MemberCommand {
 
   private static List<Field> fieldsOf(@Nullable Layout layout) {
     return Stream.ofNullable(layout)
-        .flatMap(known -> known.kinds().entrySet().stream())
+        .flatMap(known -> known.shared().entrySet().stream())
         .map(path -> new Field(path.getKey(), List.of(path.getValue()), null, List.of()))
         .toList();
   }

@@ -130,6 +130,11 @@ final class ConvertedShape extends Shape {
   }
 
   @Override
+  public List<String> retiredByLeaf() {
+    return retired;
+  }
+
+  @Override
   public boolean open() {
     return true;
   }

@@ -86,6 +86,11 @@ public interface Outline {
     return Set.of();
   }
 
+  /** Returns the names in the {@code Retired} of a class whose own code converts it. */
+  default List<String> retiredByLeaf() {
+    return List.of();
+  }
+
   /**
    * Returns further names that an object may have although they are no fields: its object id, the
    * results of getters that earlier releases stored, and names that are only read.
