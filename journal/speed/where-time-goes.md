@@ -344,7 +344,7 @@ The lab now [sends a lost zone's players on time](../ownership/long-bursts.md#th
 | Members' cores | 268 | 268 | 94 |
 
 While steady, the members' machines computed for 35% of the time, spent 33% in the kernel and the network, and idled for 22%. The median host failed 126 calls and the worst 21,000.
-The last tenth of the members waited for others, on machines that were no slower. That fits [the hottest key's lambdas](convoys.md), which were not traced again. No starved host added its failures this time, so the lower share is no gain of the code.
+The last tenth of the members waited for others, on machines that were no slower. That fits [the hottest key's lambdas](convoys.md), which were not traced again. One starved host made 221,000 of the earlier run's failures, so the lower share is no gain of the code.
 
 | The loss of a zone | 0525987e | a5931572 | The limit; the aim |
 |---|---|---|---|
