@@ -263,6 +263,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [What 0.11.1's fixes cost](releases/figures-0.11.1.md)
 - [0.12.0 midway, beside the baseline](releases/figures-0.12.0-midway.md)
 - [0.12.0 late: `tidewater` at two million, and `market`](releases/figures-0.12.0-late.md)
+- [The figures of 0.12.0](releases/figures-0.12.0.md)
 - [The figures that the manual gave before 0.12.0's were measured](releases/figures-from-the-manual.md)
 - [The last check of 0.11.1](releases/testers-0.11.1.md)
 - [Testing 0.12.0's heads, scans, backups and moves](releases/testers-0.12.0-store.md)
