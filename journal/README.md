@@ -266,6 +266,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [The figures of 0.12.0](releases/figures-0.12.0.md)
 - [The figures that the manual gave before 0.12.0's were measured](releases/figures-from-the-manual.md)
 - [The last check of 0.11.1](releases/testers-0.11.1.md)
+- [The last check of 0.12.0: records of clients' requests](releases/check-0.12.0.md)
 - [Testing 0.12.0's heads, scans, backups and moves](releases/testers-0.12.0-store.md)
 - [What a test of 0.12.0's values, API and upgrade found](releases/testers-0.12.0-values.md)
 - [What a test of 0.12.0's store found](releases/testers-0.12.0-store.md)
