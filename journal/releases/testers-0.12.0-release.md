@@ -54,12 +54,13 @@ This release opened its folders, its backup and its database. **In all 48 cases 
 ## The first steps
 
 From a fresh clone with an empty Maven repository, `--help`, `demo`, `cluster up`, `run Hello.java` and `mvn install -DskipTests` did what the README says. So did `Hello` in a project of its own, and the README's `curl` once that program served HTTP.
-A copy of the example outside the checkout passed its 19 tests, and its page's `curl` and Node commands gave the right answers. These ran before the second change above.
+A copy of the example outside the checkout passed its 19 tests, and its page's `curl` and Node commands gave the right answers. These ran before the second change above, and `demo` again after it.
 
 ## The pages
 
 The changelog lacked the later end of leases in a mass silence, and the loads that got worse. The formats lacked three unused tags, and named an old revision of PostgreSQL's procedures.
-A known issue still gave a rise in CPU that later runs had traced to the warm-up. Every test and program that those pages name exists. The changelog was compared with the commits' titles, the public API and the commands' options, and not with each change.
+A known issue still gave a rise in CPU that later runs had traced to the warm-up. Another said that 0.11.1 could drop a field of a lowered event, but that release cannot read what this one has stored.
+Every test and program that those pages name exists. The changelog was compared with the commits' titles, the public API and the commands' options, and not with each change.
 
 ## Not tried
 
