@@ -185,7 +185,7 @@ Retired names are a part of a version, because a build that added one would drop
 The tests found two more losses. A timer that a rollback had converted had no legend, so nothing said that it was lowered. And the check of a table's version 0 passed over a retired name that has a setter.
 A reader cannot tell a lingering field from a reused one, so a timer is encoded anew before it goes down to version 0. That works only from the build's newest version. From an earlier one, a timer with a lingering field waits for a build with versions.
 
-Three cases remain, in the known issues. Nobody can name the retired fields of a version that the cluster has never seen, and 0.11.1 neither tells its fields nor reads this legend. A table's entry, whose format is released, lists no names inside a class with a serializer of its own.
+Two cases remain, in the known issues. Nobody can name the retired fields of a version that the cluster has never seen. Release 0.11.1 does not read this legend, but it cannot run beside this one or open its data. A table's entry, whose format is released, lists no names inside a class with a serializer of its own.
 
 ## What still stands in the way
 
