@@ -73,7 +73,7 @@ These had six cores, three or four members, and 3,523,825 calls in all. None los
 
 **A first call can throw `UnverifiedRetryException`.** This came seven times, once on the jars of 0.11.1, so it is not new. Each call had a caller's id, took 0.5 to 2.6 s, and was on a key of the kind that the load erases. In the five cases that were looked up, an erase of that key began during the call. Probably the library sent the call again by itself, and met its own erased receipt. The exception says that the write took effect, and nothing in the records contradicts that. But the Javadoc of `Leasehold` says that only a retry throws it. It has no test, and is not mended.
 
-**Calls were late on a busy machine.** Most reports are of calls on registers that waited or failed for longer than the table of availability allows. Four are of feed items, one is of a timer, and one is of a `put` that took 831 ms under a timeout of 209 ms. Two runs were late even before their first fault, and the two light runs, which dealt only faults that have a time limit, were never late. That points to a lack of CPU. It does not prove it, since the light runs had no bursts and no third load either.
+**Calls were late on a busy machine.** In the last runs, most reports are of calls on registers that waited or failed for longer than the table of availability allows. Four are of feed items, one is of a timer, and one is of a `put` that took 831 ms under a timeout of 209 ms. Two runs were late even before their first fault, and the two light runs, which dealt only faults that have a time limit, were never late. That points to a lack of CPU. It does not prove it, since the light runs had no bursts and no third load either.
 
 The worst case was a `remove-shard` with TLS and six replicas, which moved 445,000 records. 1,080 calls were late, and one key took no write for 5.9 s. An `add-shard` gave 5.2 s in that run, and 3.3 s in another. The promise for a resize is some tens of milliseconds as a rule. A quiet machine should repeat this under the same load.
 
