@@ -282,3 +282,4 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [What a test of 0.12.0's pacing, mass silence and drills found](releases/testers-0.12.0-leases.md)
 - [Following 0.12.0's manual as a newcomer](releases/testers-0.12.0-manual.md)
 - [The last test of 0.12.0's upgrade, stored data and first steps](releases/testers-0.12.0-release.md)
+- [Fresh seeds of the simulation on 0.12.0](releases/seeds-0.12.0.md)

@@ -64,6 +64,9 @@ final class Servers implements AutoCloseable {
 
   final List<Machine> coordinatorMachines;
 
+  /** The latest time that a coordinator's clock had shown when its machine was replaced. */
+  long highestReplacedMillis;
+
   /** The shards' machines, and the gateways'. */
   final List<Machine> storeMachines = new ArrayList<>();
 
@@ -304,7 +307,8 @@ final class Servers implements AutoCloseable {
   String replaceCoordinator(int place, String host) {
     String old = layout.coordinators().get(place).machine();
     Machine machine = successor(old, host);
-    coordinatorMachines.set(place, machine);
+    Machine replaced = coordinatorMachines.set(place, machine);
+    highestReplacedMillis = Math.max(highestReplacedMillis, replaced.highestWallMillis());
     UnaryOperator<Address> move =
         was -> new Address(was.name().isEmpty() ? host : was.name() + "@" + host, was.port());
     Stream.concat(Stream.of(layout.coordinators()), layout.directories().stream())

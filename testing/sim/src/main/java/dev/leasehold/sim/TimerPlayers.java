@@ -117,7 +117,10 @@ final class TimerPlayers {
 
   private void requireDue(long millis) {
     long members = highestMillis(cluster.memberMachines());
-    long coordinators = highestMillis(cluster.servers.coordinatorMachines);
+    long coordinators =
+        Math.max(
+            highestMillis(cluster.servers.coordinatorMachines),
+            cluster.servers.highestReplacedMillis);
     world.require(
         millis <= members && millis <= coordinators + MOST_DOUBT_MILLIS,
         "timers",

@@ -29,6 +29,13 @@ class SimulationTest {
   }
 
   @Test
+  void aTimerMayGoByTheTimeOfCoordinatorsThatWereJustReplaced()
+      throws ReflectiveOperationException {
+    assertThat(Main.run("--first", "522002586", "--seeds", "1", "--history", "--timers", "--stop"))
+        .isZero();
+  }
+
+  @Test
   void aHistoryHoldsEveryAppliedWriteOnce() throws ReflectiveOperationException {
     assertThat(Main.run("--seeds", seeds(500), "--history")).isZero();
     assertThat(Main.run("--first", "501", "--seeds", seeds(300), "--history", "--expiry")).isZero();
