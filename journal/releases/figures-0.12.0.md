@@ -5,7 +5,7 @@ Both sides of a pair had the same fresh seed, and each commit ran its own lab. N
 
 Each cell lists its runs in order, and times are in ms. *Stolen* is the share of the CPU that other tenants took during that step. A p99 that "failed" means that over 1% of those calls did.
 
-**In its first two minutes, 0.12.0 has longer tails than 0.11.1 under steady load.** After that it is level at 250,000 calls a second, has a longer write p99 at 1,000,000, and is better at 2,000,000.
+**In its first two minutes, 0.12.0 has longer tails than 0.11.1 under steady load.** After that it is level at 250,000 calls a second, and its write p99 at 1,000,000 was longer than in 0.11.1's one quiet run. Neither release reliably holds 2,000,000. `market` is much better.
 
 ## `tidewater` beside 0.11.1, in the JVMs' second minute
 
@@ -39,11 +39,65 @@ The steps above fell 42 to 103 s into the load, while members still compile, and
 
 | Offered a second | Side | Read p50 | Read p99 | Write p50 | Write p99 | Calls that failed | Cores | Stolen, % |
 |---|---|---|---|---|---|---|---|---|
-| 250,000 | 0.11.1 | 0.261; 0.18 | 4.05; 1.09 | 4.77; 2.29 | 13.6; 4.38 | 0; 0 | 15.3; 12.9 | 14.5; 0 |
-| 250,000 | 0.12.0 | 0.182; 0.177 | 1.13; 1.09 | 2.33; 2.16 | 4.51; 4.16 | 0; 0 | 13.1; 12.9 | 0; 0 |
-| 1,000,000 | 0.11.1 | 0.423; 0.247 | 8.64; 2.4 | 8.83; 3.55 | 32.5; 9.09 | 0; 0 | 23.5; 24.9 | 10.1; 0.1 |
-| 1,000,000 | 0.12.0 | 0.243; 0.229 | 2.91; 2.32 | 3.6; 3.12 | 12.9; 13.1 | 0; 0 | 24.4; 23.8 | 0; 0 |
-| 2,000,000 | 0.11.1 | 2.85; 0.707 | failed; 606 | 178; 55.3 | failed; failed | 988,188; 361,735 | 27.1; 28.8 | 6.3; 0 |
-| 2,000,000 | 0.12.0 | 0.337; 0.329 | 74.8; 32.4 | 8.51; 8.26 | 140; 137 | 0; 0 | 27; 26.8 | 0; 0 |
+| 250,000 | 0.11.1 | 0.261; 0.18; 0.181 | 4.05; 1.09; 1.42 | 4.77; 2.29; 2.51 | 13.6; 4.38; 5.76 | 0; 0; 0 | 15.3; 12.9; 14 | 14.5; 0; 0.4 |
+| 250,000 | 0.12.0 | 0.182; 0.177; 0.18 | 1.13; 1.09; 1.09 | 2.33; 2.16; 2.3 | 4.51; 4.16; 4.42 | 0; 0; 0 | 13.1; 12.9; 13 | 0; 0; 0 |
+| 1,000,000 | 0.11.1 | 0.423; 0.247; 0.259 | 8.64; 2.4; 5.89 | 8.83; 3.55; 4.13 | 32.5; 9.09; 29.6 | 0; 0; 0 | 23.5; 24.9; 24.5 | 10.1; 0.1; 1 |
+| 1,000,000 | 0.12.0 | 0.243; 0.229; 0.244 | 2.91; 2.32; 2.58 | 3.6; 3.12; 3.69 | 12.9; 13.1; 15.7 | 0; 0; 0 | 24.4; 23.8; 24.2 | 0; 0; 0 |
+| 2,000,000 | 0.11.1 | 2.85; 0.707; 1.61 | failed; 606; 1,327 | 178; 55.3; 152 | failed; failed; failed | 988,188; 361,735; 756,925 | 27.1; 28.8; 27.9 | 6.3; 0; 1.9 |
+| 2,000,000 | 0.12.0 | 0.337; 0.329; 1.15 | 74.8; 32.4; failed | 8.51; 8.26; 156 | 140; 137; failed | 0; 0; 740,757 | 27; 26.8; 29.2 | 0; 0; 0.1 |
 
-These are two pairs, and other tenants disturbed the first run of 0.11.1. No run had a violation, and no call failed in a warm-up.
+Each run's 56 million operations were checked, with no violation, and no call failed in a warm-up. Both sides read 78 to 79% locally up to 1,000,000. The third pair ran half an hour after the others, on another machine of the same kind.
+
+**Only the second run of 0.11.1 was quiet.** Other tenants took 9 to 10% of the CPU over each of the other two, so those flatter the new code. Beside the quiet one, the new code is level at 250,000, and its write p99 at 1,000,000 is 13 to 16 ms against 9.1.
+Here the rate doubles at once to 2,000,000. That failed calls in every run of 0.11.1, and in one quiet run of the new code. Age therefore explains the gap at 250,000, but we did not measure whether compiling or the rehearsal causes it.
+
+## With an id on every write, beside PostgreSQL alone
+
+    ./leasehold lab sweep tidewater --members 16 --keys 2000000 --warm-up 40 --seconds 8 --ids 100 \
+        --rate 250000 --rates 250000,500000,1000000,1500000 --seed 120401    # and 120402, 120403
+    ./leasehold lab sweep tidewater --members 16 --keys 2000000 --warm-up 40 --seconds 8 --backend postgres \
+        --rate 150000 --rates 150000,250000,350000 --seed 120401
+
+| Offered a second | Side | Read p50 | Read p99 | Write p50 | Write p99 | Calls that failed | Cores | Stolen, % |
+|---|---|---|---|---|---|---|---|---|
+| 150,000 | PostgreSQL | 0.667; 0.571; 0.611 | 3.73; 1.2; 1.46 | 1.73; 1.41; 1.61 | 6.69; 2.99; 3.73 | 0; 0; 0 | 18.1; 15.9; 16.9 | 0.3; 0.1; 0.5 |
+| 250,000 | PostgreSQL | 0.915; 0.719; 1.07 | 8; 2.19; 5.09 | 3.02; 2.08; 4.99 | 190; 8.13; 1,638 | 0; 0; 262 | 21.4; 19.7; 20.2 | 0.4; 0.1; 3 |
+| 250,000 | 0.12.0 | 0.257; 0.234; 0.226 | 4.09; 3.46; 3.58 | 4.08; 4.42; 4.93 | 13.1; 16.9; 18 | 0; 0; 0 | 21.2; 19.1; 17 | 0.3; 0.3; 0 |
+| 350,000 | PostgreSQL | 1.55; 1.19; 1.33 | 11.8; 5.86; 7.52 | 48.9; 3.74; 63.5 | failed; failed; failed | 21,122; 10,703; 17,114 | 24.1; 22.7; 22.2 | 0.2; 0; 0.2 |
+| 500,000 | 0.12.0 | 0.247; 0.239; 0.234 | 10.3; 6.59; 4.64 | 5.41; 8.51; 5.25 | 48.6; 43.3; 25.2 | 0; 0; 0 | 25.4; 24.9; 24.9 | 0.1; 0.1; 0 |
+| 1,000,000 | 0.12.0 | 0.309; 0.289; 0.281 | 53; 41; 23.7 | 19.7; 14.5; 10.4 | 257; 197; 169 | 0; 0; 0 | 27.6; 26.7; 26.9 | 0.1; 0; 0 |
+| 1,500,000 | 0.12.0 | 1.32; 0.911; 0.399 | 389; 354; 145 | 210; 137; 84 | failed; failed; 750 | 176,839; 110,021; 3,402 | 29.5; 28.5; 28.3 | 0.1; 0; 0 |
+
+PostgreSQL had no replica, and ran with the lab's default of 5% ids. All six runs were checked and had no violation, and no call failed in a warm-up. The JVMs were in their second minute, and ids were not measured on older ones.
+
+## `market` beside 0.11.1
+
+    ./leasehold lab sweep market --members 16 --keys 100000 --rate 30000 --warm-up 40 --seconds 5 \
+        --rates 50000,100000,150000 --seed 120302    # and 120303; the first pair had 120301
+
+| Offered a second | Side | Write p50 | Write p99 | Calls that failed | Cores | Stolen, % |
+|---|---|---|---|---|---|---|
+| 30,000 | 0.11.1 | 5.92 | 13.8 | 0 | 6.7 | 0 |
+| 30,000 | 0.12.0 | 5.54 | 13.1 | 0 | 6.17 | 0 |
+| 50,000 | 0.11.1 | 7.1; 6.94; 7.71 | 16.9; 51.7; 22.5 | 0; 0; 0 | 7.62; 7.88; 8.43 | 0; 0; 0 |
+| 50,000 | 0.12.0 | 6.43; 6.24; 6.43 | 14; 15.5; 15 | 0; 0; 0 | 7.14; 6.6; 6.81 | 0; 0; 0 |
+| 100,000 | 0.11.1 | 1,221; 1,573; 2,146 | 2,015; 2,490; failed | 0; 0; 23,590 | 7.57; 7.64; 7.98 | 0; 0; 0 |
+| 100,000 | 0.12.0 | 12.4; 9.86; 8.32 | 99.3; 64; 21.4 | 0; 0; 0 | 9.23; 8.73; 7.92 | 0; 0.1; 0 |
+| 150,000 | 0.11.1 | failed; failed; failed | failed; failed; failed | 502,427; 522,851; 565,670 | 8.75; 9.87; 9.62 | 0; 0; 0 |
+| 150,000 | 0.12.0 | 524; 438; 43 | failed; failed; 274 | 22,848; 17,434; 0 | 9.78; 10.7; 8.56 | 0.1; 0.1; 0 |
+| 200,000 | 0.11.1 | failed | failed | 919,372 | 10.8 | 0 |
+| 200,000 | 0.12.0 | 934 | failed | 186,127 | 9.24 | 0 |
+
+Only the first pair had the steps at 30,000 and 200,000, and it ran on another machine of the same kind. **Our time limit stopped the check of both of its runs.** The other four had no violation; in 0.11.1's last, 332 writes of unknown outcome were checked only by count. No call failed in a warm-up.
+
+
+
+## The targets
+
+| Target | Measured | |
+|---|---|---|
+| `market` at 300,000 within 25 ms | 50,000 in all three runs, and 100,000 in one | Missed |
+| `tidewater` at 1,500,000 within the tight limits, with ids | No step held them, and calls failed at 1,500,000 | Missed |
+| `tidewater`'s write p99 of 15 ms at 2,000,000 | 137 ms at best | Missed |
+
+The time ran out before `hotbank`, `market-flat`, `market` with ids, the fleet shape, the queries and CPU of indexes, and the board beside Valkey at equal size. None of those has a figure of this code here.
