@@ -1,6 +1,6 @@
 # Fresh seeds of the simulation on 0.12.0
 
-Of 50,000 fresh seeds that were planned, 36,000 had run when this was written, on 7834bf5f, which has the release's shipped code. Three failed. Two show faults of the product, which are now known issues, and one showed a fault of the checker. None lost data, applied a write twice or returned a wrong value. The shipped code was not changed.
+50,000 fresh seeds ran on 7834bf5f, which has the release's shipped code. Three failed. Two show faults of the product, which are now known issues, and one showed a fault of the checker. None lost data, applied a write twice or returned a wrong value. The shipped code was not changed.
 
 | Options | First seed | Seeds | Failed |
 |---|---|---|---|
@@ -13,6 +13,7 @@ Of 50,000 fresh seeds that were planned, 36,000 had run when this was written, o
 | `--feed --timers` | 526000000 | 4,000 | 0 |
 | `--history` | 527000000 | 4,000 | 0 |
 | `--expiry` | 528000000 | 7,000 | 0 |
+| None | 529000000 | 14,000 | 0 |
 
 An earlier 15,000 on 1e8f2c74 had one failure, 414000472. That was a gap in `ModelRaft`, which is mended.
 

@@ -329,6 +329,17 @@ Their optimising compilers took 29 cores, and their engines 35. The last tenth w
 A first try at the third question, on 1e8f2c74, used a machine with 62 GiB and no swap. Memory was full after four minutes, the coordinators stalled, and the lab gave up when `add-shard` got no answer. No record was checked.
 With no history, feed or timers, 0.9.0 had needed 43 GiB.
 
+### 400 members under `mixed`, with 128 GiB
+
+    ./leasehold lab run tidewater --tuned --members 400 --keys 2000000 --rate 20000 --warm-up 45 --seconds 60 --faults mixed --seed 7402 --history --feed --timers
+
+On the final code this found **no violation in 6.1 million operations.** The histories and the feed had each of the 2.4 million changes, and none of 1,000 chains of timers broke. No lease ended falsely.
+The seed cut off a coordinator and two members, killed a member, killed every process amid `add-shard`, and then removed a shard and changed the partitions.
+111,000 calls failed. Starting 400 JVMs again on 32 cores took 85 s, in which no calls were made, so changes came up to 61 s late and timers up to 98 s.
+
+An earlier run of that seed, one commit of shipped code before, was cut off by our own time limit while it checked, and gave no verdict. It took up to 77 GiB.
+About 400,000 calls failed in it, 140,000 of them in a stall of 15 s around `set-partitions` that was not traced.
+
 ### 1,000 members on the final code
 
 One run of a5931572 on 225 machines, with the earlier command and the seed 7403. The floor was not run again. Other tenants took 11% of the members' machines.

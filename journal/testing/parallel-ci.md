@@ -142,3 +142,8 @@ On a quiet 32-core machine 42229c2d passed in 26:27, with the earlier releases a
 - **A program in `untimed.txt` still has its calls' timeout of 3 s.** `ReorderedDefaultGoesUnnoticed` failed by that once, while other work overloaded the machine.
 - **A later run took 20:58.** The sets hold about 160 minutes of lanes, of which the timed fault programs are 95, at one core of their four on average. Running two of those to a set would save the most, but their verdicts depend on spare cores.
   The lint now runs among the untimed lanes, which takes five minutes off the sets.
+
+## Before the release of 0.12.0
+
+With those mends the full check passed in 19:28 on 040cd1f3, and in 20:46 on adf0b1eb beside some other work. The earlier releases were already built. The quick check was not timed again.
+Running the lint among the untimed lanes would save about a minute, by estimate. That was taken back, since `ReplicaGroupTest`'s burst of entries fails when its leader is starved.
