@@ -1,6 +1,6 @@
 # The figures of 0.12.0
 
-The code is a5931572. One later change, to the check of retired names in migrations, is not in it. Each comparison took turns on a 32-core AMD EPYC virtual machine with JDK 17, as shipped, with 16 members and two shards of three servers.
+The code is a5931572. One later change, to the check of retired names in migrations, is not in it. Each comparison took turns on a 32-core AMD EPYC virtual machine with JDK 17, as shipped unless a section says otherwise, with 16 members and two shards of three servers.
 Both sides of a pair had the same fresh seed, and each commit ran its own lab. No run used TLS or a fault. Steps last 5 to 10 s, so no rate here is a sustained one.
 
 Each cell lists its runs in order, and times are in ms. *Stolen* is the share of the CPU that other tenants took during that step. A p99 that "failed" means that over 1% of those calls did.
@@ -90,7 +90,22 @@ PostgreSQL had no replica, and ran with the lab's default of 5% ids. All six run
 
 Only the first pair had the steps at 30,000 and 200,000, and it ran on another machine of the same kind. **Our time limit stopped the check of both of its runs.** The other four had no violation; in 0.11.1's last, 332 writes of unknown outcome were checked only by count. No call failed in a warm-up.
 
+## Beside the first version, 6efbdbb
 
+    ./leasehold lab sweep tidewater --tuned --members 16 --keys 500000 --rate 500000 --warm-up 40 --seconds 5 \
+        --rates 500000,1000000 --seed 120501    # and 120502, 120503
+
+**These are not as shipped,** since the first version's lab runs only what is now `--tuned`. That lab has no `--rates`, so we changed its sweep to run these two steps in place of its search. Its arrivals are even, and the new lab's are Poisson.
+
+| Offered a second | Side | Read p99 | Write p50 | Write p99 | Cores | Stolen, % |
+|---|---|---|---|---|---|---|
+| 500,000 | First | 1.81; 1.23; 1.2 | Not kept; 3.07; 3.01 | 9.66; 7.78; 7.04 | 17.9; 16.4; 16.6 | 1.8; 0.1; 0 |
+| 500,000 | 0.12.0 | 1.08; 1.07; 1.16 | 2.14; 2.21; 2.33 | 6.05; 5.63; 6.21 | 19.1; 20.2; 20 | 0.1; 0; 0.1 |
+| 1,000,000 | First | 5.44; 2.81; 2.61 | Not kept; 4.83; 4.83 | 23.6; 13.2; 13.3 | 23; 22.8; 22.8 | 3.5; 0.3; 0.1 |
+| 1,000,000 | 0.12.0 | 3.09; 2.64; 2.91 | 3.31; 3.17; 3.29 | 10.9; 11.5; 14.7 | 25; 24.4; 24.6 | 0.1; 0; 0.1 |
+
+No measured call failed. Our time limit stopped the check of both runs of the first pair, and the other four had no violation.
+In the quiet pairs the typical write is a quarter to a third faster, **for 22% more CPU at 500,000 and 7% more at 1,000,000.** The p99s at 1,000,000 are level.
 
 ## The targets
 
