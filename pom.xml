@@ -4,7 +4,7 @@
 
   <groupId>dev.leasehold</groupId>
   <artifactId>leasehold-parent</artifactId>
-  <version>0.12.0</version>
+  <version>0.13.0</version>
   <packaging>pom</packaging>
   <name>Leasehold</name>
   <description>An in-process key-value cache whose owners hold leases on their keys.</description>

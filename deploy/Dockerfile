@@ -1,5 +1,5 @@
 # From the repository's root:
-#   docker build -f deploy/Dockerfile --target server -t leasehold-server:0.12.0 .
+#   docker build -f deploy/Dockerfile --target server -t leasehold-server:0.13.0 .
 #   docker build -f deploy/Dockerfile --target game-service -t game-service:1 .
 
 FROM maven:3.9-eclipse-temurin-17 AS build

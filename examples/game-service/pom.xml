@@ -14,7 +14,7 @@
   <version>1</version>
 
   <properties>
-    <leasehold.version>0.12.0</leasehold.version>
+    <leasehold.version>0.13.0</leasehold.version>
     <!-- Spring Boot would choose an older driver than Leasehold is tested with. -->
     <postgresql.version>42.7.15</postgresql.version>
   </properties>

@@ -8,6 +8,6 @@ resources:
 # Add `newName` to each, for your registry.
 images:
   - name: leasehold-server
-    newTag: 0.12.0
+    newTag: 0.13.0
   - name: game-service
     newTag: "1"

@@ -26,7 +26,7 @@ final class Site implements AutoCloseable {
   record Instance(String name, Process process, int port) {}
 
   private static final Path ARCHIVE =
-      Path.of("../../leasehold-server/target/leasehold-server-0.12.0.tar.gz").toAbsolutePath();
+      Path.of("../../leasehold-server/target/leasehold-server-0.13.0.tar.gz").toAbsolutePath();
 
   private final Machine machine;
   private final LocalPostgres postgres;

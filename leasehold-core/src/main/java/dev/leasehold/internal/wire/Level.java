@@ -17,13 +17,14 @@ public enum Level {
   V0_9,
   V0_10,
   V0_11,
-  V0_12;
+  V0_12,
+  V0_13;
 
   /** What every process can read, and so what is assumed of one that has not said. */
   public static final Level OLDEST = V0_12;
 
   /** This build's level. */
-  public static final Level CURRENT = V0_12;
+  public static final Level CURRENT = V0_13;
 
   /** Returns the level to use with a process that reports this one, which may be newer. */
   public static Level common(int ordinal) {
