@@ -34,6 +34,9 @@ public interface Env extends Executor {
     return Level.CURRENT;
   }
 
+  /** From now on talks only to processes that have this level, and tells the others why. */
+  default void requireLevel(Level level) {}
+
   /** Whether there is a connection to a peer. There is none to a process that has ended. */
   default boolean isConnected(Address peer) {
     return true;

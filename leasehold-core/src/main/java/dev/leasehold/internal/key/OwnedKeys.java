@@ -2,6 +2,7 @@ package dev.leasehold.internal.key;
 
 import dev.leasehold.Codec;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.lease.ClusterLevel;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Counters.Counter;
 import dev.leasehold.internal.member.Observer;
@@ -25,6 +26,7 @@ public final class OwnedKeys {
   private static final int TRAFFIC_BYTES = 80;
 
   public final Stower stower;
+  public final ClusterLevel clusterLevel = new ClusterLevel();
   public final OpenSchemas schemas = new OpenSchemas();
   private final Map<String, OwnedTable> tables = new ConcurrentHashMap<>();
   private final Counters counters;

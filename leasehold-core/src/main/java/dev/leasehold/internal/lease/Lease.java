@@ -9,6 +9,7 @@ import dev.leasehold.internal.protocol.Until;
 public final class Lease {
   private final Member member;
   private final Runnable renewEarly;
+  private final ClusterLevel clusterLevel;
   private final Roster roster = new Roster();
   private final RenewalTimes renewalTimes = new RenewalTimes();
   private volatile Until until = Until.PAST;
@@ -19,13 +20,18 @@ public final class Lease {
   private volatile long retentionMillis;
 
   /** {@code renewEarly} runs, on any thread, when the clocks are found to disagree about it. */
-  public Lease(Member member, Runnable renewEarly) {
+  public Lease(Member member, ClusterLevel clusterLevel, Runnable renewEarly) {
     this.member = member;
+    this.clusterLevel = clusterLevel;
     this.renewEarly = renewEarly;
   }
 
   public Member member() {
     return member;
+  }
+
+  public ClusterLevel clusterLevel() {
+    return clusterLevel;
   }
 
   public RenewalTimes renewalTimes() {

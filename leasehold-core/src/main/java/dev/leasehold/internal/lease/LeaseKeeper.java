@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.LeaseMessages.ClusterLevelIs;
 import dev.leasehold.internal.lease.LeaseMessages.HistoriesAre;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
@@ -27,6 +28,7 @@ import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.rpc.ServerMessages.HaveSeen;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import java.util.HashMap;
@@ -62,6 +64,7 @@ public final class LeaseKeeper implements Actor {
   private final Rpc rpc;
   private final Address memberAddress;
   private final Membership membership;
+  private final ClusterLevel clusterLevel;
   private final List<Address> givenCoordinators;
   private final FollowedCoordinator followed;
   private ReplicaGroup coordinators;
@@ -101,6 +104,7 @@ public final class LeaseKeeper implements Actor {
     this.rpc = Rpc.renewing(env, () -> fleetSize);
     this.memberAddress = memberAddress;
     this.membership = membership;
+    this.clusterLevel = membership.clusterLevel();
     this.givenCoordinators = coordinators;
     this.followed = new FollowedCoordinator(env, rpc);
     this.coordinators = groupAt(coordinators);
@@ -141,7 +145,8 @@ public final class LeaseKeeper implements Actor {
     beginStep();
     if (message instanceof TimeIs time) {
       times.put(from, new TimeBetween(time.millis(), time.millis()));
-
+    } else if (message instanceof ClusterLevelIs told) {
+      clusterLevel.raiseTo(told.level());
     } else if (message instanceof TimerMessages.TimersInUse) {
       timersInUse = true;
       if (held != null && !held.lease.allowsTimers()) {
@@ -154,6 +159,9 @@ public final class LeaseKeeper implements Actor {
       followed.onceAccepted(from, () -> told(retention));
     } else if (message instanceof CoordinatorIs coordinator) {
       followed.accepts(from, coordinator);
+      if (followed.isRebuilt() && clusterLevel.get() != Level.OLDEST) {
+        env.send(from, new ClusterLevelIs(clusterLevel.get()));
+      }
     } else if (message instanceof HaveSeen histories) {
       rpc.book().sightings().take(histories);
       histories.marks().forEach(each -> trusted.add(each.group()));
@@ -322,7 +330,10 @@ public final class LeaseKeeper implements Actor {
     }
     lastMember = joined.member();
     Lease lease =
-        new Lease(new Member(joined.member(), memberAddress), () -> env.execute(this::renewEarly));
+        new Lease(
+            new Member(joined.member(), memberAddress),
+            clusterLevel,
+            () -> env.execute(this::renewEarly));
     lease.renewed(sentNanos, sentWallMillis);
 
     if (timersInUse) {

@@ -8,6 +8,7 @@ import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.ServerMessages.Sighting;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Fixed;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
@@ -145,6 +146,26 @@ public final class LeaseMessages {
    */
   @Tag(160)
   public record HistoriesAre(List<Sighting> shards) implements Message {}
+
+  /**
+   * Tells the {@link ClusterLevel}, once that is above the oldest. It comes just before an
+   * admission and with each renewal. A member sends it to a rebuilt coordinator. No envelope.
+   */
+  @Tag(547)
+  public record ClusterLevelIs(int ordinal) implements Message {
+    public ClusterLevelIs(Level level) {
+      this(level.ordinal());
+    }
+
+    public Level level() {
+      return Level.common(ordinal);
+    }
+
+    @Override
+    public @Nullable Message at(Level peer) {
+      return peer.has(Level.V0_13) ? this : null;
+    }
+  }
 
   /** Sent in place of {@link TimeIs} while the leader knows only two clocks, and they differ. */
   @Tag(170)

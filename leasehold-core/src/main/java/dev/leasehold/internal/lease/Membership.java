@@ -10,6 +10,11 @@ public interface Membership {
   /** The coordinator admitted this process under a new id. Any earlier lease has been ended. */
   void joined(Lease lease, Layout layout);
 
+  /** Returns where the keeper notes what the coordinator tells of the level. It is asked once. */
+  default ClusterLevel clusterLevel() {
+    return new ClusterLevel();
+  }
+
   /** A renewal was granted. */
   void renewed(Lease lease);
 

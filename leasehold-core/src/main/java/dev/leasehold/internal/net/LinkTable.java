@@ -337,7 +337,7 @@ final class LinkTable {
           .formatted(other.release(), other.sender(), Release.NAME, Release.OLDEST);
     }
     if (!other.level().has(leastLevel)) {
-      return "the group of %s has been upgraded to %s, and cannot go back; run that or later at %s, not %s"
+      return "the server at %s has been upgraded to %s, and cannot go back; run that or later at %s, not %s"
           .formatted(self, leastLevel, other.sender(), other.release());
     }
     if (mine.equals(Hello.NO_CLUSTER)) {

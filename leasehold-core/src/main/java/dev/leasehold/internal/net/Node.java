@@ -224,6 +224,11 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
+    public void requireLevel(Level level) {
+      Node.this.requireLevel(level);
+    }
+
+    @Override
     public boolean isConnected(Address peer) {
       return peer.equals(self) || linkTable.helloOf(peer) != null;
     }

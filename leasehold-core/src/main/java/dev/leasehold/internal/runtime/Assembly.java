@@ -16,6 +16,7 @@ import dev.leasehold.internal.call.Admission;
 import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.lease.ClusterLevel;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.lease.Membership;
@@ -268,6 +269,11 @@ public final class Assembly {
       keys.schemas.joined(env.clock().nanos());
       supervisor.joined(granted, layout);
       admitted.complete(layout);
+    }
+
+    @Override
+    public ClusterLevel clusterLevel() {
+      return keys.clusterLevel;
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.inspect.Departure.Reason;
+import dev.leasehold.internal.lease.ClusterLevel;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Observer;
@@ -106,7 +107,10 @@ class KeyStateTest {
   private KeyState after(String path) {
     KeyState state =
         agenda.begin(
-            new Key("t", "k"), keys.table("t"), new Entry(new Lease(SELF, () -> {})), new Taking());
+            new Key("t", "k"),
+            keys.table("t"),
+            new Entry(new Lease(SELF, new ClusterLevel(), () -> {})),
+            new Taking());
     for (String step : List.of(path.split(" "))) {
       if (step.equals("wake")) {
         state = agenda.open(state.key, state.table, state.entry);

@@ -3,6 +3,7 @@ package dev.leasehold.internal.key;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.lease.ClusterLevel;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Counters.Counter;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** One table's entries with their stower, driven as the engine drives them. */
 final class TestTable {
   final TestEnv env = new TestEnv();
-  final Lease lease = new Lease(new Member(1, new Address("self", 1)), () -> {});
+  final Lease lease =
+      new Lease(new Member(1, new Address("self", 1)), new ClusterLevel(), () -> {});
   final Counters counters = new Counters();
   final Stower stower = new Stower(counters);
   final Entries entries;

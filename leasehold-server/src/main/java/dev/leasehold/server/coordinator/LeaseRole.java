@@ -74,6 +74,7 @@ public final class LeaseRole implements Role<Runnable> {
   private final ReplicatedLog<Runnable> log;
   private final Shape shape;
   private final Mandate mandate;
+  private final LevelPart clusterLevel;
   private final Audit audit;
   private final GroupClock groupClock;
   private final GatewayList gateways = new GatewayList();
@@ -123,10 +124,12 @@ public final class LeaseRole implements Role<Runnable> {
             this::heardShardMap,
             facts,
             groupClock);
+    this.clusterLevel = new LevelPart(new PartContext(), () -> table.isNew());
     parts.add(mandate);
     parts.add(facts);
     parts.add(new AnchorPart(new PartContext()));
     parts.add(new TimerRunners(new PartContext(), timersInUse));
+    parts.add(clusterLevel);
   }
 
   private void heardShardMap(RangeMap map) {
@@ -188,6 +191,7 @@ public final class LeaseRole implements Role<Runnable> {
     if (Question.refuseStray(env, from, message, GroupId.LEASES)) {
       return;
     }
+    clusterLevel.heard(from);
     if (!(message instanceof Request)
         && parts.stream().anyMatch(part -> part.receive(from, message))) {
       return;
@@ -259,6 +263,7 @@ public final class LeaseRole implements Role<Runnable> {
       leader.renew(caller, renew, () -> remind(caller));
     } else if (body instanceof Join join
         && (join.clusterId().isEmpty() || ours(join.clusterId()))) {
+      clusterLevel.beforeAdmission();
       leader.join(
           caller,
           join,

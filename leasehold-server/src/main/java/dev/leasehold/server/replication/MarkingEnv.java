@@ -46,6 +46,11 @@ record MarkingEnv(Env plain, LossWatch watch) implements Env {
   }
 
   @Override
+  public void requireLevel(Level level) {
+    plain.requireLevel(level);
+  }
+
+  @Override
   public boolean isConnected(Address peer) {
     return plain.isConnected(peer);
   }

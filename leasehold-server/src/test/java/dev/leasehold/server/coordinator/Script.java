@@ -5,6 +5,7 @@ import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.Answer;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.FakeEnv;
 import dev.leasehold.server.replication.ReplicatedLog;
@@ -14,8 +15,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -27,6 +30,11 @@ final class Script extends FakeEnv implements ReplicatedLog<Runnable> {
       new Layout("one", GROUP, List.of(GROUP), List.of(), Duration.ofDays(1));
 
   List<Address> group = GROUP;
+
+  /** The processes that run the previous release. */
+  final Set<Address> older = new HashSet<>();
+
+  Level required = Level.OLDEST;
 
   final ArrayDeque<Runnable> entries = new ArrayDeque<>();
   final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
@@ -95,6 +103,16 @@ final class Script extends FakeEnv implements ReplicatedLog<Runnable> {
     } else {
       network.accept(to, message);
     }
+  }
+
+  @Override
+  public Level level(Address peer) {
+    return older.contains(peer) ? Level.OLDEST : Level.CURRENT;
+  }
+
+  @Override
+  public void requireLevel(Level level) {
+    required = level;
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.leasehold.Codecs;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.key.Entry;
+import dev.leasehold.internal.lease.ClusterLevel;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
@@ -101,7 +102,7 @@ class ReadPathTest {
   }
 
   private static final class OwnedKey implements Clock {
-    final Lease lease = new Lease(new Member(1, new Address("a", 1)), () -> {});
+    final Lease lease = new Lease(new Member(1, new Address("a", 1)), new ClusterLevel(), () -> {});
     final Entry entry = new Entry(lease);
     volatile long nanos;
     volatile boolean oldIsStale;
