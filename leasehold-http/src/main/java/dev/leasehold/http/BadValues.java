@@ -18,10 +18,7 @@ final class BadValues {
     return Fault.BAD_VALUE.because(detail.formatted(unknown.example()));
   }
 
-  static Problem of(RuntimeException failure) {
-    if (!(failure instanceof CodecException)) {
-      return Fault.BAD_VALUE.because(failure.toString());
-    }
+  static Problem of(CodecException failure) {
     return Fault.BAD_VALUE.because(
         String.valueOf(failure.getMessage())
             .replaceFirst("^.*? cannot be read from these bytes: ", "")

@@ -7,11 +7,12 @@ import dev.leasehold.internal.access.TokenList;
 import dev.leasehold.internal.codec.Comparison;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.OutdatedTypes;
+import dev.leasehold.internal.codec.OutsideBytes;
 import dev.leasehold.internal.codec.OwnCodecs;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
-import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.value.OutsideValues;
 import dev.leasehold.internal.version.VersionedCodec;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -20,12 +21,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * How clients see the values of one codec: as their JSON, or else as their bytes in Base64.
- *
- * <p>It never calls a codec's plain {@code decode} on a client's bytes. One unknown field would
- * then stop this process from writing that class until it restarts.
- */
+/** How clients see the values of one codec: as their JSON, or else as their bytes in Base64. */
 final class ValueForm<V> {
   /** The codecs that are not JSON, but whose values have a plain form in it. */
   private static final Map<Codec<?>, Class<?>> SCALARS =
@@ -133,8 +129,8 @@ final class ValueForm<V> {
   private V checked(byte[] bytes) {
     Schema.Reading<V> reading;
     try {
-      reading = OwnCodecs.read(shown, bytes);
-    } catch (RuntimeException e) {
+      reading = OutsideBytes.read(shown, bytes);
+    } catch (CodecException e) {
       throw BadValues.of(e);
     }
     UnknownFields unknown = reading.unknown();
@@ -142,9 +138,7 @@ final class ValueForm<V> {
       throw BadValues.of(unknown);
     }
     try {
-      var unused =
-          OutdatedTypes.excusing(
-              OutdatedTypes.Excuse.ALL, () -> Value.encode(codec, reading.value()));
+      var unused = OutsideValues.checked(codec, reading.value());
     } catch (CodecException e) {
       throw Fault.BAD_VALUE.because(String.valueOf(e.getMessage()));
     } catch (IllegalArgumentException e) {

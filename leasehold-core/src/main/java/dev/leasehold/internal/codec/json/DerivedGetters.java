@@ -21,6 +21,7 @@ import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
+import dev.leasehold.internal.codec.OutsideBytes;
 import dev.leasehold.internal.codec.PerClass;
 import dev.leasehold.internal.codec.Structure;
 import java.lang.reflect.Field;
@@ -41,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A stored object may hold a getter's result all the same. An earlier release stored those, and
  * a newer build may have made the getter a field. Nothing tells the two apart, so from then on this
- * process writes that getter too.
+ * process writes that getter too. What a client or a file sends is not stored, and has no such
+ * effect.
  *
  * <p>It also keeps Jackson from filling the collection that one returns. Jackson does that for a
  * getter with no setter, which is right only if the class has a field that nothing else fills.
@@ -58,8 +60,10 @@ final class DerivedGetters extends BeanDeserializerModifier {
   }
 
   static void keepWriting(Class<?> type, String name) {
-    FOUND_STORED.get(type).add(name);
-    anyFoundStored = true;
+    if (!OutsideBytes.areBeingRead()) {
+      FOUND_STORED.get(type).add(name);
+      anyFoundStored = true;
+    }
   }
 
   /**
