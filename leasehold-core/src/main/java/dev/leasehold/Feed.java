@@ -30,10 +30,10 @@ public interface Feed<T> {
   void shortenTo(Duration time);
 
   /**
-   * Turns a table's changes off, and drops them for good.
+   * Turns a table's changes off, and drops them for good. It has the failures of {@link
+   * History#keepFor}.
    *
    * @throws UnsupportedOperationException for events, which no setting can lose
-   * @throws NotAppliedException if not all of the store has confirmed it in time; call again
    */
   void discard();
 

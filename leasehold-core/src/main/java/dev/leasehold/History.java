@@ -22,7 +22,9 @@ public interface History<V> {
    *
    * @throws IllegalArgumentException unless the time is from 1 second to 100 years
    * @throws UnsupportedOperationException if the store cannot keep history
-   * @throws NotAppliedException if not all of the store has confirmed it in time; call again
+   * @throws NotAppliedException if the store did not answer before anything was sent
+   * @throws OutcomeUnknownException if not all of the store has confirmed it in time. It may take
+   *     effect even so, also later. Call the exception's {@code retry()} until it returns
    */
   void keepFor(Duration time);
 
@@ -33,9 +35,8 @@ public interface History<V> {
   void shortenTo(Duration time);
 
   /**
-   * Stops keeping this table's history, and drops all of it for good.
-   *
-   * @throws NotAppliedException if not all of the store has confirmed it in time; call again
+   * Stops keeping this table's history, and drops all of it for good. It has the failures of {@link
+   * #keepFor}.
    */
   void discard();
 

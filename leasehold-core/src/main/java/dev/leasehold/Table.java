@@ -110,8 +110,12 @@ public interface Table<V> {
    * through the table at a pace that the cluster sustains, and takes as long as it needs. It is no
    * transaction: a key that is written meanwhile may stay. Timers and history stay too.
    *
-   * @throws NotAppliedException if a fault has lasted for a minute. Some keys may have been
-   *     deleted, and another call deletes the rest
+   * <p>It gives up after a fault has lasted for a minute, or at an interrupt. It first waits for
+   * the deletes that are under way, for at most the timeout.
+   *
+   * @throws NotAppliedException if it has given up, and has deleted nothing
+   * @throws OutcomeUnknownException if it has given up after it may have deleted some keys. Its
+   *     {@code retry()} deletes all that the table holds by then
    */
   long clear();
 

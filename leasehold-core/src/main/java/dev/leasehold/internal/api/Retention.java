@@ -15,6 +15,8 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /** Reads and changes for how long the cluster keeps a table's history, or a feed. */
@@ -39,32 +41,50 @@ final class Retention {
 
   void keepFor(Duration time) {
     long keepMillis = Settings.keepMillis(time);
-    long keptMillis = change(present -> Math.max(keepMillis, Settings.chosenMillis(present)));
-    if (keptMillis > keepMillis) {
-      LOG.warn(
-          "The cluster goes on keeping {} for {}, not {}. Only shortenTo sets a shorter time",
-          subject,
-          Duration.ofMillis(keptMillis),
-          time);
-    }
+    change(
+        "keepFor",
+        set -> {
+          long keptMillis =
+              bringTo(present -> Math.max(keepMillis, Settings.chosenMillis(present)), set);
+          if (keptMillis > keepMillis) {
+            LOG.warn(
+                "The cluster goes on keeping {} for {}, not {}. Only shortenTo sets a shorter time",
+                subject,
+                Duration.ofMillis(keptMillis),
+                time);
+          }
+        });
   }
 
   void shortenTo(Duration time) {
     long keepMillis = Settings.keepMillis(time);
-    HistorySetting found = setting();
-    if (found.keepMillis() > keepMillis) {
-      change(present -> Math.min(keepMillis, present.keepMillis()));
-    } else {
-      confirm(found);
-    }
+    change(
+        "shortenTo",
+        set -> {
+          HistorySetting found = setting();
+          if (found.keepMillis() > keepMillis) {
+            bringTo(present -> Math.min(keepMillis, present.keepMillis()), set);
+          } else {
+            confirm(found, set);
+          }
+        });
   }
 
   void discard() {
-    change(present -> 0);
+    change("discard", set -> bringTo(present -> 0, set));
+  }
+
+  private void change(String call, Consumer<UnaryOperator<HistorySetting>> steps) {
+    SettingChange.<@Nullable Void>make(
+        call,
+        setting -> ask(whole(), (store, reply) -> store.setHistory(setting, reply)),
+        steps,
+        null);
   }
 
   /** Sets the time that is wanted in place of the present setting, and returns it. */
-  private long change(ToLongFunction<HistorySetting> keepMillis) {
+  private long bringTo(
+      ToLongFunction<HistorySetting> keepMillis, UnaryOperator<HistorySetting> set) {
     HistorySetting present = setting();
     boolean isOwn = false;
     while (true) {
@@ -72,11 +92,11 @@ final class Retention {
           Settings.next(present, keepMillis.applyAsLong(present), gate.clock.historyMillis());
       if (next.equals(present)) {
         if (!isOwn) {
-          confirm(present);
+          confirm(present, set);
         }
         return present.keepMillis();
       }
-      HistorySetting newest = set(next);
+      HistorySetting newest = set.apply(next);
       // Another caller's setting may have reached only a part of the store.
       isOwn = newest.equals(next);
       present = isOwn ? next : setting();
@@ -84,14 +104,10 @@ final class Retention {
   }
 
   /** A read can show another caller's setting before it is as safe as an acknowledged one. */
-  private void confirm(HistorySetting found) {
+  private static void confirm(HistorySetting found, UnaryOperator<HistorySetting> set) {
     if (found.revision() > 0) {
-      set(found);
+      var unused = set.apply(found);
     }
-  }
-
-  private HistorySetting set(HistorySetting setting) {
-    return ask(whole(), (store, reply) -> store.setHistory(setting, reply));
   }
 
   Optional<Duration> keptFor() {

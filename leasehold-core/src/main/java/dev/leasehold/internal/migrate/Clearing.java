@@ -1,11 +1,12 @@
 package dev.leasehold.internal.migrate;
 
-import dev.leasehold.NotAppliedException;
 import dev.leasehold.Page;
 import dev.leasehold.Table;
+import dev.leasehold.internal.call.Steps;
 import dev.leasehold.store.Scan;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -15,13 +16,32 @@ public final class Clearing {
   private Clearing() {}
 
   /**
-   * Returns how many keys it has deleted.
+   * Returns how many keys it has deleted. However it ends, all of its deletes have ended before.
    *
    * @param views of one table, in the members that share the work
    * @param progress hears the count after each page
    */
   public static long of(List<? extends Table<?>> views, LongConsumer progress) {
-    PacedWrites writes = new PacedWrites();
+    AtomicLong deleted = new AtomicLong();
+    return Steps.take(
+        "clear",
+        changing -> {
+          PacedWrites writes = new PacedWrites();
+          try {
+            deleteAll(views, writes, progress);
+          } finally {
+            writes.abandon();
+            deleted.addAndGet(writes.changed());
+            if (writes.mayHaveChanged()) {
+              changing.run();
+            }
+          }
+          return deleted.get();
+        });
+  }
+
+  private static void deleteAll(
+      List<? extends Table<?>> views, PacedWrites writes, LongConsumer progress) {
     AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     Table<?> lister = views.get(0);
     CompletableFuture<Page<String>> ahead = null;
@@ -46,8 +66,7 @@ public final class Clearing {
     if (last != null) {
       throw last instanceof RuntimeException unchecked
           ? unchecked
-          : new NotAppliedException(last.toString());
+          : new IllegalStateException(last);
     }
-    return writes.changed();
   }
 }

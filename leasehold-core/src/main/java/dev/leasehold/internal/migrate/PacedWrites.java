@@ -1,6 +1,7 @@
 package dev.leasehold.internal.migrate;
 
 import dev.leasehold.NotAppliedException;
+import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.internal.actor.Clock;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -38,6 +39,7 @@ final class PacedWrites {
   private int out;
   private long bytesOut;
   private long changed;
+  private boolean anyUnknown;
   private long bestNanos = Long.MAX_VALUE / QUICK_FACTOR;
   private long failingSinceNanos;
   private @Nullable Throwable lastFailure;
@@ -58,6 +60,30 @@ final class PacedWrites {
   /** Returns how many writes have changed something. */
   synchronized long changed() {
     return changed;
+  }
+
+  /** Whether any write that has ended has changed something, or may have. */
+  synchronized boolean mayHaveChanged() {
+    return changed > 0 || anyUnknown;
+  }
+
+  /**
+   * Repeats nothing more, and waits for the writes that are under way. Each ends by its deadline,
+   * so an interrupt is only passed on.
+   */
+  synchronized void abandon() {
+    boolean interrupted = false;
+    while (out > 0) {
+      try {
+        wait();
+      } catch (InterruptedException e) {
+        interrupted = true;
+      }
+    }
+    again.clear();
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private synchronized boolean awaitAll() {
@@ -107,6 +133,7 @@ final class PacedWrites {
     long tookNanos = Clock.SYSTEM.nanos() - startNanos;
     Throwable failure = thrown instanceof CompletionException ? thrown.getCause() : thrown;
     boolean isPassing = Patience.isPassing(failure);
+    anyUnknown |= failure instanceof OutcomeUnknownException;
     if (isPassing) {
       failingSinceNanos = lastFailure == null ? startNanos : failingSinceNanos;
       lastFailure = failure;
