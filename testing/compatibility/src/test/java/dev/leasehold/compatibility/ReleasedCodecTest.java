@@ -82,7 +82,7 @@ class ReleasedCodecTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.7.2", "0.9.0", "0.9.1", "0.10.0", "0.11.0", "0.11.1"})
+  @ValueSource(strings = {"0.7.2", "0.9.0", "0.9.1", "0.10.0", "0.11.0", "0.11.1", "0.12.0"})
   void bothAgreeOnClassesWithAnyAccessorsAndNames(String release, @TempDir Path folder)
       throws Exception {
     Map<String, String> sources = new TreeMap<>();
@@ -91,7 +91,7 @@ class ReleasedCodecTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.7.2", "0.9.0", "0.9.1", "0.10.0", "0.11.0", "0.11.1"})
+  @ValueSource(strings = {"0.7.2", "0.9.0", "0.9.1", "0.10.0", "0.11.0", "0.11.1", "0.12.0"})
   void bothAgreeOnJacksonsStructuralFeatures(String release, @TempDir Path folder)
       throws Exception {
     Map<String, String> sources = new TreeMap<>(Map.of("Nests", Nest.COMMON));

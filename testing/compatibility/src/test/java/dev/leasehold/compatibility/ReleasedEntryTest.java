@@ -39,7 +39,7 @@ class ReleasedEntryTest {
   private int compared;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.8.0", "0.9.0", "0.9.1", "0.10.0", "0.11.0", "0.11.1"})
+  @ValueSource(strings = {"0.8.0", "0.9.0", "0.9.1", "0.10.0", "0.11.0", "0.11.1", "0.12.0"})
   void neitherIsRefusedAndBothStoreTheSame(String release, @TempDir Path folder) throws Exception {
     Map<String, String> sources = new TreeMap<>();
     for (int seed = FIRST_SEED; seed < FIRST_SEED + COUNT; seed++) {
@@ -75,7 +75,7 @@ class ReleasedEntryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.8.0", "0.9.0", "0.9.1", "0.10.0", "0.11.0", "0.11.1"})
+  @ValueSource(strings = {"0.8.0", "0.9.0", "0.9.1", "0.10.0", "0.11.0", "0.11.1", "0.12.0"})
   void norIsAClassThatTakesNoSamples(String release) throws Exception {
     try (URLClassLoader released = ReleasedCodec.load(Releases.classPath(release))) {
       compare(released, null, new Checked("sword", List.of()));

@@ -98,7 +98,8 @@ class LabTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.7.2", "0.8.0", "0.9.0", "0.9.1", "0.10.0", "0.11.0", "0.11.1"})
+  @ValueSource(
+      strings = {"0.7.2", "0.8.0", "0.9.0", "0.9.1", "0.10.0", "0.11.0", "0.11.1", "0.12.0"})
   void tradesSurviveAnUpgrade(String release) throws IOException {
     Path jar = Path.of(Releases.classPath(release).split(File.pathSeparator, -1)[0]);
     Files.createSymbolicLink(folder.resolve("released"), jar.getParent());

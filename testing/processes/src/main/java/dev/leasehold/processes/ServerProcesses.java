@@ -14,10 +14,14 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A cluster with one server in each group. Its servers, commands and programs are processes of one
- * release at a time, so a test can write data with one and open it with the next.
+ * A cluster whose servers, commands and programs are processes of the releases that a test chooses,
+ * so that it can write data with one and open it with the next. Unless it is {@link #replicated},
+ * each group has one server.
  */
 public final class ServerProcesses implements AutoCloseable {
   /** The class path of this build, for {@link #use}. */
@@ -35,6 +39,7 @@ public final class ServerProcesses implements AutoCloseable {
 
   private final Map<String, Process> running = new LinkedHashMap<>();
   private final List<Process> others = new ArrayList<>();
+  private String coordinators = coordinator;
   private String classPath;
 
   private ServerProcesses(Path folder, String classPath) throws IOException {
@@ -63,6 +68,32 @@ public final class ServerProcesses implements AutoCloseable {
     cluster.servers.put(gateway, "--postgres=" + url);
     cluster.operate("init", "--coordinators=" + cluster.coordinator, "--gateways=" + gateway);
     return cluster;
+  }
+
+  /**
+   * Makes that of a cluster that serves while any one process is down. It has three coordinators,
+   * and either a shard of three servers or two gateways to the database.
+   */
+  public static ServerProcesses replicated(Path folder, String classPath, @Nullable String url)
+      throws IOException {
+    ServerProcesses cluster = new ServerProcesses(folder, classPath);
+    cluster.coordinators += "," + cluster.newGroup(2);
+    String store;
+    if (url == null) {
+      store = "--shard=" + cluster.newGroup(3);
+    } else {
+      List<String> gateways = List.of(newAddress(), newAddress());
+      gateways.forEach(gateway -> cluster.servers.put(gateway, "--postgres=" + url));
+      store = "--gateways=" + String.join(",", gateways);
+    }
+    cluster.operate("init", "--coordinators=" + cluster.coordinators, store);
+    return cluster;
+  }
+
+  private String newGroup(int size) {
+    return Stream.generate(() -> keepFolder(newAddress()))
+        .limit(size)
+        .collect(Collectors.joining(","));
   }
 
   private static String newAddress() {
@@ -132,6 +163,14 @@ public final class ServerProcesses implements AutoCloseable {
     return this;
   }
 
+  /** Stops one server as an operator would, and starts it again. */
+  public ServerProcesses restart(String address) {
+    Process server = Objects.requireNonNull(running.remove(address));
+    server.destroy();
+    server.onExit().join();
+    return start();
+  }
+
   /** Stops the servers, and starts them on this build. */
   public ServerProcesses upgrade() {
     return stop().use(THIS_BUILD).start();
@@ -142,20 +181,25 @@ public final class ServerProcesses implements AutoCloseable {
     return Commands.run(command(List.of(words)));
   }
 
-  /** Runs a test's class to its end. Its first argument is the coordinator. */
+  /** Runs a test's class to its end. Its first argument names the coordinators. */
   public String run(Class<?> main, String... arguments) {
     return Commands.run(program(main, arguments));
   }
 
   /** Starts such a class, whose output is the {@link #log} of its simple name. */
   public Process runInBackground(Class<?> main, String... arguments) {
-    Process process = spawn(program(main, arguments), main.getSimpleName());
+    return runAs(main.getSimpleName(), main, arguments);
+  }
+
+  /** The same, with a log of this name. */
+  public Process runAs(String name, Class<?> main, String... arguments) {
+    Process process = spawn(program(main, arguments), name);
     others.add(process);
     return process;
   }
 
   private List<String> program(Class<?> main, String... arguments) {
-    List<String> all = new ArrayList<>(List.of(coordinator));
+    List<String> all = new ArrayList<>(List.of(coordinators));
     all.addAll(List.of(arguments));
     String classes = main.getProtectionDomain().getCodeSource().getLocation().getPath();
     return Commands.java(classes + File.pathSeparator + classPath, OPTIONS, main, all);

@@ -50,7 +50,7 @@ class ReleasedDataTest {
 
   /** The shards have a snapshot and a log after it, and are amid transactions and a move. */
   @ParameterizedTest
-  @ValueSource(strings = {"0.9.0", "0.10.0", "0.11.0", "0.11.1"})
+  @ValueSource(strings = {"0.9.0", "0.10.0", "0.11.0", "0.11.1", "0.12.0"})
   void itsFoldersAndItsBackupOpenWhole(String release) throws Exception {
     String backup = folder.resolve("realm.backup").toString();
     String founded;
@@ -83,7 +83,7 @@ class ReleasedDataTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.9.1", "0.11.1"})
+  @ValueSource(strings = {"0.9.1", "0.11.1", "0.12.0"})
   void itsPostgresDatabaseOpensWhole(String release) throws Exception {
     try (var postgres = LocalPostgres.start(folder, 1, List.of(), Launcher.loggingTo(folder));
         var cluster =

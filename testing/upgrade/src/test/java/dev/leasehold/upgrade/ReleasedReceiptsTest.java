@@ -101,6 +101,11 @@ class ReleasedReceiptsTest {
     retryRequestMadeWith(Releases.classPath("0.11.1"), RequestIdReusedException.class, "order-1");
   }
 
+  @Test
+  void aReceiptOf0120MatchesOnlyItsRetry() throws Exception {
+    retryRequestMadeWith(Releases.classPath("0.12.0"), RequestIdReusedException.class, "order-1");
+  }
+
   /** Takes what another request under the same id is answered, with a part of its message. */
   private void retryRequestMadeWith(String jars, Class<?> answerToReuse, String message)
       throws Exception {

@@ -26,6 +26,14 @@ record PlayerFaults(Run run, Players players, int count, boolean dropsPackets) i
       return;
     }
     Collections.shuffle(victims, random);
+    if (fault == Fault.ROLLING_RESTART && !mixed) {
+      for (Player each : victims) {
+        each.close();
+        each.awaitEnd();
+        Thread.sleep(LONGEST_CALM_MILLIS);
+      }
+      return;
+    }
     victims =
         victims.subList(0, random.nextInt(4) == 0 ? 1 + random.nextInt(1 + victims.size() / 4) : 1);
     run.note(fault + " " + victims);

@@ -64,7 +64,7 @@ final class Trial {
       names = "--upgrade-from",
       paramLabel = "FOLDER",
       description =
-          "Starts on the jars of another checkout, stops everything, and starts it on this build.")
+          "Starts on the jars of another checkout, and upgrades to this build. It rolls if it can.")
   @Nullable Path upgradeFrom;
 
   private long lastNumber;

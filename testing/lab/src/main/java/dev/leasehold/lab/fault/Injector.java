@@ -5,6 +5,7 @@ import dev.leasehold.lab.cluster.Server;
 import dev.leasehold.server.config.Group;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -55,7 +56,7 @@ public final class Injector {
     chosenGroup = cluster == null || group == null ? null : cluster.group(group);
   }
 
-  /** Starts to stop every process, and to start it on this build. Other faults wait for that. */
+  /** Starts to bring every process to this build. Other faults wait for that. */
   public void startUpgrade(long seed) {
     FutureTask<Boolean> task = new FutureTask<>(() -> upgrade(new Random(seed)));
     upgrade = task;
@@ -68,10 +69,33 @@ public final class Injector {
     upgrade.get();
   }
 
-  /** Half of the time nothing is stopped cleanly, so the folders hold unfinished transactions. */
   private boolean upgrade(Random random) throws IOException, InterruptedException {
-    boolean crashes = random.nextBoolean();
     Thread.sleep(CALM_MILLIS + random.nextInt(CALM_MILLIS));
+    if (cluster().build().isEarlierRelease()) {
+      stopAndStart(random.nextBoolean());
+    } else {
+      roll(random);
+    }
+    say.accept("every process is upgraded");
+    return true;
+  }
+
+  /** Restarts one process at a time, in the order of docs/upgrading.md. */
+  private void roll(Random random) throws IOException, InterruptedException {
+    cluster().build().upgrade();
+    Set<Server> servers = new LinkedHashSet<>(cluster().coordinators());
+    servers.addAll(cluster().servers());
+    for (Server server : servers) {
+      say.accept("upgrading " + server);
+      server.stop();
+      server.start();
+      cluster().awaitHealth();
+    }
+    members.inflict(Fault.ROLLING_RESTART, false, random);
+  }
+
+  /** After a crash, the folders hold unfinished transactions. */
+  private void stopAndStart(boolean crashes) throws IOException, InterruptedException {
     say.accept((crashes ? "killing" : "stopping") + " the earlier release");
     members.killAll(
         () -> {
@@ -90,8 +114,6 @@ public final class Injector {
           cluster().findGroups();
           say.accept("every server is upgraded");
         });
-    say.accept("every process is upgraded");
-    return true;
   }
 
   /**

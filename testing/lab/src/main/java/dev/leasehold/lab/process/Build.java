@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The jars that a member or a server runs on: the lab's own, or those of another Leasehold. */
 public final class Build {
@@ -68,7 +69,9 @@ public final class Build {
             jarOf(Build.class),
             jarOf(Member.class),
             jars.toAbsolutePath().resolve("*").toString()),
-        !Files.exists(jars.resolve("leasehold-core-" + Release.NAME + ".jar")));
+        Stream.of(Release.NAME, Release.OLDEST)
+            .noneMatch(
+                release -> Files.exists(jars.resolve("leasehold-core-" + release + ".jar"))));
   }
 
   private static String jarOf(Class<?> type) throws IOException {

@@ -28,7 +28,7 @@ public final class RunCommand implements Callable<Integer> {
       names = "--upgrade-from",
       paramLabel = "FOLDER",
       description =
-          "Starts as --build does, stops everything, and starts it on this build before any faults.")
+          "Starts as --build does, and upgrades to this build before any faults. It rolls if it can.")
   @Nullable Path upgradeFrom;
 
   @Override
