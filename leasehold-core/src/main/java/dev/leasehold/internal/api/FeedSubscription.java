@@ -43,6 +43,7 @@ final class FeedSubscription implements Feed.Subscription {
 
   /** Runs on the worker's thread. */
   void tick() {
+    handler.tick();
     worker.tick();
     if (worker.isOff() && !off) {
       Logs.of(Feed.class).error("{} waits, since they have been turned off", handler);

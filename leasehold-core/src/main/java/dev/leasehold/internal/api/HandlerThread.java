@@ -1,5 +1,7 @@
 package dev.leasehold.internal.api;
 
+import dev.leasehold.internal.feed.FeedCalls;
+import java.util.concurrent.TimeoutException;
 import dev.leasehold.Feed;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.actor.Daemons;
@@ -44,6 +46,9 @@ final class HandlerThread<T> implements Recipient {
           new ThreadPoolExecutor.DiscardPolicy());
   private volatile @Nullable Thread thread;
 
+  /** The batch whose end the worker has yet to hear. Only the worker's thread uses this. */
+  private @Nullable Calls present;
+
   HandlerThread(
       StoredFeed<T> feed,
       String consumer,
@@ -81,16 +86,39 @@ final class HandlerThread<T> implements Recipient {
 
   @Override
   public void take(OptionalLong missedSinceMillis, List<Portion> batch, Progress progress) {
-    counters.add(Counter.FEED_GAPS, missedSinceMillis.isPresent() ? 1 : 0);
+    Calls calls = new Calls(progress);
+    Runnable report = () -> report(calls);
+    // A thread that cannot be started then fails the batch before it is queued.
+    executor.prestartCoreThread();
     executor.execute(
         () -> {
-          Ending ending = handle(missedSinceMillis, batch, new Calls(progress));
-          workerThread.execute(
-              () -> {
-                counters.add(Counter.FEED_FAILED, ending == Ending.FAILED ? 1 : 0);
-                progress.ended(ending);
-              });
+          Ending ending = Ending.FAILED;
+          try {
+            ending = handle(missedSinceMillis, batch, calls);
+          } finally {
+            calls.ending = ending;
+          }
+          workerThread.execute(report);
         });
+    present = calls;
+    counters.add(Counter.FEED_GAPS, missedSinceMillis.isPresent() ? 1 : 0);
+  }
+
+  /** On the worker's thread, makes up for a thread or a report that a full heap has cost. */
+  void tick() {
+    if (present != null) {
+      executor.prestartCoreThread();
+      report(present);
+    }
+  }
+
+  private void report(Calls calls) {
+    Ending ending = calls.ending;
+    if (ending != null && calls.equals(present)) {
+      present = null;
+      counters.add(Counter.FEED_FAILED, ending == Ending.FAILED ? 1 : 0);
+      calls.progress.ended(ending);
+    }
   }
 
   private Ending handle(OptionalLong missedSinceMillis, List<Portion> batch, Calls calls) {
@@ -124,6 +152,7 @@ final class HandlerThread<T> implements Recipient {
   /** Bounds each call of the handler, since one entry can hold thousands of large values. */
   private final class Calls {
     private final Progress progress;
+    private volatile @Nullable Ending ending;
     private List<T> items = new ArrayList<>();
     private long bytes;
     private int entriesRead;
@@ -168,10 +197,10 @@ final class HandlerThread<T> implements Recipient {
 
     private boolean mayGoOn(int entries, int itemsOfNext) {
       CompletableFuture<Boolean> answer =
-          CompletableFuture.supplyAsync(() -> progress.reached(entries, itemsOfNext), workerThread);
+          CompletableFuture.supplyAsync(() -> equals(present) && progress.reached(entries, itemsOfNext), workerThread);
       try {
-        return !executor.isShutdown() && answer.get();
-      } catch (InterruptedException e) {
+        return !executor.isShutdown() && answer.get(FeedCalls.PATIENCE_NANOS, TimeUnit.NANOSECONDS);
+      } catch (InterruptedException | TimeoutException e) {
         return false;
       } catch (ExecutionException e) {
         throw new CompletionException(e.getCause());

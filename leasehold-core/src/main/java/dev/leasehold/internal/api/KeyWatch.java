@@ -45,7 +45,7 @@ final class KeyWatch<V> implements Watch<V>, Watcher {
   /** Whether a wait has begun since the last read. It may be over before the engine hears of it. */
   private boolean asked;
 
-  private @Nullable Listening listening;
+  private @Nullable WatchListener listening;
 
   /** The newest state, while it is kept for a caller that polls. */
   private @Nullable Value kept;
@@ -117,7 +117,11 @@ final class KeyWatch<V> implements Watch<V>, Watcher {
   @Override
   public CompletableFuture<Void> forEach(
       Consumer<@Nullable V> listener, Consumer<CodecException> undecodable, Executor executor) {
-    Listening begun = new Listening(listener, undecodable, executor);
+    Objects.requireNonNull(listener, "listener");
+    Objects.requireNonNull(undecodable, "undecodable");
+    Objects.requireNonNull(executor, "executor");
+    WatchListener begun =
+        new WatchListener(this, state -> show(state, listener, undecodable), executor);
     synchronized (this) {
       if (!closed && listening != null && !listening.ended.isDone()) {
         throw new IllegalStateException(
@@ -125,80 +129,48 @@ final class KeyWatch<V> implements Watch<V>, Watcher {
       }
       listening = begun;
     }
-    begun.awaitNext();
-    var unused = begun.ended.whenComplete((none, failure) -> begun.stop());
+    gate.watches.follow(begun);
+    begun.begin();
     return begun.ended;
   }
 
-  /** One {@code forEach}. */
-  private final class Listening {
-    final CompletableFuture<Void> ended = new CompletableFuture<>();
-    private final Consumer<@Nullable V> listener;
-    private final Consumer<CodecException> undecodable;
-    private final Executor executor;
-    private volatile @Nullable CompletableFuture<Value> next;
-
-    Listening(
-        Consumer<@Nullable V> listener, Consumer<CodecException> undecodable, Executor executor) {
-      this.listener = Objects.requireNonNull(listener, "listener");
-      this.undecodable = Objects.requireNonNull(undecodable, "undecodable");
-      this.executor = Objects.requireNonNull(executor, "executor");
+  private void show(
+      Value state, Consumer<@Nullable V> listener, Consumer<CodecException> undecodable) {
+    V value;
+    try {
+      value = gate.calls.decode(key, state, codec);
+    } catch (CodecException e) {
+      undecodable.accept(e);
+      return;
     }
+    listener.accept(value);
+  }
 
-    void awaitNext() {
-      CompletableFuture<Value> state =
-          start(new WatchWait<>(found -> found, callbacks(), KeyWatch.this::changed));
-      next = state;
-      if (ended.isDone()) {
-        stop();
-      }
-      var unused =
-          state
-              .thenAcceptAsync(this::show, executor)
-              .whenComplete(
-                  (shown, failure) -> {
-                    if (state.isCancelled()) {
-                      ended.complete(null);
-                    } else if (failure != null) {
-                      ended.completeExceptionally(failure);
-                    } else if (!ended.isDone()) {
-                      awaitNext();
-                    }
-                  });
-    }
-
-    private void show(Value state) {
-      V value;
-      try {
-        value = gate.calls.decode(key, state, codec);
-      } catch (CodecException e) {
-        undecodable.accept(e);
-        return;
-      }
-      listener.accept(value);
-    }
-
-    void stop() {
-      Objects.requireNonNull(next).cancel(false);
-    }
+  WatchWait<Value> newWait() {
+    return new WatchWait<>(found -> found, callbacks(), this::changed);
   }
 
   private <T extends @Nullable Object> CompletableFuture<T> start(WatchWait<T> wait) {
+    start(wait, false);
+    return wait.future();
+  }
+
+  /** {@code isRepeat} says that an earlier try has thrown, at any point. */
+  void start(WatchWait<?> wait, boolean isRepeat) {
     boolean open;
     boolean first;
     synchronized (this) {
       open = !closed;
       asked = open;
-      first = open && waiting.add(wait) && waiting.size() == 1;
+      first = open && wait.given() == null && waiting.add(wait) && waiting.size() == 1;
     }
     if (!open) {
       wait.cancel();
     }
     serve();
-    if (first) {
+    if (first || isRepeat) {
       tellEngine();
     }
-    return wait.future();
   }
 
   private void changed(WatchWait<?> wait) {

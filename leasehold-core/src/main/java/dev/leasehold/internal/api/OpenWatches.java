@@ -1,5 +1,7 @@
 package dev.leasehold.internal.api;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentHashMap;
 import dev.leasehold.Limits;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.internal.watch.Watcher;
@@ -15,6 +17,7 @@ public final class OpenWatches {
   final List<EntryWatch> entries = new CopyOnWriteArrayList<>();
 
   private final Set<KeyWatch<?>> open = new LinkedHashSet<>();
+  private final Set<WatchListener> listeners = ConcurrentHashMap.newKeySet();
   private boolean closed;
 
   synchronized void add(KeyWatch<?> watch) {
@@ -28,6 +31,19 @@ public final class OpenWatches {
 
   synchronized void remove(KeyWatch<?> watch) {
     open.remove(watch);
+  }
+
+  void follow(WatchListener listener) {
+    listeners.add(listener);
+    var unused = listener.ended.whenComplete((none, thrown) -> listeners.remove(listener));
+  }
+
+  /** Has a spare thread repeat the steps that listeners seem to have lost. */
+  public void mendListeners(Executor spareThread) {
+    List<WatchListener> stuck = listeners.stream().filter(WatchListener::needsMending).toList();
+    if (!stuck.isEmpty()) {
+      spareThread.execute(() -> stuck.forEach(WatchListener::mend));
+    }
   }
 
   public synchronized List<Watcher> all() {

@@ -62,9 +62,10 @@ public final class Subscriptions {
       throw new NotAppliedException("This member is closed");
     }
     if (opened++ == 0) {
+      Runnable tick = this::tick;
       var unused =
           thread.scheduleWithFixedDelay(
-              () -> run(this::tick), Worker.TICK_NANOS, Worker.TICK_NANOS, TimeUnit.NANOSECONDS);
+              () -> run(tick), Worker.TICK_NANOS, Worker.TICK_NANOS, TimeUnit.NANOSECONDS);
     }
     HandlerThread<T> recipient =
         new HandlerThread<>(feed, consumer, handler, counters, this::execute);
@@ -87,7 +88,18 @@ public final class Subscriptions {
     try {
       step.run();
     } catch (RuntimeException | Error e) {
-      LOG.error("A step of a feed's consumer has failed, and will be tried again", e);
+      try {
+        LOG.error("A step of a feed's consumer has failed, and will be tried again", e);
+      } catch (OutOfMemoryError full) {
+        // A periodic task that throws never runs again.
+      }
+    }
+  }
+
+  /** Replaces the workers' thread, if it has died at a time when no other could be started. */
+  public void mendThread() {
+    if (!open.isEmpty()) {
+      thread.prestartCoreThread();
     }
   }
 

@@ -22,6 +22,7 @@ final class WatchWait<T extends @Nullable Object> {
   private final Function<Value, T> decode;
   private final Errands errands;
   private final Consumer<WatchWait<?>> onChange;
+  private volatile @Nullable Value given;
 
   /** {@code onChange} hears that a caller has given up, or has come back. */
   WatchWait(Function<Value, T> decode, Executor executor, Consumer<WatchWait<?>> onChange) {
@@ -41,7 +42,13 @@ final class WatchWait<T extends @Nullable Object> {
   }
 
   void give(Value state) {
+    given = state;
     errands.execute(() -> future.settle(() -> decode.apply(state)));
+  }
+
+  /** Returns the state that is on its way to the future, or has reached it. */
+  @Nullable Value given() {
+    return given;
   }
 
   void cancel() {

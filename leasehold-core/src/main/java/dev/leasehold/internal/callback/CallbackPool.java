@@ -270,8 +270,15 @@ public final class CallbackPool implements Executor {
   }
 
   private void run(Runnable completion) {
-    Running running = new Running();
-    RUNNING.set(running);
+    Running running;
+    try {
+      running = new Running();
+      RUNNING.set(running);
+    } catch (OutOfMemoryError full) {
+      // It has left the queue, so its call would never end.
+      completion.run();
+      return;
+    }
     long beganNanos = Clock.SYSTEM.nanos();
     try {
       completion.run();

@@ -260,6 +260,8 @@ final class Delivery {
     List<RangeReader> from = new ArrayList<>();
     List<Portion> entries = new ArrayList<>();
     long missedMillis = Long.MAX_VALUE;
+    // A step that threw may have left pages counted, which the end of this batch would pass over.
+    readers.forEach(reader -> reader.taken = 0);
     for (RangeReader reader : readers) {
       // One that has failed goes alone, so that a bad item holds up no other range.
       boolean alone = reader.pauseNanos > 0 || reader.suspect;
@@ -297,10 +299,15 @@ final class Delivery {
       busy = true;
       interrupted = false;
       busySinceNanos = nowNanos;
-      recipient.take(
-          missedMillis == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(missedMillis),
-          entries,
-          new Batch(from, missedMillis != Long.MAX_VALUE));
+      try {
+        recipient.take(
+            missedMillis == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(missedMillis),
+            entries,
+            new Batch(from, missedMillis != Long.MAX_VALUE));
+      } catch (RuntimeException | Error e) {
+        busy = false;
+        throw e;
+      }
     }
   }
 

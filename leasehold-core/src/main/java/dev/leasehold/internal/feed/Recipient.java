@@ -8,7 +8,7 @@ import java.util.OptionalLong;
 @FunctionalInterface
 public interface Recipient {
   /**
-   * Handles a batch, in one call of that code or in many.
+   * Handles a batch, in one call of that code or in many. If it throws, it has not taken the batch.
    *
    * @param missedSinceMillis present if entries before these may have left the store unread
    */

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.LongMap;
@@ -313,6 +314,22 @@ public final class Batch {
       }
     }
     return strictest != null && lastAwaited > strictest.awaitsUpTo ? strictest : null;
+  }
+
+  /** Returns an open batch that would not fit into one message with a write that has run. */
+  static @Nullable Batch tooLargeBeside(List<Draft> drafts, long writeBytes) {
+    long bytes = writeBytes;
+    for (int i = 0; i < drafts.size(); i++) {
+      Batch open = drafts.get(i).open;
+      if (open != null && open.isFirstAt(drafts, i)) {
+        // It counts characters, of which each takes three bytes at most.
+        bytes += 3 * open.bytes;
+        if (bytes > Message.MAX_BYTES) {
+          return open;
+        }
+      }
+    }
+    return null;
   }
 
   private boolean isFirstAt(List<Draft> drafts, int index) {

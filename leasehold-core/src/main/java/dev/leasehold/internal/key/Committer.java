@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.Limits;
 import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.history.Recorder;
 import dev.leasehold.internal.member.Budgets;
@@ -62,7 +63,17 @@ public final class Committer {
    * may.
    */
   public boolean admits(Job job) {
-    Batch full = Batch.inTheWayOf(job.drafts());
+    return admitsAfter(Batch.inTheWayOf(job.drafts()), job);
+  }
+
+  /** The same for a job whose code has run, so that its size is known. */
+  public boolean admits(Job job, Effect effect) {
+    long bytes = CommitSize.mostFor(job.drafts(), effect);
+    return !CommitSize.mayFillMessage(bytes)
+        || admitsAfter(Batch.tooLargeBeside(job.drafts(), bytes), job);
+  }
+
+  private boolean admitsAfter(@Nullable Batch full, Job job) {
     if (full != null) {
       full.waiting = full.waiting.isEmpty() ? new ArrayList<>() : full.waiting;
       full.waiting.add(job);
@@ -85,7 +96,7 @@ public final class Committer {
       }
     }
     Entry lead = state == null ? null : state.entry;
-    if (batch == null) {
+    if (batch == null && resultBytes < Limits.MAX_VALUE_BYTES) {
       batch = joinsCrowd(job.drafts(), lead) ? crowd : null;
     }
     if (batch == null) {

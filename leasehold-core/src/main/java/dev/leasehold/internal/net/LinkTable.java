@@ -95,8 +95,13 @@ final class LinkTable {
     if (bufferBytes > PLENTY_BYTES && isFull(peer)) {
       reportLoss(peer);
     } else {
-      bufferBytes += peer.outbox.add(message, peer.link == null ? null : peer.link.level());
-      flushSoon(peer);
+      try {
+        bufferBytes += peer.outbox.add(message, peer.link == null ? null : peer.link.level());
+        flushSoon(peer);
+      } catch (Outbox.TooLarge e) {
+        // It counts as lost, so its request times out, and the process serves all others.
+        LOG.error("Dropping a message to {}, which is a bug of Leasehold", to, e);
+      }
     }
   }
 

@@ -28,6 +28,15 @@ final class Outbox {
 
   private long unfittedBytes;
 
+  /** No peer would accept a message of this length. */
+  static final class TooLarge extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    TooLarge(Message message, int length) {
+      super("Message " + message.tag() + " has " + length + " bytes, over " + Message.MAX_BYTES);
+    }
+  }
+
   Outbox(Buffers buffers) {
     this.buffers = buffers;
   }
@@ -73,8 +82,7 @@ final class Outbox {
   /** Returns the length, unless no peer would accept a message of it. */
   static int checkedLength(Message message, int length) {
     if (length > Message.MAX_BYTES) {
-      throw new IllegalArgumentException(
-          "Message " + message.tag() + " has " + length + " bytes, over " + Message.MAX_BYTES);
+      throw new TooLarge(message, length);
     }
     return length;
   }

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.owner;
 
+import dev.leasehold.internal.key.CommitSize;
 import dev.leasehold.internal.history.Recorder;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Arrival;
@@ -215,6 +216,7 @@ final class SeriesWriter {
     if (effect.cause() != null
         || effect.result().size() > Series.MOST_RESULT_BYTES
         || ranNanos >= Spent.LEAST_NANOS
+        || CommitSize.mayFillMessage(CommitSize.mostFor(drafts, effect))
         || (states.size() == 1 && lead.open() == null && !suitsAPool(effect))
         || effects.refusalOf(run.stamp(), effect) != null) {
       call.ran(values, effect, beganNanos, beganNanos + ranNanos);

@@ -372,6 +372,10 @@ final class Writer {
       }
       return;
     }
+    if (!committer.admits(job, effect)) {
+      job.ranAside(drafts.stream().map(draft -> draft.value).toList(), effect);
+      return;
+    }
     Stamp filed =
         !job.leavesReceipt()
             ? null

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.runtime;
 
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Actor;
@@ -45,6 +46,7 @@ import org.slf4j.Logger;
  * on a thread of its own, so that renewals never wait behind data traffic or user code.
  */
 public final class Assembly {
+  private static final long MEND_GAP_NANOS = 2 * Timing.SECOND_NANOS;
   private static final Logger LOG = Logs.of(Assembly.class);
 
   private final CheckedClock checkedClock;
@@ -69,6 +71,7 @@ public final class Assembly {
   private volatile @Nullable Lease lease;
   private volatile @Nullable String whyEnded;
   private boolean reportedHang;
+  private long mendNanos = Long.MIN_VALUE;
 
   /**
    * Builds the actors. The member works once they run and {@link #useStore} has been called.
@@ -339,12 +342,26 @@ public final class Assembly {
       if (settings.callbacks() instanceof CallbackPool pool) {
         pool.relieveIfStuck(clock.nanos(), settings.timeoutNanos());
       }
+      mendFollowers(clock.nanos());
       String hang = supervisor.hang();
       if (hang != null && !reportedHang) {
         LOG.error("This member is not live: {}", hang);
       }
       reportedHang = hang != null;
       return hang == null;
+    }
+
+    /** A full heap can cost them a step or a thread. */
+    private void mendFollowers(long nowNanos) {
+      if (nowNanos >= mendNanos) {
+        mendNanos = nowNanos + MEND_GAP_NANOS;
+        try {
+          watches.mendListeners(spareThread);
+          subscriptions.mendThread();
+        } catch (OutOfMemoryError stillFull) {
+          // The renewal must not wait for the next try.
+        }
+      }
     }
 
     @Override

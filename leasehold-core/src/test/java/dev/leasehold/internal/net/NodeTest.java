@@ -360,13 +360,25 @@ class NodeTest {
   }
 
   @Test
+  void aMessageThatIsTooLargeIsLostAndFailsNothingElse() throws Exception {
+    BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+    Station a = start(server().onFailure(failures::add));
+    Station b = start(server());
+
+    a.send(b.address(), new Note(1), new Note(2, new byte[Message.MAX_BYTES]), new Note(3));
+
+    assertThat(List.of(b.nextNumber(), b.nextNumber())).containsExactly(1L, 3L);
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
   void aFailureIsPassedOnAndTheNodeRunsOn() throws Exception {
     BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     Station a = start(server().onFailure(failures::add));
     Station b = start(server());
 
-    a.send(b.address(), new Note(1), new Note(2, new byte[Message.MAX_BYTES]));
-    assertThat(next(failures)).hasMessageContaining("over " + Message.MAX_BYTES);
+    a.send(b.address(), new Note(1), new Message() {});
+    assertThat(next(failures)).isInstanceOf(RuntimeException.class);
     a.send(b.address(), new Note(3));
 
     assertThat(List.of(b.nextNumber(), b.nextNumber())).containsExactly(1L, 3L);
