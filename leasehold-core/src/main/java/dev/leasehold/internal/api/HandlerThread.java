@@ -1,10 +1,9 @@
 package dev.leasehold.internal.api;
 
-import dev.leasehold.internal.feed.FeedCalls;
-import java.util.concurrent.TimeoutException;
 import dev.leasehold.Feed;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.actor.Daemons;
+import dev.leasehold.internal.feed.FeedCalls;
 import dev.leasehold.internal.feed.Recipient;
 import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.member.Counters;
@@ -21,6 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -197,7 +197,8 @@ final class HandlerThread<T> implements Recipient {
 
     private boolean mayGoOn(int entries, int itemsOfNext) {
       CompletableFuture<Boolean> answer =
-          CompletableFuture.supplyAsync(() -> equals(present) && progress.reached(entries, itemsOfNext), workerThread);
+          CompletableFuture.supplyAsync(
+              () -> equals(present) && progress.reached(entries, itemsOfNext), workerThread);
       try {
         return !executor.isShutdown() && answer.get(FeedCalls.PATIENCE_NANOS, TimeUnit.NANOSECONDS);
       } catch (InterruptedException | TimeoutException e) {

@@ -1,14 +1,14 @@
 package dev.leasehold.internal.api;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.leasehold.Limits;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.internal.watch.Watcher;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
 /** A member's watches. They outlive an engine that fails, and end with the member. */

@@ -1,6 +1,5 @@
 package dev.leasehold.internal.key;
 
-import dev.leasehold.internal.wire.Message;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.LongMap;
@@ -12,6 +11,7 @@ import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;

@@ -329,6 +329,7 @@ public final class LeaseKeeper implements Actor {
       return;
     }
     lastMember = joined.member();
+    clusterLevel.raiseTo(joined.level());
     Lease lease =
         new Lease(
             new Member(joined.member(), memberAddress),

@@ -21,29 +21,33 @@ import org.jspecify.annotations.Nullable;
 public final class LeaseMessages {
   private static final int JOINED = 49;
   private static final int JOINED_WITH_MAPS = 58;
+  private static final int JOINED_AT_LEVEL = 548;
   private static final Message.Reader DECLARED = Messages.declaredIn(LeaseMessages.class);
 
   private LeaseMessages() {}
 
   static @Nullable Message read(int tag, Buffer in) {
     return switch (tag) {
-      case JOINED -> new Joined(Wire.getNumber(in), Layout.get(in));
+      case JOINED -> new Joined(Wire.getNumber(in), Layout.get(in), Level.OLDEST);
       case JOINED_WITH_MAPS -> getJoinedWithMaps(in);
+      case JOINED_AT_LEVEL ->
+          new Joined(Wire.getNumber(in), getWithMaps(in), Level.common(in.readUnsignedByte()));
       default -> DECLARED.read(tag, in);
     };
   }
 
   private static Joined getJoinedWithMaps(Buffer in) {
-    Joined joined =
-        new Joined(
-            Wire.getNumber(in),
-            Layout.get(in)
-                .with(Tier.PARTITIONS, RangeMap.get(in))
-                .with(Tier.SHARDS, RangeMap.get(in)));
+    Joined joined = new Joined(Wire.getNumber(in), getWithMaps(in), Level.OLDEST);
     if (joined.layout.isFounding()) {
       throw new MalformedException("a layout with maps that needs none");
     }
     return joined;
+  }
+
+  private static Layout getWithMaps(Buffer in) {
+    return Layout.get(in)
+        .with(Tier.PARTITIONS, RangeMap.get(in))
+        .with(Tier.SHARDS, RangeMap.get(in));
   }
 
   /**
@@ -55,20 +59,39 @@ public final class LeaseMessages {
   @Tag(48)
   public record Join(String clusterId, @Fixed long nonce, Address address) implements Message {}
 
-  /** Admits a member, whose lease counts from when it first sent its {@link Join}. */
-  public record Joined(long member, Layout layout) implements Message {
+  /**
+   * Admits a member, whose lease counts from when it first sent its {@link Join}.
+   *
+   * @param level the {@link ClusterLevel}
+   */
+  public record Joined(long member, Layout layout, Level level) implements Message {
+    public Joined(long member, Layout layout) {
+      this(member, layout, Level.CURRENT);
+    }
+
     @Override
     public int tag() {
+      if (level != Level.OLDEST) {
+        return JOINED_AT_LEVEL;
+      }
       return layout.isFounding() ? JOINED : JOINED_WITH_MAPS;
+    }
+
+    @Override
+    public @Nullable Message at(Level peer) {
+      return peer.has(level) ? this : null;
     }
 
     @Override
     public void write(Buffer out) {
       Wire.putNumber(out, member);
       Layout.put(out, layout);
-      if (!layout.isFounding()) {
+      if (tag() != JOINED) {
         RangeMap.put(out, layout.partitionMap());
         RangeMap.put(out, layout.shardMap());
+      }
+      if (tag() == JOINED_AT_LEVEL) {
+        out.writeByte(level.ordinal());
       }
     }
   }
@@ -148,8 +171,8 @@ public final class LeaseMessages {
   public record HistoriesAre(List<Sighting> shards) implements Message {}
 
   /**
-   * Tells the {@link ClusterLevel}, once that is above the oldest. It comes just before an
-   * admission and with each renewal. A member sends it to a rebuilt coordinator. No envelope.
+   * Tells the {@link ClusterLevel}. It comes with each renewal of a member that was admitted below
+   * it, and a member sends it to a rebuilt coordinator. No envelope.
    */
   @Tag(547)
   public record ClusterLevelIs(int ordinal) implements Message {

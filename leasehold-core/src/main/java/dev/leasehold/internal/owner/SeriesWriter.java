@@ -1,9 +1,9 @@
 package dev.leasehold.internal.owner;
 
-import dev.leasehold.internal.key.CommitSize;
 import dev.leasehold.internal.history.Recorder;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Arrival;
+import dev.leasehold.internal.key.CommitSize;
 import dev.leasehold.internal.key.Committer;
 import dev.leasehold.internal.key.Draft;
 import dev.leasehold.internal.key.Entry;

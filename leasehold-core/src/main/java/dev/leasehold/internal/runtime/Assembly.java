@@ -1,6 +1,5 @@
 package dev.leasehold.internal.runtime;
 
-import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Actor;
@@ -26,6 +25,7 @@ import dev.leasehold.internal.member.CheckedClock;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.watch.Watches;
 import dev.leasehold.store.Store;
 import java.time.Instant;

@@ -2,6 +2,7 @@ package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
@@ -15,6 +16,7 @@ record LeaseEntry(long wallMillis, List<Change> changes) {
   private static final int END = 4;
   private static final int MARK = 5;
   private static final int EXPIRY = 6;
+  private static final int LEVEL = 7;
 
   sealed interface Change {}
 
@@ -32,6 +34,9 @@ record LeaseEntry(long wallMillis, List<Change> changes) {
 
   /** Replaces the external store's mark, if it is as expected. */
   record ReplaceMark(byte[] expected, byte[] next) implements Change {}
+
+  /** Every process of the cluster can read this level, and no older one may come. */
+  record RaiseLevel(Level level) implements Change {}
 
   /** Changes nothing. Earlier releases logged it to keep older members out. */
   record AllowExpiry() implements Change {}
@@ -67,6 +72,8 @@ record LeaseEntry(long wallMillis, List<Change> changes) {
       Wire.putBytes(out, mark.next);
     } else if (change instanceof AllowExpiry) {
       out.writeByte(EXPIRY);
+    } else if (change instanceof RaiseLevel raise) {
+      out.writeByte(LEVEL).writeByte(raise.level.ordinal());
     }
   }
 
@@ -79,6 +86,7 @@ record LeaseEntry(long wallMillis, List<Change> changes) {
       case END -> new End(Wire.getNumber(in), in.readBoolean());
       case MARK -> new ReplaceMark(Wire.getBytes(in), Wire.getBytes(in));
       case EXPIRY -> new AllowExpiry();
+      case LEVEL -> new RaiseLevel(Level.common(in.readUnsignedByte()));
       default -> throw new MalformedException("a lease change of kind " + kind);
     };
   }

@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.ExpiryMessages.SweepTurn;
 import dev.leasehold.internal.lease.LeaseKeeper;
+import dev.leasehold.internal.lease.LeaseMessages.ClusterLevelIs;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;
@@ -19,6 +20,7 @@ import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.StoreMarks;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.ServerMessages.Halted;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.LeaseEntry.Admit;
 import dev.leasehold.server.coordinator.LeaseEntry.Change;
@@ -66,6 +68,7 @@ final class LeaseLeader {
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaseLeader.class);
 
+  final LevelRise levelRise;
   private final Env env;
   private final ReplicatedLog<Runnable> log;
   private final Supplier<Layout> layout;
@@ -119,7 +122,16 @@ final class LeaseLeader {
     this.clock = new ListeningClock(env.clock());
     this.groupClock = groupClock;
     this.notices = new RosterNotices(env, table);
+    this.levelRise = new LevelRise(env, log, layout, table, this::raiseLevel);
     table.holders().forEach(this::count);
+  }
+
+  private void raiseLevel() {
+    propose(
+        new LeaseEntry.RaiseLevel(Level.CURRENT),
+        () ->
+            LOG.info(
+                "The cluster is at level {}, and now refuses earlier releases", Level.CURRENT));
   }
 
   private Count count(Holder holder) {
@@ -140,7 +152,9 @@ final class LeaseLeader {
 
   /** Runs {@code welcome} just before the member is given its lease, and the other just after. */
   void join(Caller caller, Join join, Runnable welcome, Runnable remind) {
-    if (table.holders().size() >= MAX_MEMBERS || awaitsSecondClock()) {
+    if (table.holders().size() >= MAX_MEMBERS
+        || awaitsSecondClock()
+        || !levelRise.admit(caller.address())) {
       caller.busy(env);
       return;
     }
@@ -157,7 +171,7 @@ final class LeaseLeader {
             tellNews(caller);
             tellCoordinator(caller);
             welcome.run();
-            caller.reply(env, new Joined(holder.member.id(), layout.get()));
+            caller.reply(env, new Joined(holder.member.id(), layout.get(), table.level()));
             remind.run();
             notices.heard(holder, caller.address());
             notices.tell(holder, caller.address(), Known.NOTHING);
@@ -192,8 +206,12 @@ final class LeaseLeader {
     count.heardNanos = clock.nanos();
     massSilence.heard(identity.member(), count.heardNanos);
     notices.heard(holder, caller.address());
+    levelRise.renewed();
     Runnable tell =
         () -> {
+          if (table.predatesLevel(holder)) {
+            env.send(caller.address(), new ClusterLevelIs(table.level()));
+          }
           remind.run();
           notices.tell(holder, caller.address(), renew.known());
         };

@@ -7,6 +7,7 @@ import dev.leasehold.internal.lease.ExpiryMessages.OfferToSweep;
 import dev.leasehold.internal.lease.FleetMessages.AskFleet;
 import dev.leasehold.internal.lease.GatewayMessages.Announce;
 import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
+import dev.leasehold.internal.lease.LeaseMessages.ClusterLevelIs;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Leave;
 import dev.leasehold.internal.lease.LeaseMessages.Renew;
@@ -27,6 +28,7 @@ import dev.leasehold.internal.rpc.ServerMessages.AskServers;
 import dev.leasehold.internal.rpc.ServerMessages.Halted;
 import dev.leasehold.internal.rpc.ServerMessages.HaveSeen;
 import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.RosterMessages.AskRoster;
 import dev.leasehold.server.coordinator.RosterMessages.ListMembers;
@@ -74,7 +76,6 @@ public final class LeaseRole implements Role<Runnable> {
   private final ReplicatedLog<Runnable> log;
   private final Shape shape;
   private final Mandate mandate;
-  private final LevelPart clusterLevel;
   private final Audit audit;
   private final GroupClock groupClock;
   private final GatewayList gateways = new GatewayList();
@@ -124,12 +125,10 @@ public final class LeaseRole implements Role<Runnable> {
             this::heardShardMap,
             facts,
             groupClock);
-    this.clusterLevel = new LevelPart(new PartContext(), () -> table.isNew());
     parts.add(mandate);
     parts.add(facts);
     parts.add(new AnchorPart(new PartContext()));
     parts.add(new TimerRunners(new PartContext(), timersInUse));
-    parts.add(clusterLevel);
   }
 
   private void heardShardMap(RangeMap map) {
@@ -191,7 +190,9 @@ public final class LeaseRole implements Role<Runnable> {
     if (Question.refuseStray(env, from, message, GroupId.LEASES)) {
       return;
     }
-    clusterLevel.heard(from);
+    if (leader != null) {
+      leader.levelRise.heard(from);
+    }
     if (!(message instanceof Request)
         && parts.stream().anyMatch(part -> part.receive(from, message))) {
       return;
@@ -208,6 +209,8 @@ public final class LeaseRole implements Role<Runnable> {
       relay.heard(seen);
     } else if (message instanceof Halted halted && leader != null) {
       leader.heard(halted);
+    } else if (message instanceof ClusterLevelIs told && leader != null) {
+      leader.levelRise.told(told.level());
     } else if (message instanceof Announce) {
       gateways.announced(from, env.clock().nanos());
     } else if (message instanceof ServersAre news && news.isAll()) {
@@ -263,7 +266,6 @@ public final class LeaseRole implements Role<Runnable> {
       leader.renew(caller, renew, () -> remind(caller));
     } else if (body instanceof Join join
         && (join.clusterId().isEmpty() || ours(join.clusterId()))) {
-      clusterLevel.beforeAdmission();
       leader.join(
           caller,
           join,
@@ -326,7 +328,11 @@ public final class LeaseRole implements Role<Runnable> {
     if (!isOldPermit(entry)
         && !shape.apply(entry)
         && parts.stream().noneMatch(part -> part.apply(entry))) {
+      Level before = table.level();
       table.apply(LeaseEntry.of(entry), audit);
+      if (table.level() != before) {
+        env.requireLevel(table.level());
+      }
     }
     if (attachment != null) {
       attachment.run();
@@ -348,6 +354,10 @@ public final class LeaseRole implements Role<Runnable> {
   private List<Figure> ownFigures() {
     return List.of(
         new Figure("members", "Members that hold a lease", table.holders().size()),
+        new Figure(
+            "upgrade_pending",
+            "1 while the cluster still admits the previous release, and keeps to its formats",
+            table.isNew() || table.level() == Level.CURRENT ? 0 : 1),
         new Figure("lease_renewals_total", "Renewals that this replica granted", renewals),
         new Figure(
             "lease_expiries_total",
@@ -396,6 +406,7 @@ public final class LeaseRole implements Role<Runnable> {
   @Override
   public void restore(Path directory) throws IOException {
     table = LeaseTable.restore(directory);
+    env.requireLevel(table.level());
     shape.restore(directory);
     for (LeasePart part : parts) {
       part.restore(directory);

@@ -4,6 +4,7 @@ import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.coordinator.LeaseEntry.Admit;
 import dev.leasehold.server.coordinator.LeaseEntry.Change;
@@ -40,6 +41,10 @@ final class LeaseTable {
   private long expiries;
   private byte[] storeMark = {};
   private long storeMarkedMillis;
+  private Level level = Level.OLDEST;
+
+  /** The lowest id that was issued at that level. */
+  private long levelSinceMember;
 
   /** A member that has a lease. */
   static final class Holder {
@@ -79,6 +84,9 @@ final class LeaseTable {
           && Arrays.equals(mark.expected(), storeMark)) {
         storeMark = mark.next();
         storeMarkedMillis = entry.wallMillis();
+      } else if (change instanceof LeaseEntry.RaiseLevel raise && !level.has(raise.level())) {
+        level = raise.level();
+        levelSinceMember = nextMember;
       }
     }
     audit.flush();
@@ -127,6 +135,16 @@ final class LeaseTable {
     return nextMember == 1;
   }
 
+  /** Returns what every process of the cluster can read. */
+  Level level() {
+    return level;
+  }
+
+  /** Whether the level has risen since a member was admitted. */
+  boolean predatesLevel(Holder holder) {
+    return holder.member.id() < levelSinceMember;
+  }
+
   long nextMember() {
     return nextMember;
   }
@@ -163,6 +181,9 @@ final class LeaseTable {
       Wire.putNumber(out.writeLong(holder.nonce), holder.silentNanos);
       out.writeBoolean(holder.revoked);
     }
+    if (level != Level.OLDEST) {
+      Wire.putNumber(out.writeByte(level.ordinal()), levelSinceMember);
+    }
 
     Buffer mark = new Buffer(256);
     if (storeMark.length > 0) {
@@ -196,7 +217,11 @@ final class LeaseTable {
         holder.revoked = in.readBoolean();
         table.add(holder);
       }
-      // An earlier release may have left one more byte, which means nothing now.
+      // An earlier release may have left a single byte here, which means nothing now.
+      if (in.readableBytes() > 1) {
+        table.level = Level.common(in.readUnsignedByte());
+        table.levelSinceMember = Wire.getNumber(in);
+      }
       table.restoreMark(directory.resolve(MARK_FILE));
       return table;
     }

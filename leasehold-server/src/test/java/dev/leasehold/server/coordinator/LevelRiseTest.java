@@ -20,7 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class LevelPartTest {
+class LevelRiseTest {
   private static final Address GATEWAY = new Address("gateway", 1);
   private static final Address PARTITION = new Address("partition", 1);
   private static final Layout LAYOUT =
@@ -32,7 +32,7 @@ class LevelPartTest {
           Script.LAYOUT.receiptRetention());
 
   private final List<Message> told = new ArrayList<>();
-  private final Script script = coordinator();
+  private Script script = coordinator();
 
   private Script coordinator() {
     Script made = new Script(s -> new LeaseRole(s, s, LAYOUT, Generation.FIRST, Audit.NONE));
@@ -48,7 +48,11 @@ class LevelPartTest {
   private Renew join(long nonce) {
     List<Message> answers = script.call(new Join("", nonce, Script.CLIENT));
     script.quorum();
-    return new Renew(new Identity("one", ((Joined) answers.get(0)).member(), nonce));
+    Joined joined = (Joined) answers.get(0);
+    if (joined.level() != Level.OLDEST) {
+      told.add(new ClusterLevelIs(joined.level()));
+    }
+    return new Renew(new Identity("one", joined.member(), nonce));
   }
 
   /** Admits an old member, which is then replaced by a new one. */
@@ -78,24 +82,25 @@ class LevelPartTest {
 
   @Test
   void aNewClustersFirstMemberIsToldWithItsAdmission() {
-    join(1);
+    renewFor(join(1), 2);
     assertReached();
+    assertThat(told).hasSize(1);
   }
 
   @Test
   void anOldMemberKeepsTheLevelDownForAsLongAsItRuns() {
     script.older.add(Script.CLIENT);
-    renewFor(join(1), 3 * LevelPart.QUIET_SECONDS);
+    renewFor(join(1), 3 * LevelRise.QUIET_SECONDS);
     assertNotReached();
   }
 
   @Test
   void itRisesAMinuteAfterTheLastOldProcess() {
     Renew renew = upgradeMember();
-    renewFor(renew, LevelPart.QUIET_SECONDS - 1);
+    renewFor(renew, LevelRise.QUIET_SECONDS - 1);
     script.older.add(GATEWAY);
     script.role.receive(GATEWAY, new Announce());
-    renewFor(renew, LevelPart.QUIET_SECONDS - 1);
+    renewFor(renew, LevelRise.QUIET_SECONDS - 1);
     assertNotReached();
     renewFor(renew, 3);
     assertReached();
@@ -104,7 +109,7 @@ class LevelPartTest {
   @Test
   void timeWithoutAnyMemberDoesNotCount() {
     upgradeMember();
-    script.run(3000L * LevelPart.QUIET_SECONDS, true);
+    script.run(3000L * LevelRise.QUIET_SECONDS, true);
     renewFor(join(3), 5);
     assertNotReached();
   }
@@ -113,7 +118,7 @@ class LevelPartTest {
   void itWaitsForEveryServer() {
     Renew renew = upgradeMember();
     script.older.add(PARTITION);
-    renewFor(renew, 2 * LevelPart.QUIET_SECONDS);
+    renewFor(renew, 2 * LevelRise.QUIET_SECONDS);
     assertNotReached();
     script.older.clear();
     renewFor(renew, 2);
@@ -139,10 +144,15 @@ class LevelPartTest {
 
   @Test
   void aSnapshotKeepsIt(@TempDir Path folder) throws IOException {
-    join(1);
+    Renew renew = upgradeMember();
+    renewFor(renew, LevelRise.QUIET_SECONDS + 2);
     script.role.snapshot().writeTo(folder);
-    Script restarted = coordinator();
-    restarted.role.restore(folder);
-    assertThat(restarted.required).isEqualTo(Level.CURRENT);
+    told.clear();
+
+    script = coordinator();
+    script.role.restore(folder);
+    script.role.startedLeading();
+    renewFor(renew, 1);
+    assertReached();
   }
 }
