@@ -128,8 +128,8 @@ class LevelRiseTest {
   @Test
   void noOldMemberIsAdmittedWhileTheEntryIsOnItsWay() {
     script.call(new Join("", 1, Script.CLIENT));
-    script.older.add(GATEWAY);
-    List<Message> answers = script.call(new Join("", 2, GATEWAY));
+    script.older.add(Script.CLIENT);
+    List<Message> answers = script.call(new Join("", 2, Script.CLIENT));
     script.quorum();
     assertThat(answers).isNotEmpty().noneMatch(Joined.class::isInstance);
   }

@@ -78,7 +78,7 @@ class RollingUpgradeTest {
     awaitPlay();
     assertThat(cluster.operate("migrate", "heroes", "--to", "1"))
         .contains("no other version is left");
-    assertThatThrownBy(() -> cluster.use(released).operate("get", "letters/a1"))
+    assertThatThrownBy(() -> cluster.use(released).operate("put", "notes/ada", "late"))
         .hasMessageContaining("has been upgraded to 0.13");
     awaitPlay();
     cluster.use(THIS_BUILD).operate("status");
