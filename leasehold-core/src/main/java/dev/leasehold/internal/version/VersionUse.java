@@ -43,6 +43,12 @@ public final class VersionUse {
     return now != null && now.hasVersion0;
   }
 
+  /** Whether anything that is stored may be of an earlier version than the codec's newest. */
+  public boolean mayHoldOlder() {
+    Known now = known;
+    return (now == null ? codec.range.oldest() : now.versions.oldest()) < codec.range.newest();
+  }
+
   /** Returns why this build must not use the subject, or null if nothing says so yet. */
   public @Nullable String refusal() {
     return verdict.getNow(Optional.empty()).orElse(null);
