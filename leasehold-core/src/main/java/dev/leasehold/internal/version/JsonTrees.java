@@ -1,10 +1,12 @@
 package dev.leasehold.internal.version;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BigIntegerNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
@@ -18,8 +20,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.Map;
 
 /**
  * JSON as the trees that migrations change. Jackson's own reader either rounds long decimals or
@@ -63,7 +67,18 @@ final class JsonTrees {
     BigDecimal exact = new BigDecimal(text);
     return exact.signum() == 0 && text.startsWith("-")
         ? DoubleNode.valueOf(-0.0)
-        : DecimalNode.valueOf(exact);
+        : new SpelledNumber(exact, text);
+  }
+
+  /** The number alone would write the double 1.2345678E7 as an integer. */
+  private static final class SpelledNumber extends DecimalNode {
+    private static final long serialVersionUID = 1;
+    private final String text;
+
+    SpelledNumber(BigDecimal number, String text) {
+      super(number);
+      this.text = text;
+    }
   }
 
   private static JsonNode readObject(JsonParser in) throws IOException {
@@ -87,10 +102,34 @@ final class JsonTrees {
   }
 
   static byte[] write(JsonNode tree) {
-    try {
-      return WRITER.writeValueAsBytes(tree);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (JsonGenerator out = WRITER.createGenerator(bytes)) {
+      write(tree, out, WRITER.getSerializerProviderInstance());
     } catch (IOException e) {
       throw new CodecException("The JSON cannot be written: " + e.getMessage(), e);
+    }
+    return bytes.toByteArray();
+  }
+
+  private static void write(JsonNode tree, JsonGenerator out, SerializerProvider leaves)
+      throws IOException {
+    if (tree instanceof SpelledNumber number) {
+      out.writeNumber(number.text);
+    } else if (tree.isObject()) {
+      out.writeStartObject();
+      for (Map.Entry<String, JsonNode> field : tree.properties()) {
+        out.writeFieldName(field.getKey());
+        write(field.getValue(), out, leaves);
+      }
+      out.writeEndObject();
+    } else if (tree.isArray()) {
+      out.writeStartArray();
+      for (JsonNode element : tree) {
+        write(element, out, leaves);
+      }
+      out.writeEndArray();
+    } else {
+      tree.serialize(out, leaves);
     }
   }
 }

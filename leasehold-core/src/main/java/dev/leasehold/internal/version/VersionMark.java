@@ -40,13 +40,19 @@ public enum VersionMark {
     @Override
     byte[] marked(int version, byte[] body) {
       byte[] number = Integer.toString(version).getBytes(US_ASCII);
-      boolean wraps = body.length < 2 || body[0] != '{' || body[1] != '"';
-      int more = wraps ? WRAPPING.length + 1 : 0;
-      ByteBuffer out = ByteBuffer.allocate(OPENING.length + number.length + body.length + more);
-      out.put(OPENING).put(number);
-      return wraps
-          ? out.put(WRAPPING).put(body).put((byte) '}').array()
-          : out.put((byte) ',').put(body, 1, body.length - 1).array();
+      int brace = skipSpace(body, 0);
+      boolean isObject = brace < body.length && body[brace] == '{';
+      int rest = isObject ? skipSpace(body, brace + 1) : 0;
+      byte[] joint = !isObject ? WRAPPING : startsWith(body, rest, CLOSING) ? NOTHING : SEPARATOR;
+      byte[] end = isObject ? NOTHING : CLOSING;
+      return ByteBuffer.allocate(
+              OPENING.length + number.length + joint.length + body.length - rest + end.length)
+          .put(OPENING)
+          .put(number)
+          .put(joint)
+          .put(body, rest, body.length - rest)
+          .put(end)
+          .array();
     }
   },
 
@@ -75,6 +81,9 @@ public enum VersionMark {
   private static final String WRAPPED = "@leasehold.value";
   private static final byte[] QUOTED = ('"' + NAME + '"').getBytes(US_ASCII);
   private static final byte[] OPENING = ("{\"" + NAME + "\":").getBytes(US_ASCII);
+  private static final byte[] NOTHING = {};
+  private static final byte[] SEPARATOR = {','};
+  private static final byte[] CLOSING = {'}'};
   private static final byte[] COMMA = ",\"".getBytes(US_ASCII);
   private static final byte[] WRAPPING = (",\"" + WRAPPED + "\":").getBytes(US_ASCII);
 
@@ -101,10 +110,7 @@ public enum VersionMark {
 
   /** The same for a tool, which does not know the kind of codec. */
   public static int versionOfAny(byte[] stored) {
-    int first = 0;
-    while (first < stored.length && Character.isWhitespace(stored[first])) {
-      first++;
-    }
+    int first = skipSpace(stored, 0);
     return (first < stored.length && stored[first] == '{' ? MEMBER : HEADER).versionOf(stored);
   }
 
@@ -157,6 +163,14 @@ public enum VersionMark {
       }
     }
     return false;
+  }
+
+  private static int skipSpace(byte[] json, int from) {
+    int at = from;
+    while (at < json.length && Character.isWhitespace(json[at])) {
+      at++;
+    }
+    return at;
   }
 
   private static boolean isDigit(byte next) {

@@ -96,11 +96,7 @@ public final class VersionedCodec<V> implements Codec<V> {
   /** Decodes bytes. They are {@code checked} if an earlier reading has taken them. */
   public V read(byte[] stored, boolean checked) {
     VersionMark.Split split = readable(stored);
-    return read(split, split.version(), checked);
-  }
-
-  /** {@code origin} is the version from which the functions up have made these bytes. */
-  private V read(VersionMark.Split split, int origin, boolean checked) {
+    int origin = split.version();
     byte[] body = raised(split.body(), split.version(), range.newest(), !checked);
     try {
       return StrictReads.read(plain, body, checked);
@@ -171,11 +167,23 @@ public final class VersionedCodec<V> implements Codec<V> {
    */
   Converted convert(byte[] stored, @Nullable Object decoded, int to) {
     VersionMark.Split split = readable(stored);
-    if (to >= split.version()) {
-      byte[] raised = raised(split.body(), split.version(), to, true);
-      var unused = read(new VersionMark.Split(to, raised), split.version(), false);
-      return new Converted(mark.add(to, raised), null);
+    if (to < split.version()) {
+      return lowered(split, decoded != null ? decoded : read(stored, false), to);
     }
+    V value = read(stored, false);
+    if (to > split.version() && range.writes(to)) {
+      // What a function up leaves out would take the default of whichever build reads it later.
+      Converted written = lowered(mark.split(encode(value)), value, to);
+      if (written.loss() == null) {
+        return written;
+      } else if (to == range.newest()) {
+        throw new CodecException("Its class does not write all of it: " + written.loss(), null);
+      }
+    }
+    return new Converted(mark.add(to, raised(split.body(), split.version(), to, false)), null);
+  }
+
+  private Converted lowered(VersionMark.Split split, Object value, int to) {
     byte[] body = split.body();
     for (int version = split.version(); version > to; version--) {
       Step step = stepTo(version);
@@ -186,7 +194,6 @@ public final class VersionedCodec<V> implements Codec<V> {
       body = running("down from", step, () -> step.down(after));
     }
     byte[] lowered = mark.add(to, body);
-    Object value = decoded != null ? decoded : read(stored, false);
     return new Converted(lowered, StrictReads.difference(plain, value, read(lowered, false)));
   }
 

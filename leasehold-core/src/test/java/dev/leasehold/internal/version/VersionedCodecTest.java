@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
@@ -202,5 +204,48 @@ class VersionedCodecTest {
     assertThatThrownBy(() -> players()).isInstanceOf(IllegalArgumentException.class);
     assertThatThrownBy(() -> Codecs.versioned(Codecs.string(), RENAME))
         .hasMessageContaining("Migration.of");
+  }
+
+  static final class Hero {
+    public int level;
+    public int lives = 3;
+  }
+
+  @Test
+  void aMigratedValueIsStoredAsItsClassWritesIt() {
+    Migration addsLives = Migration.json(1, json -> {}, json -> json.remove("lives"));
+    var codec = (VersionedCodec<Hero>) Codecs.versioned(Codecs.json(Hero.class), addsLives);
+    assertThat(codec.convert(json("{'level':2}"), null, 1).bytes())
+        .isEqualTo(json("{'@leasehold.v':1,'level':2,'lives':3}"));
+  }
+
+  @Test
+  void soIsOneThatStopsAtAVersionBeforeTheNewest() {
+    Migration addsLives = Migration.json(1, json -> {}, json -> json.remove("lives"));
+    Migration idle = Migration.json(2, json -> {}, json -> {});
+    var codec = (VersionedCodec<Hero>) Codecs.versioned(Codecs.json(Hero.class), addsLives, idle);
+    assertThat(codec.convert(json("{'level':2}"), null, 1).bytes())
+        .isEqualTo(json("{'@leasehold.v':1,'level':2,'lives':3}"));
+  }
+
+  @Test
+  void anIndentedOrEmptyObjectKeepsItsFieldsBesideTheMark() {
+    ObjectMapper indenting = new ObjectMapper().enable(SerializationFeature.INDENT_OUTPUT);
+    Codec<Item> codec = Codecs.versioned(Codecs.json(indenting, Item.class), 1);
+    byte[] stored = codec.encode(new Item("axe"));
+    assertThat(JsonTrees.read(stored).path("kind").asText()).isEqualTo("axe");
+    assertThat(codec.decode(stored)).isEqualTo(new Item("axe"));
+    assertThat(VersionMark.MEMBER.add(1, json("{ }"))).isEqualTo(json("{'@leasehold.v':1}"));
+    assertThat(codec.decode(json("{'@leasehold.v':1,'@leasehold.value':{\n'kind':'axe'}}")))
+        .isEqualTo(new Item("axe"));
+  }
+
+  @Test
+  void aNumberThatTheFunctionsLeaveAloneKeepsItsText() {
+    record Stats(Map<String, Object> all) {}
+    Codec<Stats> plain = Codecs.json(new ObjectMapper(), Stats.class);
+    Stats stats = new Stats(Map.of("damage", 12345678.0));
+    Codec<Stats> codec = Codecs.versioned(plain, Migration.json(1, json -> {}, json -> {}));
+    assertThat(codec.decode(plain.encode(stats))).isEqualTo(stats);
   }
 }
