@@ -1,9 +1,12 @@
 package dev.leasehold.internal.api;
 
 import dev.leasehold.CodecException;
+import dev.leasehold.NotAppliedException;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.call.CensusCall;
+import dev.leasehold.internal.codec.PlainCodecs;
+import dev.leasehold.internal.schema.CodecKinds;
 import dev.leasehold.internal.schema.HeldFields;
 import dev.leasehold.internal.schema.Line;
 import dev.leasehold.internal.schema.ReturnedFields;
@@ -14,12 +17,12 @@ import dev.leasehold.internal.schema.ValueCheck;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.version.Conversion;
 import dev.leasehold.internal.version.VersionUse;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -85,9 +88,10 @@ public final class RepairCheck {
    */
   public void require(Value value, Value present, boolean isTrial) {
     requireByEntry(value, present, isTrial);
-    for (String problem : problemsInMembers(Stream.ofNullable(value.bare().bytes()).toList())) {
-      if (!problem.isEmpty()) {
-        throw new CodecException(problem, null);
+    List<byte[]> values = Stream.ofNullable(value.bare().bytes()).toList();
+    for (Conversion tried : inMembers(values).orElse(List.of())) {
+      if (tried.bytes() == null) {
+        throw new CodecException(tried.problem(), null);
       }
     }
   }
@@ -119,11 +123,38 @@ public final class RepairCheck {
     return versions.convert(values);
   }
 
-  /** Says for each value why no member that runs can decode it, or "". */
-  public List<String> problemsInMembers(List<byte[]> values) {
-    return builds == null || values.isEmpty()
-        ? Collections.nCopies(values.size(), "")
-        : builds.problemsOf(values);
+  /**
+   * Returns each of an operator's values as its class writes it, or with the reason why no running
+   * build could. Stored bytes that are put back need only pass {@link #require}.
+   *
+   * @param isForced whether they may stay as they are if no member has the classes
+   * @throws NotAppliedException if only a member could check them, and none answers
+   */
+  public List<Conversion> asWritten(List<byte[]> values, boolean isForced) {
+    Optional<List<Conversion>> made = inMembers(values);
+    if (made.isEmpty() && builds != null && !values.isEmpty() && !isForced && needsClasses()) {
+      builds.lookAgain();
+      throw new NotAppliedException(
+          ("Only your service can check a value of the table '%s', and no member that has opened it"
+                  + " answers. Start one. With --force, values are stored unchecked, and the game may"
+                  + " be unable to read or write them")
+              .formatted(table));
+    }
+    return made.orElseGet(() -> values.stream().map(value -> new Conversion(value, "")).toList());
+  }
+
+  private Optional<List<Conversion>> inMembers(List<byte[]> values) {
+    return builds == null || values.isEmpty() ? Optional.empty() : builds.rewrite(values);
+  }
+
+  private boolean needsClasses() {
+    return !table.startsWith("leasehold.")
+        && kinds().stream().anyMatch(kind -> PlainCodecs.ofKind(kind).isEmpty());
+  }
+
+  /** Returns the kinds of codec that the table admits, or none if no build has recorded one. */
+  public Set<String> kinds() {
+    return CodecKinds.of(known().entry);
   }
 
   /** The part of {@link #require} that needs no member's classes. */

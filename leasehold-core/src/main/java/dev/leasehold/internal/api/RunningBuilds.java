@@ -3,74 +3,112 @@ package dev.leasehold.internal.api;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.call.TrialCall;
 import dev.leasehold.internal.peer.TrialMessage;
+import dev.leasehold.internal.peer.TrialMessage.Rewritten;
 import dev.leasehold.internal.peer.TrialMessage.Tried;
 import dev.leasehold.internal.peer.TrialMessage.TryToRead;
 import dev.leasehold.internal.schema.SchemaEntry;
+import dev.leasehold.internal.version.Conversion;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The members that had a table's classes when a tool first asked. Only they can run its
- * constructors and deserializers. For one thread.
+ * The members that have a table's classes. Only they can run its constructors and deserializers.
+ * For one thread.
  */
 final class RunningBuilds {
   private final Gate gate;
   private final String table;
-  private @Nullable List<Address> members;
+  private final List<Address> members = new ArrayList<>();
+
+  /** Whether the fleet has been asked since the last of those members went. */
+  private boolean hasAskedAll;
 
   RunningBuilds(Gate gate, String table) {
     this.gate = gate;
     this.table = table;
   }
 
-  /** Says for each value why none of them can read it, or "" if one can or none has answered. */
-  List<String> problemsOf(List<byte[]> values) {
-    if (members == null) {
-      members = new ArrayList<>(ask(null, List.of()).keySet());
+  /**
+   * Returns each value as one of them writes it, or with the reason why none can. See {@link
+   * Rewritten}. It returns nothing if none answers.
+   */
+  Optional<List<Conversion>> rewrite(List<byte[]> values) {
+    Optional<List<Conversion>> made = askInTurn(values);
+    if (made.isEmpty() && !hasAskedAll) {
+      members.addAll(ask(null, List.of()).keySet());
+      made = askInTurn(values);
     }
-    List<String> problems = new ArrayList<>(Collections.nCopies(values.size(), ""));
-    List<Integer> unread = IntStream.range(0, values.size()).boxed().toList();
+    hasAskedAll = made.isEmpty();
+    return made;
+  }
+
+  /** Has the next call look for members again, though the last one found none. */
+  void lookAgain() {
+    hasAskedAll = false;
+  }
+
+  private Optional<List<Conversion>> askInTurn(List<byte[]> values) {
+    List<Conversion> best =
+        new ArrayList<>(Collections.nCopies(values.size(), new Conversion(null, "")));
+    List<Integer> open = IntStream.range(0, values.size()).boxed().toList();
     for (Address member : List.copyOf(members)) {
-      if (unread.isEmpty()) {
+      if (open.isEmpty()) {
         break;
       }
-      List<String> found = ask(member, unread.stream().map(values::get).toList()).get(member);
+      List<Conversion> found = ask(member, open.stream().map(values::get).toList()).get(member);
       if (found == null) {
         members.remove(member);
         continue;
       }
       for (int i = 0; i < found.size(); i++) {
-        problems.set(unread.get(i), found.get(i).isEmpty() ? "" : describe(member, found.get(i)));
+        if (found.get(i).bytes() != null || best.get(open.get(i)).bytes() == null) {
+          best.set(open.get(i), described(member, found.get(i)));
+        }
       }
-      unread = unread.stream().filter(at -> !problems.get(at).isEmpty()).toList();
+      open = open.stream().filter(at -> !best.get(at).problem().isEmpty()).toList();
     }
-    return problems;
+    return members.isEmpty() ? Optional.empty() : Optional.of(best);
   }
 
-  private String describe(Address member, String problem) {
-    return "no running build of the table '%s' can read the value. In the member at %s %s"
-        .formatted(table, member, problem);
+  private Conversion described(Address member, Conversion made) {
+    return made.problem().isEmpty()
+        ? made
+        : new Conversion(
+            made.bytes(),
+            "no running build of the table '%s' can %s the value. In the member at %s %s"
+                .formatted(table, made.bytes() == null ? "read" : "write", member, made.problem()));
   }
 
-  private Map<Address, List<String>> ask(@Nullable Address member, List<byte[]> values) {
-    Map<Address, List<String>> problems = new LinkedHashMap<>();
+  private Map<Address, List<Conversion>> ask(@Nullable Address member, List<byte[]> values) {
+    Map<Address, List<Conversion>> answers = new LinkedHashMap<>();
     ask(gate, member, table, number -> new TryToRead(number, table, values))
         .given()
         .forEach(
             (from, answer) -> {
-              if (answer instanceof Tried tried
+              if (answer instanceof Rewritten all && all.values().size() == values.size()) {
+                answers.put(from, all.values());
+              } else if (answer instanceof Tried tried
                   && tried.hasClasses()
                   && tried.problems().size() == values.size()) {
-                problems.put(from, tried.problems());
+                answers.put(from, asTheyAre(values, tried.problems()));
               }
             });
-    return problems;
+    return answers;
+  }
+
+  /** A member of 0.12.0 says only whether it can read them. */
+  private static List<Conversion> asTheyAre(List<byte[]> values, List<String> problems) {
+    return IntStream.range(0, values.size())
+        .mapToObj(
+            i -> new Conversion(problems.get(i).isEmpty() ? values.get(i) : null, problems.get(i)))
+        .toList();
   }
 
   /** Asks one member, or all others if that is null, about what has some entry. */

@@ -2,29 +2,33 @@ package dev.leasehold.internal.call;
 
 import dev.leasehold.Codec;
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.codec.Schema;
+import dev.leasehold.internal.codec.OutsideBytes;
+import dev.leasehold.internal.codec.PlainCodecs;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.peer.TrialMessage;
 import dev.leasehold.internal.peer.TrialMessage.AskUsage;
 import dev.leasehold.internal.peer.TrialMessage.Convert;
 import dev.leasehold.internal.peer.TrialMessage.Converted;
+import dev.leasehold.internal.peer.TrialMessage.Rewritten;
 import dev.leasehold.internal.peer.TrialMessage.Tried;
 import dev.leasehold.internal.peer.TrialMessage.TryToRead;
 import dev.leasehold.internal.peer.TrialMessage.UsageIs;
 import dev.leasehold.internal.schema.PayloadType;
+import dev.leasehold.internal.value.OutsideValues;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.version.Conversion;
 import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.Usage;
+import dev.leasehold.internal.version.VersionMark;
 import dev.leasehold.internal.version.VersionUse;
-import dev.leasehold.internal.version.VersionedCodec;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Passes answers to this member's {@link TrialCall}s, and answers those of others. */
 public final class Trials {
@@ -53,21 +57,20 @@ public final class Trials {
     }
   }
 
-  /** An application's own codec is not tried, since its decoding can count as a read in part. */
   private void answer(Address asker, TryToRead question) {
     OwnedTable table = router.host.keys.table(question.table());
     Codec<?> codec = table.isUsable() ? table.codec() : null;
-    if (codec instanceof Schema || codec instanceof VersionedCodec) {
-      answerAside(
-          asker,
-          () ->
-              new Tried(
-                  question.number(),
-                  true,
-                  question.values().stream().map(value -> problemOf(codec, value)).toList()));
-    } else {
+    if (codec == null || PlainCodecs.isOne(codec)) {
       router.context.env.send(asker, new Tried(question.number(), false, List.of()));
+      return;
     }
+    VersionUse use = table.versions;
+    answerAside(
+        asker,
+        () ->
+            new Rewritten(
+                question.number(),
+                question.values().stream().map(value -> rewritten(codec, use, value)).toList()));
   }
 
   private List<Conversion> conversionsFor(Convert question) {
@@ -105,14 +108,30 @@ public final class Trials {
     }
   }
 
-  private static String problemOf(Codec<?> codec, byte[] value) {
+  private static Conversion rewritten(Codec<?> codec, @Nullable VersionUse use, byte[] value) {
+    Conversion made;
     try {
-      var unused =
-          codec instanceof Schema<?> schema ? schema.read(value, false) : codec.decode(value);
-      return "";
+      byte[] written = OutsideValues.asWritten(codec, value);
+      made =
+          use == null
+              ? new Conversion(written, "")
+              : use.convert(written, null, VersionMark.versionOfAny(value));
     } catch (Throwable thrown) {
-      String text = thrown.getMessage() == null ? thrown.toString() : thrown.getMessage();
-      return "it throws: " + text.substring(0, Math.min(text.length(), MOST_CHARACTERS));
+      made = new Conversion(null, problemOf(thrown));
     }
+    if (made.problem().isEmpty()) {
+      return made;
+    }
+    try {
+      var unused = OutsideBytes.read(codec, value);
+      return new Conversion(value, made.problem());
+    } catch (Throwable thrown) {
+      return new Conversion(null, problemOf(thrown));
+    }
+  }
+
+  private static String problemOf(Throwable thrown) {
+    String text = thrown.getMessage() == null ? thrown.toString() : thrown.getMessage();
+    return "it throws: " + text.substring(0, Math.min(text.length(), MOST_CHARACTERS));
   }
 }

@@ -38,6 +38,11 @@ public final class PlainCodecs {
         .findAny();
   }
 
+  /** Whether a codec is one of these, which a tool has too. */
+  public static boolean isOne(Codec<?> codec) {
+    return codec instanceof Plain;
+  }
+
   /** Whether a codec shows stored bytes as they are. */
   public static boolean takesAnyBytes(Codec<?> codec) {
     return codec.equals(BYTES) || codec.equals(RAW);

@@ -3,6 +3,7 @@ package dev.leasehold.internal.peer;
 import dev.leasehold.internal.version.Conversion;
 import dev.leasehold.internal.version.Subject;
 import dev.leasehold.internal.version.Usage;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -20,7 +21,24 @@ public sealed interface TrialMessage extends Message {
   record TryToRead(long number, String table, List<byte[]> values) implements TrialMessage {}
 
   /**
-   * Answers {@link TryToRead}.
+   * Answers {@link TryToRead} with each value as its class writes it, in the version that it came
+   * in. One that can be read but not written comes back as it was, with that problem.
+   */
+  @Tag(490)
+  record Rewritten(long number, List<Conversion> values) implements TrialMessage {
+    @Override
+    public Message at(Level level) {
+      return level.has(Level.V0_13)
+          ? this
+          : new Tried(
+              number,
+              true,
+              values.stream().map(each -> each.bytes() == null ? each.problem() : "").toList());
+    }
+  }
+
+  /**
+   * The answer of a member that lacks the classes, or of one of 0.12.0.
    *
    * @param problems why each value cannot be read, or "" if it can
    */

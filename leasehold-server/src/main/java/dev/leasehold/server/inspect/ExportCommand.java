@@ -4,6 +4,7 @@ import dev.leasehold.Page;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.api.LongScan;
+import dev.leasehold.internal.api.RepairCheck;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.store.Scan;
@@ -89,6 +90,7 @@ public final class ExportCommand extends MemberCommand {
     long keys = 0;
     long saidNanos = Clock.SYSTEM.nanos();
     String after = null;
+    Set<String> kinds = patiently(RepairCheck.of(table)::kinds);
     LongScan<byte[]> scan = new LongScan<>(table, start);
     var coming = fetch(scan, after);
     while (coming != null) {
@@ -100,7 +102,7 @@ public final class ExportCommand extends MemberCommand {
       after = page.next();
       coming = after == null ? null : fetch(scan, after);
       for (Page.Item<byte[]> item : page.items()) {
-        JsonLines.write(out, item.key(), item.value(), item.expiresAt().orElse(null));
+        JsonLines.write(out, item.key(), item.value(), item.expiresAt().orElse(null), kinds);
         keys++;
       }
       if (Clock.SYSTEM.nanos() - saidNanos >= Timing.SECOND_NANOS) {

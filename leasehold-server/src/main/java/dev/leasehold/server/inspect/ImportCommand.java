@@ -64,6 +64,13 @@ public final class ImportCommand extends MemberCommand {
               + " lines again.")
   String name = "";
 
+  @Option(
+      names = "--force",
+      description =
+          "Stores values unchecked if no member that has opened the table runs, and takes a text's"
+              + " bytes for a number. The game may then be unable to read or write them.")
+  boolean force;
+
   private Table<byte[]> target;
   private RepairCheck fields;
 
@@ -291,7 +298,7 @@ public final class ImportCommand extends MemberCommand {
     long good = 0;
     long bad = 0;
     long fed = 0;
-    ImportLines items = new ImportLines(lines, fields);
+    ImportLines items = new ImportLines(lines, fields, force);
     for (ImportLines.Item item = items.next(); item != null; item = items.next()) {
       JsonLines.Line read = item.read();
       if (read == null) {
@@ -324,12 +331,13 @@ public final class ImportCommand extends MemberCommand {
         bad++;
         continue;
       }
+      byte[] value = isDue ? items.toStore(item) : read.value();
       if (good++ == 0 && !hasEnded) {
         first.run();
       }
       if (isDue) {
         fed++;
-        pump.add(new Line(item.number(), read.key(), read.value(), read.expires()));
+        pump.add(new Line(item.number(), read.key(), value, read.expires()));
       }
     }
     pump.finish();

@@ -25,6 +25,7 @@ import java.time.format.ResolverStyle;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,40 +67,53 @@ final class JsonLines {
   private static final int MOST_NUMBER_CHARS = 40;
   private static final long FIRST_INEXACT_FLOAT = 1L << 53;
 
-  record Line(String key, byte[] value, @Nullable Instant expires) {}
+  record Line(String key, byte[] value, @Nullable Instant expires, Spelling spelling) {
+    Line with(byte[] other) {
+      return new Line(key, other, expires, spelling);
+    }
+  }
 
   private JsonLines() {}
 
   static void write(OutputStream out, String key, byte[] value, @Nullable Instant expires)
       throws IOException {
-    writeLine(out, "{\"key\":", key, value, expires);
+    write(out, key, value, expires, Set.of());
+  }
+
+  /** The same, in a spelling that suits a table which admits these kinds of codec. */
+  static void write(
+      OutputStream out, String key, byte[] value, @Nullable Instant expires, Set<String> kinds)
+      throws IOException {
+    writeString(out, "{\"key\":", key);
+    out.write(',');
+    writeValue(out, value, expires, kinds);
+    out.write(ascii("}\n"));
   }
 
   /** Writes a timer's argument, as a line that {@link #read} refuses: it is no key's value. */
   static void writeTimer(OutputStream out, String timer, byte[] argument) throws IOException {
-    writeLine(out, "{\"timer\":", timer, argument, null);
-  }
-
-  private static void writeLine(
-      OutputStream out, String opening, String name, byte[] value, @Nullable Instant expires)
-      throws IOException {
-    writeString(out, opening, name);
+    writeString(out, "{\"timer\":", timer);
     out.write(',');
-    writeValue(out, value, expires);
-    out.write('}');
-    out.write('\n');
+    writeValue(out, argument, null);
+    out.write(ascii("}\n"));
   }
 
   /** Writes the one or two fields that give a value. */
   static void writeValue(OutputStream out, byte[] value, @Nullable Instant expires)
       throws IOException {
-    String text = Payload.asText(value);
+    writeValue(out, value, expires, Set.of());
+  }
+
+  private static void writeValue(
+      OutputStream out, byte[] value, @Nullable Instant expires, Set<String> kinds)
+      throws IOException {
+    String text = Spelling.TEXT.suits(kinds) ? Payload.asText(value) : null;
     if (text != null && text.indexOf('\n') < 0 && text.indexOf('\r') < 0 && isDocument(value)) {
       out.write(ascii("\"value\":"));
       out.write(value);
     } else if (text != null) {
       writeString(out, "\"text\":", text);
-    } else if (value.length == Long.BYTES) {
+    } else if (value.length == Long.BYTES && Spelling.NUMBER.suits(kinds)) {
       out.write(ascii("\"int64\":" + ByteBuffer.wrap(value).getLong()));
     } else {
       out.write(ascii("\"base64\":\""));
@@ -154,6 +168,7 @@ final class JsonLines {
       String key = null;
       byte[] value = null;
       Instant expires = null;
+      Spelling spelling = Spelling.TEXT;
       for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
         JsonToken token = parser.nextToken();
         if (field.equals("key")) {
@@ -169,6 +184,12 @@ final class JsonLines {
           byte[] given = valueOf(field, parser, line);
           require(value == null, "it must have only one of " + FIELDS);
           value = given;
+          spelling =
+              switch (field) {
+                case "int64" -> Spelling.NUMBER;
+                case "base64" -> Spelling.BYTES;
+                default -> Spelling.TEXT;
+              };
         }
       }
       require(
@@ -182,7 +203,7 @@ final class JsonLines {
           "its value has over " + Limits.MAX_VALUE_BYTES + " bytes");
       // What a write would refuse is a bad line, and must not stop the import.
       Value.encode(Codecs.bytes(), value).expiringAt(expires == null ? ExpiryHeader.NEVER : 0);
-      return new Line(key, value, expires);
+      return new Line(key, value, expires, spelling);
     } catch (JsonProcessingException e) {
       // Jackson's advice on its own settings is of no use here.
       String reason =

@@ -13,6 +13,7 @@ import dev.leasehold.internal.api.RepairCheck;
 import dev.leasehold.internal.api.TableHistory;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.version.Conversion;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -130,7 +132,7 @@ public abstract class RepairCommand extends MemberCommand {
         index = "1",
         arity = "0..1",
         paramLabel = "VALUE",
-        description = "JSON or other text, stored as typed.")
+        description = "JSON, which is stored as its class writes it, or other text.")
     @Nullable String text;
 
     @Option(names = "--int64", paramLabel = "N", description = "The value, for Codecs.int64().")
@@ -150,6 +152,13 @@ public abstract class RepairCommand extends MemberCommand {
 
     @Option(names = "--if-absent", description = "Only if the key has no value.")
     boolean ifAbsent;
+
+    @Option(
+        names = "--force",
+        description =
+            "Stores the value unchecked if no member that has opened the table runs, and takes a text's"
+                + " bytes for a number. The game may then be unable to read or write it.")
+    boolean force;
 
     private byte[] value;
 
@@ -192,9 +201,10 @@ public abstract class RepairCommand extends MemberCommand {
       if (version != null) {
         requireVersion(row, version);
       }
-      value =
-          Objects.requireNonNull(
-              fitted(RepairCheck.of(table), value, present, ifAbsent && present != null));
+      RepairCheck check = RepairCheck.of(table);
+      byte[] written =
+          asWritten(check, Objects.requireNonNull(fitted(check, value, present, true)));
+      value = Objects.requireNonNull(fitted(check, written, present, ifAbsent && present != null));
       if (version != null) {
         replace(table, key, present, value);
       } else if (ifAbsent) {
@@ -203,6 +213,18 @@ public abstract class RepairCommand extends MemberCommand {
         table.put(key.name(), value);
       }
       return Effect.WRITTEN;
+    }
+
+    private byte[] asWritten(RepairCheck check, byte[] given) {
+      Spelling spelling =
+          text != null ? Spelling.TEXT : number != null ? Spelling.NUMBER : Spelling.BYTES;
+      Conversion written = check.asWritten(List.of(given), force).get(0);
+      String problem =
+          force || spelling.suits(check.kinds()) ? written.problem() : spelling.misfit();
+      if (!problem.isEmpty()) {
+        throw new IllegalArgumentException("Nothing was changed: " + problem);
+      }
+      return Objects.requireNonNull(written.bytes());
     }
 
     private byte[] value() throws IOException {

@@ -578,15 +578,12 @@ class SchemaCommandsTest {
     }
   }
 
-  /** This is an open bug. */
   @Test
-  void withNoMemberRunningPutPassesWhatAConstructorRefuses() {
+  void withNoMemberRunningPutDoesNotPassWhatAConstructorRefuses() {
     try (Leasehold first = member()) {
       first.table("unattended", Codecs.json(Solvent.class));
     }
-    assertThat(cluster.run("put", "unattended/ada", "{\"gold\":-1}").status())
-        .as("This now holds, so take it off the known issues: it is refused")
-        .isZero();
+    assertThat(cluster.run("put", "unattended/ada", "{\"gold\":-1}").status()).isOne();
   }
 
   @Retired("fame")

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.leasehold.internal.codec.Comparison;
 import dev.leasehold.internal.codec.Contents;
+import dev.leasehold.internal.codec.OutsideBytes;
 import dev.leasehold.internal.codec.Snapshots;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
@@ -73,11 +74,14 @@ final class LeafCheck {
           || !Spellings.sameInstant(stored.text, first.seen.text)) {
         throw new Decoding.Changed(first.place, "its type reads it as something else");
       }
-      in.unwritable(
-          List.of(),
-          "a time in " + first.place + " with an offset from UTC",
-          "or if the offset means nothing, store the time with Z or "
-              + ListedFields.TO_REINTERPRET);
+      // A stored offset may be another build's data. In a file or a request, it is only a spelling.
+      if (!OutsideBytes.areBeingRead() || !differences.stream().allMatch(LeafCheck::isOffset)) {
+        in.unwritable(
+            List.of(),
+            "a time in " + first.place + " with an offset from UTC",
+            "or if the offset means nothing, store the time with Z or "
+                + ListedFields.TO_REINTERPRET);
+      }
     }
     for (Unknown each : unknown) {
       BoundClass bound = in.binding.bound(each.seen.type());
@@ -99,6 +103,10 @@ final class LeafCheck {
     if (grown != null && !in.isRetired()) {
       in.altered(grown, Snapshots.Change.GROWN);
     }
+  }
+
+  private static boolean isOffset(Difference part) {
+    return part.seen != null && Spellings.sameInstant(part.stored.text, part.seen.text);
   }
 
   boolean givesBackAll(ConvertedShape shape, Node stored, @Nullable Object value)
