@@ -16,22 +16,26 @@ import java.util.List;
  * committed. From the first page to the last, a key whose fields do not change comes exactly once,
  * in order. One whose fields do change may come twice, or not at all. A page is not one snapshot.
  *
- * <p>An index reads the JSON as it is stored:
+ * <p>An index files each value as the table's class reads it:
  *
  * <ul>
- *   <li>A key is left out if any of the fields is missing or null, or is an object or a list. That
- *       includes a value that was stored before its class got the field, until it is written again.
- *       It also includes a field that the mapper leaves out at its default.
- *   <li>Numbers sort by their exact value, so 5 equals 5.0, and their first 100 digits count. Text
- *       sorts by Unicode code point, so capitals come first, and only its first {@link
- *       Limits#MAX_INDEXED_TEXT_BYTES} bytes count. An enum is the text of its name. Dates and
- *       times sort by time, whatever their offsets. One with a pattern of your own sorts as that
- *       text, and one that the mapper writes as a list is left out. A {@code Duration} is refused;
- *       store its milliseconds.
- *   <li>A field may hold another type in some values. Booleans then come first, then numbers, and
- *       then text. A range finds only values of its own type, so 5 never matches "5".
+ *   <li>A value that lacks a field is filed under the field's default, and one that has it under an
+ *       alias is found too. A key is left out if any of the fields is null or NaN, or is missing
+ *       and has no constant default.
+ *   <li>Numbers sort by their exact value, so 5 equals 5.0, and their first 100 digits count. The
+ *       infinities come first and last. Text sorts by Unicode code point, so capitals come first,
+ *       and only its first {@link Limits#MAX_INDEXED_TEXT_BYTES} bytes count. An enum is the text
+ *       of its name. Dates and times sort by time, whatever their offsets. One with a pattern of
+ *       your own sorts as that text. A {@code Duration} is refused; store its milliseconds.
+ *   <li>A field of any other class, such as {@code Object} or one with a serializer of your own,
+ *       sorts as the JSON that is stored. Booleans come first, then numbers, and then text, of
+ *       which one that names an instant sorts by time. A range then finds only values of its own
+ *       type, so 5 never matches "5".
  *   <li>Keys whose fields are all equal sort by their names.
  * </ul>
+ *
+ * <p>The store cannot run a migration's functions. If one changes an indexed field, queries throw
+ * {@link IllegalStateException} until all values have been converted.
  *
  * <p>The index itself is the query for all of its keys. It is cheap to make, and thread-safe.
  */
@@ -47,8 +51,9 @@ public interface Index<V> extends Query<V> {
    * @throws IllegalArgumentException if the table's class has no such field, or one that cannot be
    *     sorted
    * @throws IllegalStateException if the table has {@link Limits#MAX_INDEXES} others
-   * @throws NotAppliedException if the store did not answer in time. It may have the index even so;
-   *     call this again.
+   * @throws NotAppliedException if the store did not answer before anything was sent
+   * @throws OutcomeUnknownException if it may have taken effect, or may yet. Call its {@code
+   *     retry()}.
    */
   Index<V> create();
 
@@ -59,6 +64,7 @@ public interface Index<V> extends Query<V> {
    * Removes the index for every process, if it exists. No value changes.
    *
    * @throws NotAppliedException as {@link #create} does
+   * @throws OutcomeUnknownException as {@link #create} does
    */
   void drop();
 }

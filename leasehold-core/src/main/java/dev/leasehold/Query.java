@@ -9,10 +9,11 @@ import org.jspecify.annotations.Nullable;
  * calls returns a new one.
  *
  * <p>A value may be a number, a text, a boolean, an enum constant, a UUID, or a date or time. Each
- * call throws {@link IllegalArgumentException} for any other, and if the index has no field left. A
+ * call throws {@link IllegalArgumentException} for any other, for one that cannot be compared with
+ * the field, such as an {@code Instant} with a {@code long}, and if the index has no field left. A
  * constant, a UUID or a time of the field's own type stands for what the table's codec stores for
- * it. A number, a text or a boolean is compared with the JSON as it is. A time that is stored in a
- * pattern of your own is refused as a bound.
+ * it. A text is read as it would be in that field of the JSON. A time that is stored in a pattern
+ * of your own is refused as a bound.
  */
 public interface Query<V> {
   /** Keeps the keys whose next fields have these values, in the order of the index's fields. */
@@ -44,7 +45,8 @@ public interface Query<V> {
    * @param limit the most keys in the page, from 1 to {@link Limits#MAX_INDEX_PAGE}
    * @throws NotAppliedException if no answer came in time, or the index is being built; ask for the
    *     same page again
-   * @throws IllegalStateException if the index has not been created, or has been dropped
+   * @throws IllegalStateException if the index has not been created or has been dropped, or values
+   *     await a migration that changes its fields
    */
   Page<String> keys(@Nullable String after, int limit);
 

@@ -29,7 +29,7 @@ public interface Ranking extends AutoCloseable {
    * A key's place.
    *
    * @param rank 1 for the best
-   * @param score the value of the first field
+   * @param score the value of the first field. An infinity is 1E+309 or its negative
    */
   record Place(long rank, String key, BigDecimal score) {}
 

@@ -4,6 +4,7 @@ import dev.leasehold.Index;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.index.EntryMaker;
+import dev.leasehold.internal.index.Selection;
 import dev.leasehold.store.IndexQuery;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
@@ -36,7 +37,7 @@ public final class IndexAudit {
 
   public IndexAudit(Index<?> audited) {
     source = (TableIndex<?>) audited;
-    index = source.selection.index();
+    index = source.inUse();
     maker = new EntryMaker(List.of(index));
   }
 
@@ -50,7 +51,7 @@ public final class IndexAudit {
       checkValues(page.items());
       after = page.next();
     } while (after != null && wrong.size() < MOST_WRONG);
-    for (IndexQuery query = source.selection.query(null, PAGE); wrong.size() < MOST_WRONG; ) {
+    for (IndexQuery query = Selection.all(index).query(null, PAGE); wrong.size() < MOST_WRONG; ) {
       IndexQuery.Page page = read(List.of(query)).get(0);
       checkEntries(page.entries().stream().map(IndexQuery.Entry::bytes).toList());
       byte[] next = page.next();

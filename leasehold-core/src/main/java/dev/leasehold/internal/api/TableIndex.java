@@ -2,11 +2,16 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.Index;
 import dev.leasehold.Limits;
+import dev.leasehold.NotAppliedException;
 import dev.leasehold.internal.call.HistoryCall;
 import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.index.FieldCheck;
-import dev.leasehold.internal.index.Selection;
+import dev.leasehold.internal.index.OpenIndex;
+import dev.leasehold.internal.key.OwnedTable;
+import dev.leasehold.internal.lease.ClusterLevel;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.version.VersionUse;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.IndexQuery;
@@ -14,10 +19,12 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Creates and drops an index, and is the query for all of it. */
@@ -27,8 +34,25 @@ final class TableIndex<V> extends TableQuery<V> implements Index<V> {
   private final Definition index;
 
   TableIndex(Gate gate, TableCalls<V> calls, Definition index) {
-    super(gate, calls, Selection.all(index));
+    super(gate, calls, opened(gate, calls, index));
     this.index = index;
+  }
+
+  private static OpenIndex opened(Gate gate, TableCalls<?> calls, Definition index) {
+    OwnedTable table = calls.table;
+    OpenIndex known = table.indexes.get(index);
+    if (known != null) {
+      return known;
+    }
+    ClusterLevel level = gate.entrance.keys().clusterLevel;
+    VersionUse versions = table.versions;
+    OpenIndex fresh =
+        new OpenIndex(
+            index,
+            calls.codec,
+            () -> level.has(Level.V0_13),
+            () -> versions != null && versions.mayHoldOlder());
+    return Objects.requireNonNullElse(table.indexes.putIfAbsent(index, fresh), fresh);
   }
 
   static <V> List<Index<V>> allOf(Gate gate, TableCalls<V> calls) {
@@ -41,7 +65,9 @@ final class TableIndex<V> extends TableQuery<V> implements Index<V> {
     return settings.stream()
         .map(Definition::existingBy)
         .filter(Objects::nonNull)
-        .filter(index -> index.table().equals(table));
+        .filter(index -> index.table().equals(table))
+        .map(Definition::untyped)
+        .distinct();
   }
 
   @Override
@@ -53,51 +79,88 @@ final class TableIndex<V> extends TableQuery<V> implements Index<V> {
   public Index<V> create() {
     calls.table.requireAdmitted();
     FieldCheck.require(index, calls.codec);
-    set(true);
-    long deadlineNanos = gate.clock.nanos() + gate.timeoutNanos;
-    while (state() == IndexQuery.State.BUILDING && gate.clock.nanos() < deadlineNanos) {
-      LockSupport.parkNanos(POLL_NANOS);
-    }
-    return this;
-  }
-
-  @Override
-  public boolean isReady() {
-    return state() == IndexQuery.State.READY;
-  }
-
-  private IndexQuery.State state() {
-    IndexQuery nothing = new IndexQuery(index.name(), new byte[0], new byte[0], false, 1);
-    IndexQuery.Page page =
-        ask(gate, index.table(), (store, reply) -> store.readIndex(nothing, reply));
-    return page.state();
-  }
-
-  @Override
-  public void drop() {
-    set(false);
+    return SettingChange.make("create", this::store, this::create, this);
   }
 
   /** Listing the settings completes a change that reached only a part of the store. */
-  private void set(boolean exists) {
+  private void create(UnaryOperator<HistorySetting> send) {
     List<HistorySetting> all = ask(gate, index.table(), Store::historySettings);
-    HistorySetting present =
-        all.stream()
-            .filter(setting -> setting.table().equals(index.name()))
-            .findAny()
-            .orElse(HistorySetting.none(index.name()));
-    boolean changes = exists != (Definition.existingBy(present) != null);
-    if (changes && exists && existing(index.table(), all).count() >= Limits.MAX_INDEXES) {
+    List<HistorySetting> standing = ownIn(all).filter(TableIndex::stands).toList();
+    if (standing.isEmpty() && existing(index.table(), all).count() >= Limits.MAX_INDEXES) {
       throw new IllegalStateException(
           "The table %s has %s indexes already. Drop one first"
               .formatted(index.table(), Limits.MAX_INDEXES));
     }
     // One that stands is sent again, since its answer shows that the coordinator has a copy.
-    HistorySetting wanted = changes ? Definition.toggled(present) : present;
-    if (wanted.revision() > 0) {
-      TableIndex.<HistorySetting>ask(
-          gate, index.table(), (store, reply) -> store.setHistory(wanted, reply));
+    var unused =
+        send.apply(
+            standing.isEmpty() ? Definition.toggled(open.creatable().in(all)) : standing.get(0));
+    open.forget();
+    long deadlineNanos = gate.clock.nanos() + gate.timeoutNanos;
+    try {
+      while (stateBy(open::check) == IndexQuery.State.BUILDING
+          && gate.clock.nanos() < deadlineNanos) {
+        LockSupport.parkNanos(POLL_NANOS);
+      }
+    } catch (NotAppliedException waitIsOver) {
+      // The index exists, and the caller is promised no more.
     }
+  }
+
+  /** Returns the definition that answers its queries now. */
+  Definition inUse() {
+    AtomicReference<Definition> asked = new AtomicReference<>(open.wanted);
+    Function<Definition, IndexQuery> noting =
+        stored -> {
+          asked.set(stored);
+          return OpenIndex.nothingOf(stored);
+        };
+    var unused = stateBy((store, reply) -> open.read(store, noting, reply));
+    return Objects.requireNonNull(asked.get());
+  }
+
+  @Override
+  public boolean isReady() {
+    return stateBy((store, reply) -> open.read(store, OpenIndex::nothingOf, reply))
+        == IndexQuery.State.READY;
+  }
+
+  private IndexQuery.State stateBy(Question<IndexQuery.Page> question) {
+    return ask(gate, index.table(), question).state();
+  }
+
+  @Override
+  public void drop() {
+    var unused = SettingChange.make("drop", this::store, this::drop, null);
+  }
+
+  /** A member that finds one definition gone and another still there has the first built again. */
+  private void drop(UnaryOperator<HistorySetting> send) {
+    for (boolean anyStood = true; anyStood; ) {
+      List<HistorySetting> own = ownIn(ask(gate, index.table(), Store::historySettings)).toList();
+      anyStood = own.stream().anyMatch(TableIndex::stands);
+      for (HistorySetting each : own) {
+        var unused = send.apply(stands(each) ? Definition.toggled(each) : each);
+      }
+    }
+  }
+
+  /** Returns the settings of all the definitions that this index has had. */
+  private Stream<HistorySetting> ownIn(List<HistorySetting> settings) {
+    return settings.stream()
+        .filter(
+            setting -> {
+              Definition named = Definition.named(setting.table());
+              return named != null && setting.revision() > 0 && named.untyped().equals(index);
+            });
+  }
+
+  private static boolean stands(HistorySetting setting) {
+    return Definition.existingBy(setting) != null;
+  }
+
+  private HistorySetting store(HistorySetting setting) {
+    return ask(gate, index.table(), (store, reply) -> store.setHistory(setting, reply));
   }
 
   /** One of the store's calls. */

@@ -3,36 +3,71 @@ package dev.leasehold.internal.api;
 import dev.leasehold.Page;
 import dev.leasehold.Query;
 import dev.leasehold.internal.call.IndexCall;
+import dev.leasehold.internal.index.Definition;
+import dev.leasehold.internal.index.MigrationCheck;
+import dev.leasehold.internal.index.OpenIndex;
 import dev.leasehold.internal.index.Selection;
 import dev.leasehold.store.IndexQuery;
+import dev.leasehold.store.Scan;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A query of one of a table's indexes. */
 class TableQuery<V> implements Query<V> {
   final Gate gate;
   final TableCalls<V> calls;
-  final Selection selection;
+  final OpenIndex open;
 
-  TableQuery(Gate gate, TableCalls<V> calls, Selection selection) {
-    this.gate = gate;
-    this.calls = calls;
-    this.selection = selection;
+  /** What it selects of the definition that this build wants, which has checked its arguments. */
+  private final Selection selection;
+
+  /** Makes the same selection of any other definition. */
+  private final List<UnaryOperator<Selection>> steps;
+
+  TableQuery(Gate gate, TableCalls<V> calls, OpenIndex open) {
+    this(gate, calls, open, Selection.all(open.wanted), List.of());
   }
 
-  private Query<V> of(Selection other) {
-    return new TableQuery<>(gate, calls, other);
+  private TableQuery(
+      Gate gate,
+      TableCalls<V> calls,
+      OpenIndex open,
+      Selection selection,
+      List<UnaryOperator<Selection>> steps) {
+    this.gate = gate;
+    this.calls = calls;
+    this.open = open;
+    this.selection = selection;
+    this.steps = steps;
+  }
+
+  private TableQuery<V> then(UnaryOperator<Selection> step) {
+    List<UnaryOperator<Selection>> more = new ArrayList<>(steps);
+    more.add(step);
+    return new TableQuery<>(gate, calls, open, step.apply(selection), more);
+  }
+
+  private Selection selectionOf(Definition index) {
+    Selection made = Selection.all(index);
+    for (UnaryOperator<Selection> step : steps) {
+      made = step.apply(made);
+    }
+    return made;
   }
 
   @Override
   public Query<V> where(Object... values) {
-    Selection narrowed = selection;
+    TableQuery<V> narrowed = this;
     for (Object value : values) {
-      narrowed = narrowed.where(narrowed.stored(calls.codec, value, false));
+      Object stored = narrowed.selection.stored(calls.codec, value, false);
+      narrowed = narrowed.then(all -> all.where(stored));
     }
-    return of(narrowed);
+    return narrowed;
   }
 
   @Override
@@ -57,17 +92,17 @@ class TableQuery<V> implements Query<V> {
 
   private Query<V> bounded(Object value, boolean isLowerBound, boolean isIncluded) {
     Object stored = selection.stored(calls.codec, value, true);
-    return of(selection.bounded(stored, isLowerBound, isIncluded));
+    return then(all -> all.bounded(stored, isLowerBound, isIncluded));
   }
 
   @Override
   public Query<V> startingWith(String text) {
-    return of(selection.startingWith(text));
+    return then(all -> all.startingWith(text));
   }
 
   @Override
   public Query<V> descending() {
-    return of(selection.descending());
+    return then(Selection::descending);
   }
 
   @Override
@@ -111,16 +146,36 @@ class TableQuery<V> implements Query<V> {
       @Nullable String after, int limit, boolean values, Function<IndexCall.Found, T> shown) {
     calls.table.requireAdmitted();
     IndexQuery query = selection.query(after, limit);
+    Function<Definition, IndexQuery> queries =
+        index -> index.equals(open.wanted) ? query : selectionOf(index).query(after, limit);
     return new PreparedCall<>(
         calls.table.name,
         "query",
-        (router, done) ->
-            new IndexCall(router, selection.index(), calls.table, query, values, done),
+        (router, done) -> new IndexCall(router, open, calls.table, queries, values, done),
         page -> {
+          requireFiledAsRead(page);
           byte[] next = page.next();
           return new Page<>(
               page.found().stream().map(shown).toList(),
               next == null ? null : selection.cursor(next));
         });
+  }
+
+  private void requireFiledAsRead(IndexCall.Result page) {
+    MigrationCheck check = open.migration;
+    if (!check.appliesTo(page.index())) {
+      return;
+    }
+    Scan.Page sample = page.sample();
+    if (sample != null) {
+      check.tryOn(page.index(), sample, gate.clock.nanos());
+    }
+    for (IndexCall.Found found : page.found()) {
+      byte[] value = found.value();
+      if (value != null) {
+        check.tryOn(page.index(), nameOf(found), value);
+      }
+    }
+    check.require();
   }
 }

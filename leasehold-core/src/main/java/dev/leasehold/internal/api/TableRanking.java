@@ -5,6 +5,7 @@ import dev.leasehold.NotAppliedException;
 import dev.leasehold.Ranking;
 import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.index.FieldCheck;
+import dev.leasehold.internal.index.FieldSurvey;
 import dev.leasehold.internal.mirror.Board;
 import java.time.Duration;
 import java.util.List;
@@ -21,10 +22,7 @@ final class TableRanking implements Ranking {
   TableRanking(Gate gate, TableCalls<?> calls, Definition given) {
     FieldCheck.requireScore(given, calls.codec);
     this.calls = calls;
-    board =
-        new Board(
-            new Definition(
-                given.table(), given.fields().stream().map(Definition.Field::reversed).toList()));
+    board = new Board(FieldSurvey.typed(given, calls.codec).reversed(), calls.codec);
     mirror = new TableMirror(gate, calls, board);
     mirror.follower.catchUp(gate.timeoutNanos).exceptionally(late -> null).join();
   }

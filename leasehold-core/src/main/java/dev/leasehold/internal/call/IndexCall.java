@@ -3,18 +3,23 @@ package dev.leasehold.internal.call;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.index.EntryMaker;
+import dev.leasehold.internal.index.MigrationCheck;
+import dev.leasehold.internal.index.OpenIndex;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.IndexQuery;
 import dev.leasehold.store.IndexQuery.Entry;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Scan;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,15 +41,44 @@ public final class IndexCall extends Inquiry<IndexCall.Result> {
   /** A key's entry, and its value if that was read. */
   public record Found(byte[] entry, byte @Nullable [] value) {}
 
-  /** A page, and the entry after which the next begins, if there may be one. */
-  public record Result(List<Found> found, byte @Nullable [] next) {}
+  /**
+   * A page.
+   *
+   * @param next the entry after which the next begins, if there may be one
+   * @param index the definition that has answered
+   * @param sample what the index's {@link MigrationCheck} has asked for, if anything
+   */
+  public record Result(
+      List<Found> found, byte @Nullable [] next, Definition index, Scan.@Nullable Page sample) {
+    /** Returns about how many bytes it holds. */
+    public int size() {
+      long bytes = 0;
+      for (Found each : found) {
+        bytes += each.entry.length + (each.value == null ? 0 : each.value.length);
+      }
+      for (Scan.Item item : sample == null ? List.<Scan.Item>of() : sample.items()) {
+        bytes += Value.of(item.row().value()).size();
+      }
+      return (int) Math.min(Integer.MAX_VALUE, bytes);
+    }
+  }
 
-  private final Definition index;
+  private final OpenIndex open;
+  private final Function<Definition, IndexQuery> queries;
   private final OwnedTable table;
-  private final IndexQuery whole;
   private final boolean wantsValues;
   private final Map<String, Found> found = new LinkedHashMap<>();
+
+  /** The definition that was last asked, and the query for the whole page in its terms. */
+  private Definition index;
+
+  private IndexQuery whole;
   private @Nullable EntryMaker maker;
+
+  /**
+   * Why the query does not fit that definition. Only a process without the class finds out here.
+   */
+  private @Nullable IllegalArgumentException misfit;
 
   /** The store's last answer, and how many of its entries have been taken up. */
   private IndexQuery.Page part = IndexQuery.Page.of(IndexQuery.State.READY);
@@ -54,31 +88,53 @@ public final class IndexCall extends Inquiry<IndexCall.Result> {
   private long valueBytes;
   private int waits;
 
+  /** {@code queries} must not throw for the definition that the build wants. */
   public IndexCall(
       Router router,
-      Definition index,
+      OpenIndex open,
       OwnedTable table,
-      IndexQuery query,
+      Function<Definition, IndexQuery> queries,
       boolean wantsValues,
       Completion<Result> completion) {
-    super(router, new Key(index.table(), "*"), Waits.STORE, completion);
-    this.index = index;
+    super(router, new Key(table.name, "*"), Waits.STORE, completion);
+    this.open = open;
     this.table = table;
-    this.whole = query;
+    this.queries = queries;
+    this.index = open.wanted;
+    this.whole = queries.apply(index);
     this.wantsValues = wantsValues;
   }
 
   @Override
+  long bytes() {
+    return wantsValues ? Math.min(MOST_BYTES, (long) whole.limit() * table.likelyBytes()) : 0;
+  }
+
+  @Override
   void attempt() {
-    byte[] next = part.next();
     if (!router.context.hasStore()) {
       router.backOff(this);
     } else if (router.context.store().keepsIndexes()) {
-      IndexQuery rest = next == null ? whole : whole.after(next, whole.limit() - found.size());
-      asked = router.context.store().readIndex(rest, this::heard);
+      asked = open.read(router.context.store(), this::restOf, this::heard);
     } else {
       fail(new UnsupportedOperationException("This store cannot keep indexes"));
     }
+  }
+
+  private IndexQuery restOf(Definition stored) {
+    if (misfit != null || !stored.equals(index)) {
+      try {
+        whole = queries.apply(stored);
+        misfit = null;
+      } catch (IllegalArgumentException e) {
+        misfit = e;
+        return OpenIndex.nothingOf(stored);
+      }
+      index = stored;
+      maker = null;
+    }
+    byte[] next = part.next();
+    return next == null ? whole : whole.after(next, whole.limit() - found.size());
   }
 
   private void heard(IndexQuery.Page page) {
@@ -86,10 +142,12 @@ public final class IndexCall extends Inquiry<IndexCall.Result> {
       return;
     }
     asked = null;
-    if (page.state() == IndexQuery.State.READY && isTheAnswer(page)) {
+    if (page.state() == IndexQuery.State.READY && misfit != null) {
+      fail(misfit);
+    } else if (page.state() == IndexQuery.State.READY && isTheAnswer(page)) {
       List<Found> all = new ArrayList<>(page.entries().size());
       page.entries().forEach(entry -> all.add(new Found(entry.bytes(), null)));
-      succeed(new Result(all, page.next()));
+      answer(all, page.next());
     } else if (page.state() == IndexQuery.State.READY) {
       part = page;
       taken = 0;
@@ -191,6 +249,22 @@ public final class IndexCall extends Inquiry<IndexCall.Result> {
   private void end(byte @Nullable [] next) {
     List<Found> page = new ArrayList<>(found.values());
     page.sort(Comparator.comparing(Found::entry, whole.order()));
-    succeed(new Result(page, next));
+    answer(page, next);
+  }
+
+  private void answer(List<Found> page, byte @Nullable [] next) {
+    Scan sample =
+        open.migration.appliesTo(index) ? open.migration.nextSample(router.context.now()) : null;
+    if (sample == null) {
+      succeed(new Result(page, next, index, null));
+      return;
+    }
+    Consumer<Scan.Page> sampled =
+        values -> {
+          if (!router.context.isAbandoned()) {
+            succeed(new Result(page, next, index, values));
+          }
+        };
+    asked = router.context.store().scan(sample, sampled);
   }
 }

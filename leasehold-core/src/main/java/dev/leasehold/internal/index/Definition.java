@@ -1,11 +1,15 @@
 package dev.leasehold.internal.index;
 
 import dev.leasehold.Limits;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Text;
+import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.HistorySetting;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -13,13 +17,22 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An index. It has no name but its table and its fields.
+ * An index. Its users know it by its table and its fields. The store also needs to know how the
+ * table's class reads those, and has the index once more while that changes; see {@link OpenIndex}.
  *
  * <p>A store keeps it as a {@link HistorySetting} that keeps no history, so it travels as those do.
  * The index exists while that setting's era is odd.
+ *
+ * @param version the declared version of the class that gave its fields' {@link Filing}s, or {@link
+ *     #UNTYPED}
  */
-public record Definition(String table, List<Field> fields) {
-  /** What the names of indexes' settings start with. The fields and the table follow. */
+public record Definition(String table, List<Field> fields, int version) {
+  /** The version of one that takes the JSON as it is. A process of 0.12.0 knows no other. */
+  static final int UNTYPED = -1;
+
+  /**
+   * What the names of indexes' settings start with. The fields, their filings and the table follow.
+   */
   public static final String PREFIX = "leasehold.index/";
 
   private static final int MOST_FIELD_BYTES = 200;
@@ -30,7 +43,7 @@ public record Definition(String table, List<Field> fields) {
    *
    * @param paths where the value may be, as names of nested members. The first that has one counts.
    */
-  public record Field(List<List<String>> paths, boolean descends) {
+  public record Field(List<List<String>> paths, boolean descends, Filing filing) {
     static Field parse(String text) {
       Text.check("An index's field", text, MOST_FIELD_BYTES);
       boolean descends = text.startsWith("-");
@@ -45,12 +58,12 @@ public record Definition(String table, List<Field> fields) {
         }
         paths.add(names);
       }
-      return new Field(List.copyOf(paths), descends);
+      return new Field(List.copyOf(paths), descends, Filing.NONE);
     }
 
     /** Returns the same field in the opposite order. */
-    public Field reversed() {
-      return new Field(paths, !descends);
+    private Field reversed() {
+      return new Field(paths, !descends, filing);
     }
 
     @Override
@@ -67,7 +80,33 @@ public record Definition(String table, List<Field> fields) {
       throw new IllegalArgumentException(
           "An index has 1 to " + Limits.MAX_INDEX_FIELDS + " fields, not " + fields.length);
     }
-    return new Definition(table, Stream.of(fields).map(Field::parse).toList());
+    return new Definition(table, Stream.of(fields).map(Field::parse).toList(), UNTYPED);
+  }
+
+  Definition filedBy(List<Filing> filings, int ofVersion) {
+    List<Field> filed = new ArrayList<>();
+    for (Field field : fields) {
+      filed.add(new Field(field.paths, field.descends, filings.get(filed.size())));
+    }
+    return new Definition(table, List.copyOf(filed), ofVersion);
+  }
+
+  List<Filing> filings() {
+    return fields.stream().map(Field::filing).toList();
+  }
+
+  /** Returns it as its users name it. */
+  public Definition untyped() {
+    return isTyped() ? filedBy(Collections.nCopies(fields.size(), Filing.NONE), UNTYPED) : this;
+  }
+
+  public boolean isTyped() {
+    return version != UNTYPED;
+  }
+
+  /** Returns it with each field in the opposite order. */
+  public Definition reversed() {
+    return new Definition(table, fields.stream().map(Field::reversed).toList(), version);
   }
 
   /** Returns the index whose setting has this name, or null if the name is another thing's. */
@@ -76,9 +115,15 @@ public record Definition(String table, List<Field> fields) {
     if (slash < 0) {
       return null;
     }
+    String[] parts = name.substring(PREFIX.length(), slash).split("\\*", 2);
     try {
-      return of(name.substring(slash + 1), name.substring(PREFIX.length(), slash).split(",", -1));
-    } catch (IllegalArgumentException malformed) {
+      Definition untyped = of(name.substring(slash + 1), parts[0].split(",", -1));
+      if (parts.length == 1) {
+        return untyped;
+      }
+      Buffer in = new Buffer(Base64.getUrlDecoder().decode(parts[1]));
+      return untyped.filedBy(Wire.getList(in, Filing::get), (int) Wire.getNumber(in));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException malformed) {
       return null;
     }
   }
@@ -94,9 +139,29 @@ public record Definition(String table, List<Field> fields) {
     return new HistorySetting(present.table(), era, era, 0, HistorySetting.NOT_YET);
   }
 
+  /** Returns its setting among a store's, which says that it has never existed if they lack it. */
+  public HistorySetting in(List<HistorySetting> settings) {
+    String name = name();
+    return settings.stream()
+        .filter(setting -> setting.table().equals(name))
+        .findAny()
+        .orElse(HistorySetting.none(name));
+  }
+
   /** Returns the name of its setting. */
   public String name() {
-    return PREFIX + String.join(",", fieldNames()) + "/" + table;
+    return PREFIX
+        + String.join(",", fieldNames())
+        + (isTyped() ? "*" + filingText() : "")
+        + "/"
+        + table;
+  }
+
+  private String filingText() {
+    Buffer out = new Buffer(Long.BYTES);
+    Wire.putList(out, filings(), Filing::put);
+    Wire.putNumber(out, version);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toArray());
   }
 
   /** Returns the fields as a user writes them. */

@@ -6,6 +6,8 @@ import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.wire.Buffer;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -17,54 +19,127 @@ import org.jspecify.annotations.Nullable;
  * them, and only as far as it must. One thread at a time may use it.
  */
 public final class EntryMaker {
-  /** A longer number counts as missing, since the time to parse one grows with the square. */
-  private static final int LONGEST_NUMBER = 1000;
+  /** The member under which a declared version's mark may have put the whole value. */
+  private static final String WRAPPED = "@leasehold.value";
 
-  private final List<Definition> indexes;
-  private final Place root = new Place();
+  /** The depth of a search that has met something in its way, such as a null. */
+  private static final int BARRED = -1;
 
-  /** For each index and field, the numbers of the places that it may be in. */
-  private final int[][][] places;
+  private final Place root = new Place(0);
+  private final Map<Route, Search> byRoute = new HashMap<>();
+  private final Search[] searches;
+
+  /** For each index, where each of its fields comes from. */
+  private final Sources[][] sources;
 
   private final Buffer found = new Buffer(256);
-
-  /** Where each place's value starts and ends in {@link #found}. Both are 0 if it has none. */
-  private final int[] starts;
-
-  private final int[] ends;
-  private int placeCount;
+  private final Buffer key = new Buffer(256);
   private int missing;
   private long expiresMillis;
 
   /** A member of the JSON that is indexed, or that holds some which are. */
   private static final class Place {
     final Map<String, Place> members = new HashMap<>();
-    int number = -1;
+    final List<Search> searches = new ArrayList<>();
+    final int depth;
+
+    Place(int depth) {
+      this.depth = depth;
+    }
   }
 
+  /** A path with all the names that each step may have, and how to read what it leads to. */
+  private record Route(
+      List<List<String>> steps, FieldType type, Map<String, String> synonyms, boolean unwraps) {}
+
+  /** What the last value has on one route. */
+  private static final class Search {
+    final Route route;
+
+    /** Where its value starts and ends in {@link #found}. The end is 0 if it has none. */
+    int start;
+
+    int end;
+
+    /** How many of its steps have led to an object, or {@link #BARRED}. */
+    int depth;
+
+    Search(Route route) {
+      this.route = route;
+    }
+  }
+
+  /** What a field is filed under if a search ends at some depth, in an object of some subtypes. */
+  private record Fallback(Search search, int depth, Map<Search, byte[]> typeIds, byte[] bytes) {}
+
+  private record Sources(Search[] searches, List<Fallback> fallbacks, boolean descends) {}
+
   public EntryMaker(List<Definition> indexes) {
-    this.indexes = indexes;
-    places =
+    sources =
         indexes.stream()
             .map(
                 index ->
                     index.fields().stream()
-                        .map(field -> field.paths().stream().mapToInt(this::numberOf).toArray())
-                        .toArray(int[][]::new))
-            .toArray(int[][][]::new);
-    starts = new int[placeCount];
-    ends = new int[placeCount];
+                        .map(field -> sourcesOf(field, index.isTyped()))
+                        .toArray(Sources[]::new))
+            .toArray(Sources[][]::new);
+    searches = byRoute.values().toArray(Search[]::new);
   }
 
-  private int numberOf(List<String> path) {
-    Place place = root;
-    for (String name : path) {
-      place = place.members.computeIfAbsent(name, unused -> new Place());
+  private Sources sourcesOf(Definition.Field field, boolean unwraps) {
+    Filing filing = field.filing();
+    Search[] own = new Search[field.paths().size()];
+    for (int i = 0; i < own.length; i++) {
+      List<List<String>> steps = filing.stepsOf(i, field.paths().get(i));
+      own[i] = searchOn(new Route(steps, filing.type(), filing.synonyms(), unwraps));
     }
-    if (place.number < 0) {
-      place.number = placeCount++;
+    List<Fallback> fallbacks = new ArrayList<>();
+    filing
+        .defaults()
+        .forEach(
+            (gap, text) -> {
+              Search search = own[gap.path()];
+              byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
+              fallbacks.add(new Fallback(search, gap.depth(), typeIdsOf(gap, search), bytes));
+            });
+    return new Sources(own, fallbacks, field.descends());
+  }
+
+  private Map<Search, byte[]> typeIdsOf(Filing.Gap gap, Search search) {
+    Map<Search, byte[]> ids = new HashMap<>();
+    for (Filing.Subtype subtype : gap.subtypes()) {
+      List<List<String>> steps = new ArrayList<>(search.route.steps.subList(0, subtype.depth()));
+      steps.add(List.of(subtype.property()));
+      Buffer id = new Buffer(Long.BYTES);
+      SortKeys.putPlainText(id, subtype.id());
+      ids.put(searchOn(new Route(steps, FieldType.TEXT, Map.of(), true)), id.toArray());
     }
-    return place.number;
+    return ids;
+  }
+
+  private Search searchOn(Route route) {
+    Search search = byRoute.get(route);
+    if (search == null) {
+      search = new Search(route);
+      byRoute.put(route, search);
+      lay(search, root);
+      if (route.unwraps) {
+        Place wrapped = root.members.computeIfAbsent(WRAPPED, unused -> new Place(0));
+        wrapped.searches.add(search);
+        lay(search, wrapped);
+      }
+    }
+    return search;
+  }
+
+  private static void lay(Search search, Place from) {
+    if (from.depth < search.route.steps.size()) {
+      for (String name : search.route.steps.get(from.depth)) {
+        Place place = from.members.computeIfAbsent(name, unused -> new Place(from.depth + 1));
+        place.searches.add(search);
+        lay(search, place);
+      }
+    }
   }
 
   /** Returns an entry, which is its sort key and then its key's name. */
@@ -76,14 +151,14 @@ public final class EntryMaker {
 
   /** Takes up a value, whose {@link #sortKey}s can then be had. Any bytes will do, or none. */
   public EntryMaker read(byte @Nullable [] stored) {
-    Arrays.fill(ends, 0);
     found.clear();
-    missing = placeCount;
+    beginAt(BARRED);
     expiresMillis = ExpiryHeader.millis(stored);
     if (stored != null) {
       int start = ExpiryHeader.lengthIn(stored);
       try (JsonParser json = JsonCodec.FACTORY.createParser(stored, start, stored.length - start)) {
         if (json.nextToken() == JsonToken.START_OBJECT) {
+          beginAt(0);
           readObject(json, root);
         }
       } catch (IOException | NumberFormatException notJson) {
@@ -93,32 +168,49 @@ public final class EntryMaker {
     return this;
   }
 
+  private void beginAt(int depth) {
+    missing = searches.length;
+    for (Search search : searches) {
+      search.end = 0;
+      search.depth = depth;
+    }
+  }
+
   private void readObject(JsonParser json, Place object) throws IOException {
     for (String name; missing > 0 && (name = json.nextFieldName()) != null; ) {
       Place place = object.members.get(name);
       JsonToken token = json.nextToken();
-      if (place == null || token == JsonToken.START_ARRAY) {
-        json.skipChildren();
-      } else if (token == JsonToken.START_OBJECT) {
+      for (int i = 0; place != null && i < place.searches.size(); i++) {
+        meet(place.searches.get(i), place.depth, json, token);
+      }
+      if (place != null && token == JsonToken.START_OBJECT) {
         readObject(json, place);
-      } else if (place.number >= 0 && ends[place.number] == 0 && isSortable(json, token)) {
-        starts[place.number] = found.writerIndex();
-        putValue(json, token);
-        ends[place.number] = found.writerIndex();
-        missing--;
+      } else {
+        json.skipChildren();
       }
     }
   }
 
-  private static boolean isSortable(JsonParser json, JsonToken token) throws IOException {
-    return token.isNumeric()
-        ? json.getTextLength() <= LONGEST_NUMBER
-        : token != JsonToken.VALUE_NULL;
+  private void meet(Search search, int depth, JsonParser json, JsonToken token) throws IOException {
+    boolean isLast = depth == search.route.steps.size();
+    search.depth = !isLast && token == JsonToken.START_OBJECT ? depth : BARRED;
+    int start = found.writerIndex();
+    if (isLast && search.end == 0 && putValue(search.route, json, token)) {
+      search.start = start;
+      search.end = found.writerIndex();
+      missing--;
+    }
   }
 
-  private void putValue(JsonParser json, JsonToken token) throws IOException {
-    if (token == JsonToken.VALUE_STRING) {
-      SortKeys.putText(found, json.getText());
+  private boolean putValue(Route route, JsonParser json, JsonToken token) throws IOException {
+    if (token.isStructStart()
+        || token == JsonToken.VALUE_NULL
+        || (token.isNumeric() && json.getTextLength() > FieldType.LONGEST_NUMBER)) {
+      return false;
+    } else if (token == JsonToken.VALUE_STRING || route.type == FieldType.TEXT) {
+      String text = json.getText();
+      return route.type.put(
+          found, route.synonyms.isEmpty() ? text : route.synonyms.getOrDefault(text, text));
     } else if (token.isBoolean()) {
       SortKeys.putBoolean(found, token == JsonToken.VALUE_TRUE);
     } else if (token == JsonToken.VALUE_NUMBER_INT
@@ -127,29 +219,43 @@ public final class EntryMaker {
     } else {
       SortKeys.putNumber(found, json.getDecimalValue());
     }
+    return true;
   }
 
   /** Returns the last value's sort key in one of the indexes, or null if it is not in that one. */
   public byte @Nullable [] sortKey(int index) {
-    int length = 0;
-    for (int[] field : places[index]) {
-      int place = firstFound(field);
-      if (place < 0) {
+    key.clear();
+    for (Sources field : sources[index]) {
+      int start = key.writerIndex();
+      if (!putField(field)) {
         return null;
+      } else if (field.descends) {
+        SortKeys.invert(key.array(), start, key.writerIndex());
       }
-      length += ends[place] - starts[place];
     }
-    byte[] key = new byte[length];
-    for (int field = 0, at = 0; at < length; field++) {
-      int place = firstFound(places[index][field]);
-      int bytes = ends[place] - starts[place];
-      System.arraycopy(found.array(), starts[place], key, at, bytes);
-      if (indexes.get(index).fields().get(field).descends()) {
-        SortKeys.invert(key, at, at + bytes);
+    return key.toArray();
+  }
+
+  private boolean putField(Sources field) {
+    for (Search search : field.searches) {
+      if (search.end > 0) {
+        key.writeBytes(found.array(), search.start, search.end - search.start);
+        return true;
       }
-      at += bytes;
     }
-    return key;
+    for (Fallback fallback : field.fallbacks) {
+      if (fallback.search.depth == fallback.depth
+          && fallback.typeIds.entrySet().stream().allMatch(id -> has(id.getKey(), id.getValue()))) {
+        key.writeBytes(fallback.bytes);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean has(Search search, byte[] bytes) {
+    return search.end > 0
+        && Arrays.equals(found.array(), search.start, search.end, bytes, 0, bytes.length);
   }
 
   /** Returns the last value's whole entry, or null as {@link #sortKey} does. */
@@ -161,14 +267,5 @@ public final class EntryMaker {
   /** Returns when the last value expires, or 0 if it does not. */
   public long expiresMillis() {
     return expiresMillis == ExpiryHeader.NEVER ? 0 : expiresMillis;
-  }
-
-  private int firstFound(int[] field) {
-    for (int place : field) {
-      if (ends[place] > 0) {
-        return place;
-      }
-    }
-    return -1;
   }
 }

@@ -45,8 +45,13 @@ public final class FieldCheck {
         if (field.paths().stream()
             .noneMatch(path -> mayHold(json.outline(), path, kind -> !UNSORTED.contains(kind)))) {
           throw new IllegalArgumentException(
-              "%s has no field '%s' that is a number, a text, a boolean, an enum, a date or a time"
+              "%s has no field '%s' that is stored by name, and is a number, a text, a boolean, an enum, a date or a time"
                   .formatted(json.type().getTypeName(), field));
+        } else if (new FieldSurvey(json, field).isStoredAsList()) {
+          throw new IllegalArgumentException(
+              ("The field '%s' cannot be sorted, since it is not stored as a number or a text. Turn"
+                      + " off the mapper's WRITE_DATES_AS_TIMESTAMPS")
+                  .formatted(field));
         }
       }
     }
@@ -62,8 +67,11 @@ public final class FieldCheck {
           || name.equals(outline.typeProperty())
           || outline.members().stream().anyMatch(subtype -> mayHold(subtype.value(), path, kinds));
     }
+    if (outline.kind().equals("row")) {
+      return false;
+    }
     return outline.members().stream()
-        .filter(member -> member.name().equals(name))
+        .filter(member -> member.name().equals(name) || member.aliases().contains(name))
         .findAny()
         .map(member -> mayHold(member.value(), path.subList(1, path.size()), kinds))
         .orElse(OPEN.contains(outline.kind()) || outline.isPartial());

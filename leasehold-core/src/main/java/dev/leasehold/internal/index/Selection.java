@@ -8,20 +8,11 @@ import dev.leasehold.internal.version.VersionedCodec;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Text;
 import dev.leasehold.store.IndexQuery;
-import java.math.BigDecimal;
 import java.nio.ByteBuffer;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.LocalTime;
-import java.time.OffsetDateTime;
-import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.Date;
+import java.util.Locale;
 import java.util.Objects;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,8 +61,13 @@ public record Selection(
 
   /** Keeps the entries whose next field is a text with this start. */
   public Selection startingWith(String text) {
+    FieldType held = next().filing().type();
+    if (held == FieldType.NUMBER || held == FieldType.BOOLEAN) {
+      throw misfit(held, "the start of a text");
+    }
     Buffer out = new Buffer(Long.BYTES);
-    SortKeys.putTextStart(out, checked(text));
+    SortKeys.putTextStart(
+        out, checked(held == FieldType.UUID ? text.toLowerCase(Locale.ROOT) : text));
     byte[] start = after(out.toArray());
     byte[] end = start.clone();
     end[end.length - 1]++;
@@ -93,7 +89,9 @@ public record Selection(
     if (value instanceof Number || value instanceof CharSequence || value instanceof Boolean) {
       return value;
     }
-    byte[] usual = encode(value);
+    FieldType held = next().filing().type();
+    FieldType sortedAs = held == FieldType.TEXT || held == FieldType.NUMBER ? FieldType.ANY : held;
+    byte[] usual = encode(value, sortedAs);
     Object given = Objects.requireNonNull(value);
     Object stored =
         VersionedCodec.plainOf(codec) instanceof JsonCodec<?> json
@@ -102,7 +100,7 @@ public record Selection(
     if (isBound
         && stored instanceof String text
         && !(given instanceof Enum)
-        && !Arrays.equals(usual, encode(text))) {
+        && !Arrays.equals(usual, encode(text, sortedAs))) {
       throw new IllegalArgumentException(
           ("The field %s stores %s as '%s', and sorts as that text. If that is the order you want,"
                   + " give the bound as a text")
@@ -153,53 +151,40 @@ public record Selection(
     return EntryMaker.join(fields, new byte[] {HIGHEST});
   }
 
-  /** Encodes a value as the library's own mapper would have stored it. */
-  private static byte[] encode(@Nullable Object value) {
+  private byte[] encode(@Nullable Object value) {
+    return encode(value, next().filing().type());
+  }
+
+  /** Encodes a value as the library's own mapper would have stored it in a field of some type. */
+  private byte[] encode(@Nullable Object value, FieldType held) {
+    if (value == null) {
+      throw new IllegalArgumentException(
+          "An index cannot be asked for null, since it leaves out keys whose field is null");
+    }
+    FieldType given = FieldType.of(value);
+    if (given == FieldType.ANY) {
+      throw new IllegalArgumentException(
+          "An index cannot be asked for a %s. Give the number, text or boolean that the JSON holds"
+              .formatted(value.getClass().getName()));
+    } else if (!(value instanceof CharSequence) && !held.isComparableWith(given)) {
+      throw misfit(held, "the " + value.getClass().getSimpleName() + " " + value);
+    }
     Buffer out = new Buffer(Long.BYTES);
-    if (value instanceof Boolean flag) {
-      SortKeys.putBoolean(out, flag);
-    } else if (value instanceof Number number) {
-      SortKeys.putNumber(out, decimal(number));
-    } else if (value instanceof Instant instant) {
-      SortKeys.putInstant(out, instant);
-    } else if (value instanceof OffsetDateTime time) {
-      SortKeys.putInstant(out, time.toInstant());
-    } else if (value instanceof ZonedDateTime time) {
-      SortKeys.putInstant(out, time.toInstant());
-    } else if (value != null && value.getClass() == Date.class) {
-      SortKeys.putInstant(out, ((Date) value).toInstant());
-    } else {
-      SortKeys.putText(out, checked(textOf(value)));
+    String text = FieldType.textOf(value);
+    boolean isBare = given == FieldType.NUMBER || given == FieldType.BOOLEAN;
+    String meant = isBare ? text : next().filing().synonyms().getOrDefault(checked(text), text);
+    if (!(isBare ? given : held).put(out, meant)) {
+      throw isBare
+          ? new IllegalArgumentException("An index cannot be asked for " + text)
+          : misfit(held, "the text '" + text + "'");
     }
     return out.toArray();
   }
 
-  private static BigDecimal decimal(Number number) {
-    try {
-      return new BigDecimal(number.toString());
-    } catch (NumberFormatException e) {
-      throw new IllegalArgumentException("An index cannot be asked for " + number, e);
-    }
-  }
-
-  private static String textOf(@Nullable Object value) {
-    if (value instanceof Enum<?> constant) {
-      return constant.name();
-    } else if (value instanceof LocalDateTime time) {
-      return DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
-    } else if (value instanceof LocalTime time) {
-      return DateTimeFormatter.ISO_LOCAL_TIME.format(time);
-    } else if (value instanceof CharSequence
-        || value instanceof Character
-        || value instanceof UUID
-        || value instanceof LocalDate) {
-      return value.toString();
-    }
-    throw new IllegalArgumentException(
-        value == null
-            ? "An index cannot be asked for null, since it leaves out keys whose field is null"
-            : "An index cannot be asked for a %s. Give the number, text or boolean that the JSON holds"
-                .formatted(value.getClass().getName()));
+  private IllegalArgumentException misfit(FieldType held, String given) {
+    return new IllegalArgumentException(
+        "The field %s is stored as %s, which cannot be compared with %s"
+            .formatted(next(), held.description, given));
   }
 
   private static String checked(String text) {
@@ -220,7 +205,7 @@ public record Selection(
   }
 
   private byte[] mark() {
-    return ByteBuffer.allocate(Integer.BYTES).putInt(index.name().hashCode()).array();
+    return ByteBuffer.allocate(Integer.BYTES).putInt(index.untyped().name().hashCode()).array();
   }
 
   private byte[] entryIn(String cursor) {

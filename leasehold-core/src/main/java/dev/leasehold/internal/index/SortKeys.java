@@ -5,7 +5,6 @@ import dev.leasehold.internal.wire.Buffer;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.ZonedDateTime;
 import java.util.function.IntUnaryOperator;
 
@@ -18,8 +17,8 @@ import java.util.function.IntUnaryOperator;
  *
  * <ul>
  *   <li>A number is its exponent and its digits, two to a byte. So it is exact, and 5 equals 5.0.
- *   <li>A text is its UTF-8, each byte raised by two. One that names an instant is first rewritten
- *       in UTC, with no trailing zeros.
+ *   <li>A text is its UTF-8, each byte raised by two. A time is first rewritten so that it sorts as
+ *       one: an instant in UTC, and with no trailing zeros.
  * </ul>
  */
 final class SortKeys {
@@ -44,6 +43,7 @@ final class SortKeys {
   private static final int EXPONENT_BASE = 250;
   private static final String SECONDS = "0000-00-00T00:00:00";
   private static final int LONGEST_TIME = 100;
+  private static final int LONGEST_YEAR = 11;
 
   private SortKeys() {}
 
@@ -109,6 +109,7 @@ final class SortKeys {
     return number.scale() < 0 && exponent <= MOST_DIGITS ? number.setScale(0) : number;
   }
 
+  /** Writes a text of a field whose type is not known. */
   static void putText(Buffer out, String text) {
     String utc = inUtc(text);
     putTextStart(out, utc.isEmpty() ? text : utc);
@@ -116,6 +117,42 @@ final class SortKeys {
       out.writeByte(UTC);
     }
     out.writeByte(END);
+  }
+
+  static void putPlainText(Buffer out, String text) {
+    putTextStart(out, text);
+    out.writeByte(END);
+  }
+
+  /** Takes an instant in UTC. */
+  static void putInstant(Buffer out, String text) {
+    if (text.endsWith("Z")) {
+      putTextStart(out, byYear(withoutZeros(text)));
+      out.writeByte(UTC).writeByte(END);
+    } else {
+      putPlainText(out, text);
+    }
+  }
+
+  static void putLocalTime(Buffer out, String text) {
+    putPlainText(out, byYear(text));
+  }
+
+  /** Makes a year with a sign sort by its value. It has at most ten digits. */
+  private static String byYear(String time) {
+    int end = time.indexOf('-', 1);
+    if (end < 0 || end > LONGEST_YEAR) {
+      return time;
+    } else if (time.charAt(0) == '+') {
+      return "9999-" + (char) ('A' + end) + time;
+    } else if (time.charAt(0) != '-') {
+      return time;
+    }
+    StringBuilder reversed = new StringBuilder("-").append((char) ('Z' - end));
+    for (int at = 1; at < end; at++) {
+      reversed.append((char) ('0' + '9' - time.charAt(at)));
+    }
+    return reversed.append(time, end, time.length()).toString();
   }
 
   /** Writes what all texts with this start begin with. */
@@ -143,13 +180,18 @@ final class SortKeys {
         return "";
       }
     }
+    // A year past 9999 starts with a plus, which would sort before the digits.
+    return (utc.charAt(0) == '+' ? "9999-" + (char) ('A' + utc.indexOf('-')) : "")
+        + withoutZeros(utc);
+  }
+
+  /** Drops an instant's Z, and the zeros that end its fraction. */
+  private static String withoutZeros(String utc) {
     int end = utc.length() - 1;
     for (int dot = utc.indexOf('.'); dot >= 0 && (end == dot + 1 || utc.charAt(end - 1) == '0'); ) {
       dot = --end == dot ? -1 : dot;
     }
-    // A year past 9999 starts with a plus, which would sort before the digits.
-    return (utc.charAt(0) == '+' ? "9999-" + (char) ('A' + utc.indexOf('-')) : "")
-        + utc.substring(0, end);
+    return utc.substring(0, end);
   }
 
   /** Whether it has a date, a T and a time with seconds, and then a zone or an offset. */
@@ -172,10 +214,6 @@ final class SortKeys {
 
   private static boolean isDigit(char letter) {
     return letter >= '0' && letter <= '9';
-  }
-
-  static void putInstant(Buffer out, Instant instant) {
-    putText(out, instant.toString());
   }
 
   /** Makes a stretch of fields sort the other way. */

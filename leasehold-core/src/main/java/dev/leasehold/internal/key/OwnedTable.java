@@ -2,6 +2,8 @@ package dev.leasehold.internal.key;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.index.Definition;
+import dev.leasehold.internal.index.OpenIndex;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Signature;
@@ -54,6 +56,9 @@ public final class OwnedTable {
 
   /** Null unless this process has opened the table with a versioned codec. */
   public volatile @Nullable VersionUse versions;
+
+  /** The indexes that this process has used, as it has named them. Any thread may add one. */
+  public final Map<Definition, OpenIndex> indexes = new ConcurrentHashMap<>();
 
   /** Those of all the member's tables. */
   public final OpenSchemas schemas;

@@ -1,6 +1,7 @@
 package dev.leasehold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
@@ -92,7 +93,9 @@ class IndexedDeployTest {
     cluster.migrate("purse", 0);
     fleet.set(0, start(OLD, Old::new)).member.close();
     playAndCheck(byGold, board);
-    assertThat(purses.index("coins").keys(null, KEYS).items()).isEmpty();
+    assertThatIllegalStateException()
+        .isThrownBy(() -> purses.index("coins").keys(null, KEYS))
+        .withMessageContaining("until `leasehold migrate purse --to 1` has finished");
   }
 
   private <V> Instance<V> start(Codec<V> codec, LongFunction<V> valueOf) {

@@ -1,16 +1,86 @@
 package dev.leasehold.internal.codec.json;
 
+import dev.leasehold.CodecException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.ZonedDateTime;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells what a codec stores for one field's value, whatever its mapper and annotations say. */
 public final class FieldValues {
+  private static final ZonedDateTime SOME_TIME = ZonedDateTime.parse("2001-11-22T13:44:55Z");
+
+  /** One of each class of the JDK that an index can sort. */
+  private static final List<Object> SAMPLES =
+      List.of(
+          true,
+          (byte) 123,
+          (short) 123,
+          123,
+          123L,
+          123f,
+          123d,
+          BigInteger.valueOf(123),
+          BigDecimal.valueOf(123),
+          "a",
+          'a',
+          new UUID(10, 11),
+          SOME_TIME,
+          SOME_TIME.toOffsetDateTime(),
+          SOME_TIME.toInstant(),
+          Date.from(SOME_TIME.toInstant()),
+          SOME_TIME.toLocalDateTime(),
+          SOME_TIME.toLocalDate(),
+          SOME_TIME.toLocalTime());
+
+  /** A value that a field can hold, and what is stored for it. */
+  public record Sample(Object value, String json) {}
+
   private FieldValues() {}
+
+  /** Returns null unless the member holds an enum or a scalar of the JDK, and can write that. */
+  public static @Nullable Sample sampleOf(
+      JsonCodec<?> codec, Outline holder, Outline.Member member) {
+    Shape shape = shapeOf(holder.declared(), member);
+    Object value = shape == null ? null : sampleFor(shape);
+    if (shape == null || value == null) {
+      return null;
+    }
+    try {
+      Node json =
+          shape.outline() instanceof ScalarShape scalar && !(shape instanceof ConvertedShape)
+              ? write(codec, scalar, value)
+              : written(codec, shape, value);
+      return json == null ? null : new Sample(value, json.toJson());
+    } catch (CodecException refusedByItsSerializer) {
+      return null;
+    }
+  }
+
+  private static @Nullable Object sampleFor(Shape shape) {
+    if (shape instanceof OptionalShape optional) {
+      return sampleFor(optional.content);
+    } else if (shape instanceof ConvertedShape leaf) {
+      Class<?> type = classIn(leaf);
+      return type.isEnum()
+          ? Stream.of(type.getEnumConstants()).findFirst().orElse(null)
+          : SAMPLES.stream().filter(each -> each.getClass() == type).findAny().orElse(null);
+    }
+    return shape.outline() instanceof ScalarShape scalar ? scalar.sample() : null;
+  }
+
+  private static Class<?> classIn(ConvertedShape leaf) {
+    boolean isOptional = leaf.declared.hasRawClass(Optional.class);
+    return ScalarShape.boxed(
+        (isOptional ? leaf.declared.getContentType() : leaf.declared).getRawClass());
+  }
 
   /**
    * Returns the text, number or boolean that stands for a value at the first of these paths that is
@@ -34,12 +104,19 @@ public final class FieldValues {
       return holder.members().stream().flatMap(subtype -> shapesAt(subtype.value(), path));
     }
     return holder.members().stream()
-        .filter(member -> member.name().equals(path.get(0)) || holder.kind().endsWith("map"))
+        .filter(member -> isAt(holder, member, path.get(0)))
         .flatMap(
             member ->
                 path.size() > 1
                     ? shapesAt(member.value(), path.subList(1, path.size()))
                     : Stream.ofNullable(shapeOf(holder.declared(), member)));
+  }
+
+  /** Whether what an object or a map has under a name is read as this member. */
+  public static boolean isAt(Outline holder, Outline.Member member, String name) {
+    return member.name().equals(name)
+        || member.aliases().contains(name)
+        || holder.kind().endsWith("map");
   }
 
   private static @Nullable Shape shapeOf(Outline holder, Outline.Member member) {
@@ -57,8 +134,7 @@ public final class FieldValues {
       return write(codec, shape, value);
     } else if (shape instanceof ConvertedShape leaf) {
       boolean isOptional = leaf.declared.hasRawClass(Optional.class);
-      Class<?> type = (isOptional ? leaf.declared.getContentType() : leaf.declared).getRawClass();
-      return type.isInstance(value)
+      return classIn(leaf).isInstance(value)
           ? write(codec, shape, isOptional ? Optional.of(value) : value)
           : null;
     }

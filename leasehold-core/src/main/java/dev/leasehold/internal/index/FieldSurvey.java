@@ -1,0 +1,162 @@
+package dev.leasehold.internal.index;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.leasehold.Codec;
+import dev.leasehold.internal.codec.json.EnumConstant;
+import dev.leasehold.internal.codec.json.FieldDefault;
+import dev.leasehold.internal.codec.json.FieldValues;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.codec.json.Outline;
+import dev.leasehold.internal.index.Filing.Alias;
+import dev.leasehold.internal.index.Filing.Gap;
+import dev.leasehold.internal.index.Filing.Subtype;
+import dev.leasehold.internal.version.VersionedCodec;
+import dev.leasehold.internal.wire.Buffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds how a codec reads one indexed field. It may run constructors and serializers. */
+public final class FieldSurvey {
+  private final JsonCodec<?> codec;
+  private final Definition.Field field;
+  private final Set<FieldType> types = EnumSet.noneOf(FieldType.class);
+  private final SortedSet<Alias> aliases = new TreeSet<>();
+  private final SortedMap<String, String> synonyms = new TreeMap<>();
+
+  /** The JSON that each gap reads as. */
+  private final SortedMap<Gap, String> missing = new TreeMap<>();
+
+  private boolean isStoredAsList;
+
+  FieldSurvey(JsonCodec<?> codec, Definition.Field field) {
+    this.codec = codec;
+    this.field = field;
+    for (int path = 0; path < field.paths().size(); path++) {
+      visit(codec.outline(), new Gap(path, 0, List.of()));
+    }
+  }
+
+  /**
+   * Returns an index with a codec's filings, or as it is if the codec does not describe its JSON.
+   */
+  public static Definition typed(Definition index, Codec<?> codec) {
+    return VersionedCodec.plainOf(codec) instanceof JsonCodec<?> json
+        ? index.filedBy(
+            index.fields().stream().map(field -> new FieldSurvey(json, field).filing()).toList(),
+            codec instanceof VersionedCodec<?> versioned ? versioned.range.newest() : 0)
+        : index;
+  }
+
+  boolean isStoredAsList() {
+    return isStoredAsList;
+  }
+
+  private void visit(Outline holder, Gap at) {
+    List<String> path = field.paths().get(at.path());
+    String name = path.get(at.depth());
+    if (holder.kind().equals("one-of")) {
+      visitSubtypes(holder, at, name);
+      return;
+    }
+    for (Outline.Member member : holder.members()) {
+      if (!FieldValues.isAt(holder, member, name)) {
+        continue;
+      }
+      namesOf(member)
+          .filter(other -> !other.isEmpty() && !other.equals(name))
+          .forEach(other -> aliases.add(new Alias(at.path(), at.depth(), other)));
+      FieldDefault absent = member.missing();
+      String json = absent == null ? null : absent.constantIfAdded();
+      if (json != null) {
+        missing.put(at, json);
+      }
+      if (at.depth() + 1 < path.size()) {
+        visit(member.value(), new Gap(at.path(), at.depth() + 1, at.subtypes()));
+      } else {
+        types.add(typeOf(FieldValues.sampleOf(codec, holder, member)));
+        for (EnumConstant constant : member.value().constants()) {
+          constant.aliases().forEach(alias -> synonyms.put(alias, constant.text()));
+        }
+      }
+    }
+  }
+
+  private void visitSubtypes(Outline choice, Gap at, String name) {
+    String property = choice.typeProperty();
+    if (name.equals(property)) {
+      types.add(FieldType.TEXT);
+      for (Outline.Member subtype : choice.members()) {
+        subtype.aliases().forEach(alias -> synonyms.put(alias, subtype.name()));
+      }
+    } else if (property != null) {
+      for (Outline.Member subtype : choice.members()) {
+        for (String id : namesOf(subtype).toList()) {
+          List<Subtype> subtypes = new ArrayList<>(at.subtypes());
+          subtypes.add(new Subtype(at.depth(), property, id));
+          visit(subtype.value(), new Gap(at.path(), at.depth(), subtypes));
+        }
+      }
+    }
+  }
+
+  private static Stream<String> namesOf(Outline.Member member) {
+    return Stream.concat(Stream.of(member.name()), member.aliases().stream());
+  }
+
+  /** A field has its value's type if what is stored for that sorts as the value does. */
+  private FieldType typeOf(FieldValues.@Nullable Sample sample) {
+    if (sample == null) {
+      return FieldType.ANY;
+    }
+    FieldType declared = FieldType.of(sample.value());
+    Buffer own = new Buffer(Long.BYTES);
+    if (declared.put(own, FieldType.textOf(sample.value()))
+        && (declared != FieldType.TEXT || sample.json().startsWith("\""))
+        && Arrays.equals(own.toArray(), filed(sample.json(), List.of(), declared))) {
+      return declared;
+    }
+    char first = sample.json().charAt(0);
+    isStoredAsList |= first == '[';
+    if (first == '"') {
+      return FieldType.TEXT;
+    }
+    return declared != FieldType.BOOLEAN && Character.isDigit(first)
+        ? FieldType.NUMBER
+        : FieldType.ANY;
+  }
+
+  /** Returns the bytes by which a part of some JSON sorts, or null if it has no such part. */
+  private static byte @Nullable [] filed(String json, List<String> path, FieldType type) {
+    Filing filing = new Filing(type, new TreeSet<>(), new TreeMap<>(), new TreeMap<>());
+    List<String> whole = Stream.concat(Stream.of("v"), path.stream()).toList();
+    Definition.Field part = new Definition.Field(List.of(whole), false, filing);
+    return new EntryMaker(List.of(new Definition("", List.of(part), 0)))
+        .read(("{\"v\":" + json + "}").getBytes(UTF_8))
+        .sortKey(0);
+  }
+
+  private Filing filing() {
+    FieldType type = types.size() == 1 ? types.iterator().next() : FieldType.ANY;
+    SortedMap<Gap, String> defaults = new TreeMap<>();
+    missing.forEach(
+        (gap, json) -> {
+          List<String> path = field.paths().get(gap.path());
+          byte[] bytes = filed(json, path.subList(gap.depth() + 1, path.size()), type);
+          if (bytes != null) {
+            defaults.put(gap, new String(bytes, ISO_8859_1));
+          }
+        });
+    return new Filing(type, aliases, synonyms, defaults);
+  }
+}
