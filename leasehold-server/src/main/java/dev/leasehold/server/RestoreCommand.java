@@ -1,5 +1,6 @@
 package dev.leasehold.server;
 
+import dev.leasehold.internal.access.TokenTable;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import java.io.IOException;
@@ -34,7 +35,9 @@ final class RestoreCommand implements Callable<Integer> {
           registry.awaitBegun(group, BEGINNING);
         }
       }
-      System.out.printf("Restored %d rows. Members may start.%n", shards.backups().restore(file));
+      long rows = shards.backups().restore(file);
+      System.out.println(TokenTable.AFTER_REPAIR);
+      System.out.printf("Restored %d rows. Members may start.%n", rows);
     }
     return 0;
   }

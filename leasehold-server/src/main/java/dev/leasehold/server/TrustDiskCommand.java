@@ -1,5 +1,6 @@
 package dev.leasehold.server;
 
+import dev.leasehold.internal.access.TokenTable;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.inspect.LostData;
@@ -93,6 +94,9 @@ final class TrustDiskCommand implements Callable<Integer> {
       boolean opened =
           LostData.afterRepair(
               cluster, cluster.groupsOf(server).get(0), acceptLostSettings, out::println);
+      if (needed || opened) {
+        out.println(TokenTable.AFTER_REPAIR);
+      }
       out.println(needed || opened ? "Done." : "Nothing was changed.");
     } else {
       out.println(

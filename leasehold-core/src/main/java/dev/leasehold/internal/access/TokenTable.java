@@ -26,15 +26,49 @@ public final class TokenTable {
   /** A larger value would get no read copies. */
   private static final int MOST_BYTES = 64 << 10;
 
+  /** What an operator must know after a restore or a repair. */
+  public static final String AFTER_REPAIR =
+      "A restore or a repair can bring withdrawn HTTP tokens back, so no token that it has touched"
+          + " works until you check them with `leasehold tokens list` and run `leasehold tokens confirm`.";
+
   private final Table<TokenList> table;
+  private final Confirmation confirmation;
+
+  /** Members stop for a repair, so tokens that needed no confirmation go on needing none. */
+  private volatile @Nullable TokenList sound;
 
   public TokenTable(Leasehold member) {
     table = member.table(NAME, CODEC);
+    confirmation = new Confirmation(member, table, KEY);
   }
 
   /** Gives null if no token has ever been added. */
   public CompletableFuture<@Nullable TokenList> read() {
     return table.async().get(KEY);
+  }
+
+  /** Gives whether tokens that have just been read may be used, or wait for {@link #confirm}. */
+  public CompletableFuture<Boolean> areUsable(TokenList read) {
+    if (read.equals(sound)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return confirmation
+        .isNeeded()
+        .thenApply(
+            isNeeded -> {
+              sound = isNeeded ? null : read;
+              return !isNeeded;
+            });
+  }
+
+  /** Whether there are tokens, and they wait for {@link #confirm}. */
+  public boolean areWaiting() {
+    return !list().isEmpty() && Confirmation.await(confirmation.isNeeded());
+  }
+
+  /** Lets the tokens work again after a restore or a repair, as they are listed now. */
+  public void confirm() {
+    confirmation.give();
   }
 
   public List<Token> list() {
@@ -47,6 +81,10 @@ public final class TokenTable {
     List<String> checked = checked(rights);
     String secret = TokenList.newSecret(checked(name));
     Token token = new Token(name, List.of(TokenList.digestOf(secret)), checked);
+    // A cluster's first token may come long after a repair.
+    if (!areWaiting()) {
+      confirm();
+    }
     changeAll(
         all -> {
           if (all.putIfAbsent(name, token) != null) {

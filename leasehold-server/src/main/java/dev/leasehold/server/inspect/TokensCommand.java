@@ -20,7 +20,8 @@ import picocli.CommandLine.Parameters;
       TokensCommand.Add.class,
       TokensCommand.SetRights.class,
       TokensCommand.Rotate.class,
-      TokensCommand.Withdraw.class
+      TokensCommand.Withdraw.class,
+      TokensCommand.Confirm.class
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the options
 public final class TokensCommand {
@@ -28,9 +29,13 @@ public final class TokensCommand {
       "read:TABLE, write:TABLE, history:TABLE, or run:PROCEDURE:TABLES with a table for each key,"
           + " as in run:deposit:player,guild.";
 
+  private static final String WAITING =
+      "No token works, since a restore or a repair may have undone changes to them. Withdraw or mend"
+          + " any that should not be as listed, and run `leasehold tokens confirm`.";
+
   record Line(String name, int secrets, List<String> rights) {}
 
-  record Listing(List<Line> tokens) implements Report {
+  record Listing(List<Line> tokens, boolean awaitConfirmation) implements Report {
     @Override
     public void print(Terminal terminal) {
       if (tokens.isEmpty()) {
@@ -40,6 +45,9 @@ public final class TokensCommand {
             "TOKEN,SECRETS,RIGHTS",
             tokens,
             line -> row(line.name, line.secrets, String.join(" ", line.rights)));
+      }
+      if (awaitConfirmation) {
+        terminal.line(WAITING);
       }
     }
   }
@@ -77,10 +85,26 @@ public final class TokensCommand {
   static final class Show extends OnTokens {
     @Override
     Report use(TokenTable tokens) {
-      return new Listing(
-          tokens.list().stream()
-              .map(token -> new Line(token.name(), token.digests().size(), token.rights()))
-              .toList());
+      return listingOf(tokens);
+    }
+  }
+
+  private static Listing listingOf(TokenTable tokens) {
+    return new Listing(
+        tokens.list().stream()
+            .map(token -> new Line(token.name(), token.digests().size(), token.rights()))
+            .toList(),
+        tokens.areWaiting());
+  }
+
+  @CommandLine.Command(
+      name = "confirm",
+      description = "Lets the listed tokens work again after a restore or a repair.")
+  static final class Confirm extends OnTokens {
+    @Override
+    Report use(TokenTable tokens) {
+      tokens.confirm();
+      return listingOf(tokens);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.internal.access.TokenTable;
 import dev.leasehold.server.config.Protection;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -42,5 +43,54 @@ class TokensCommandTest {
       assertThat(tokens.read().join().find(second)).isNull();
       assertThat(cluster.run("tokens withdraw", "shop").status()).isEqualTo(1);
     }
+  }
+
+  @Test
+  void tokensWaitForTheOperatorAfterEachRestore(@TempDir Path root) throws IOException {
+    String backup = root.resolve("backup-0").toString();
+    try (TestCluster cluster = cluster(root, "old")) {
+      cluster.run("tokens add", "shop", "read:player");
+      cluster.run("tokens add", "leaked", "read:player");
+      assertThat(areUsable(cluster)).isTrue();
+      assertThat(cluster.run("backup", backup).status()).isZero();
+    }
+    for (int round = 1; round <= 2; round++) {
+      try (TestCluster cluster = cluster(root, "restored-" + round)) {
+        assertThat(cluster.run("restore", backup).status()).isZero();
+        assertThat(areUsable(cluster)).isFalse();
+        cluster.run("tokens withdraw", "leaked");
+        cluster.run("tokens add", "later-" + round, "read:player");
+        assertThat(areUsable(cluster)).isFalse();
+        assertThat(cluster.run("tokens list").out()).contains("No token works");
+
+        assertThat(cluster.run("tokens confirm").out()).contains("shop").doesNotContain("No token");
+        cluster.run("tokens rotate", "later-" + round);
+        assertThat(areUsable(cluster)).isTrue();
+        backup = root.resolve("backup-" + round).toString();
+        assertThat(cluster.run("backup", backup).status()).isZero();
+      }
+    }
+  }
+
+  @Test
+  void aFirstTokenNeedsNoConfirmationOfAnEarlierRestore(@TempDir Path root) throws IOException {
+    String backup = root.resolve("backup").toString();
+    try (TestCluster cluster = cluster(root, "old")) {
+      assertThat(cluster.run("backup", backup).status()).isZero();
+    }
+    try (TestCluster cluster = cluster(root, "restored")) {
+      assertThat(cluster.run("restore", backup).status()).isZero();
+      cluster.run("tokens add", "shop", "read:player");
+      assertThat(areUsable(cluster)).isTrue();
+    }
+  }
+
+  private static TestCluster cluster(Path root, String name) throws IOException {
+    return new TestCluster(Files.createDirectory(root.resolve(name)), 1, Protection.LOOPBACK);
+  }
+
+  private static boolean areUsable(TestCluster cluster) {
+    TokenTable tokens = new TokenTable(cluster.member(builder -> builder));
+    return tokens.read().thenCompose(tokens::areUsable).join();
   }
 }
