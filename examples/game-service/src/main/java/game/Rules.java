@@ -35,6 +35,7 @@ class Rules {
         Codecs.json(Bought.class),
         (player, order) -> {
           require(order.kind() != null && order.item() != null, "kind and item are required");
+          require(order.item().startsWith(order.kind() + ":"), "the item is of another kind");
           Long price = PRICES.get(order.kind());
           if (price == null) {
             throw new RefusedException("the shop has no " + order.kind());

@@ -1,6 +1,7 @@
 package game;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.jayway.jsonpath.JsonPath;
@@ -67,6 +68,14 @@ class GameServiceTest {
 
     assertShows("/players/ada", "{'gold':1020,'items':[]}");
     assertShows("/players/bo", "{'gold':950,'items':['" + sword + "']}");
+  }
+
+  @Test
+  void aSwordIsNotSoldAtThePriceOfAPotion() {
+    signUp("kit");
+    Rules.Order order = new Rules.Order("potion", "sword:1");
+    assertThatThrownBy(() -> players(member).apply("kit", rules.buy(), order))
+        .hasMessageContaining("another kind");
   }
 
   @Test
