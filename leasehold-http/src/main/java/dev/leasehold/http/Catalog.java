@@ -30,6 +30,7 @@ final class Catalog {
 
   final Leasehold member;
   final List<Offered<?, ?>> procedures;
+  final DeclaredVersions versions;
 
   /** The rankings that the program serves, by table and then by name. */
   private final Map<String, Map<String, Ranking>> rankings;
@@ -46,6 +47,7 @@ final class Catalog {
                     Collectors.toMap(HttpRanking::name, HttpRanking::ranking)));
     this.member = member;
     this.views = views;
+    versions = new DeclaredVersions(member);
     procedures = member.procedures().stream().<Offered<?, ?>>map(Offered::of).toList();
     tableNames().forEach(this::table);
   }

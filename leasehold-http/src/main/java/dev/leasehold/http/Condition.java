@@ -30,6 +30,11 @@ record Condition(List<String> match, List<String> noneMatch) {
     return match.isEmpty() && noneMatch.isEmpty();
   }
 
+  /** Whether only a value that the client has been shown can meet it. */
+  boolean namesValue() {
+    return !match.isEmpty() && !match.contains("*");
+  }
+
   /** Each of these takes the tag of the key's value, or null if it has none. */
   boolean meetsMatch(@Nullable String tag) {
     return match.isEmpty() || lists(match, tag);

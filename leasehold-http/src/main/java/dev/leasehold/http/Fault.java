@@ -18,6 +18,8 @@ enum Fault {
   TOO_SLOW(408, Outcome.NOT_RUN, "The request did not arrive in time"),
   REFUSED(409, Outcome.REFUSED, "The procedure refused"),
   WOULD_DROP_FIELDS(409, Outcome.REFUSED, "The body leaves out fields that the key has set"),
+  WRONG_VERSION(409, Outcome.NOT_RUN, "The request is not of this member's version of the class"),
+  UNVERIFIED_RETRY(409, Outcome.UNKNOWN, "A request under the Idempotency-Key has taken effect"),
   NO_HISTORY(409, Outcome.NOT_RUN, "The table keeps no history"),
   NO_INDEX(409, Outcome.NOT_RUN, "The table has no such index"),
   TOO_OLD(410, Outcome.UNKNOWN, "The Idempotency-Key is older than the cluster remembers"),

@@ -41,6 +41,9 @@ final class Json {
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .build();
 
+  private static final List<Object> EMPTY =
+      List.of(false, "", new Numeral("0"), new Numeral("0.0"), List.of(), Map.of());
+
   private Json() {}
 
   /** Parses what a client has sent. */
@@ -136,6 +139,11 @@ final class Json {
     } else {
       out.writeObject(node);
     }
+  }
+
+  /** Whether a node is null, false, zero, or a text, a list or an object with nothing in it. */
+  static boolean isEmpty(@Nullable Object node) {
+    return node == null || EMPTY.contains(node);
   }
 
   /** Returns an object with these names and values in turn. It leaves out those that are null. */

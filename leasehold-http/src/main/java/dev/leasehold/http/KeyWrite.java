@@ -5,7 +5,6 @@ import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.access.TokenList;
 import java.util.Arrays;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -20,14 +19,22 @@ final class KeyWrite<V> implements Call {
 
   private final Catalog.Served<V> served;
   private final String key;
+  private final DeclaredVersions versions;
   private final Workers workers;
   private final RequestId id;
   private final Condition condition;
   private final boolean deletes;
   private final boolean mayDrop;
   private final boolean mayRead;
+  private final boolean isVersionKnown;
 
-  KeyWrite(Request request, Catalog.Served<V> served, String key, Workers workers) {
+  KeyWrite(
+      Request request,
+      Catalog.Served<V> served,
+      String key,
+      DeclaredVersions versions,
+      Workers workers) {
+    this.versions = versions;
     this.served = served;
     this.key = key;
     this.workers = workers;
@@ -42,6 +49,9 @@ final class KeyWrite<V> implements Call {
       throw Fault.BAD_REQUEST.because(DROP + " is true or false");
     }
     mayDrop = "true".equals(drop);
+    // An entity tag holds its version, and a deletion means the same in each.
+    isVersionKnown =
+        deletes || DeclaredVersions.isNamed(request, served.form()) || condition.namesValue();
   }
 
   @Override
@@ -51,8 +61,9 @@ final class KeyWrite<V> implements Call {
 
   @Override
   public CompletableFuture<Answer> start(byte[] body, Executor loop) {
-    return CompletableFuture.completedFuture(body)
-        .thenComposeAsync(deletes ? this::delete : this::put, workers.callers);
+    CompletableFuture<?> checked =
+        isVersionKnown ? CompletableFuture.completedFuture(null) : versions.requireNoOther(served);
+    return checked.thenComposeAsync(unused -> deletes ? delete(body) : put(body), workers.callers);
   }
 
   private CompletableFuture<Answer> delete(byte[] body) {
@@ -107,13 +118,19 @@ final class KeyWrite<V> implements Call {
   }
 
   private void requireNoneDropped(ValueForm.Received<V> received, @Nullable V present) {
-    Set<String> dropped = mayDrop ? Set.of() : served.form().droppedBy(received, present);
-    if (!dropped.isEmpty()) {
+    if (mayDrop || !received.mayLeaveOut()) {
+      return;
+    }
+    // An answer that depended on the key would let a client guess at the value.
+    String loss =
+        mayRead
+            ? served.form().lossBy(received, present)
+            : "The body may leave out a field, and this token may not read whether that is set";
+    if (loss != null) {
       throw new RefusedException(
           Fault.WOULD_DROP_FIELDS.name(),
-          // A place can hold a key of one of the value's maps.
-          "It would lose %s. Send every field, or add ?%s=true, and use a new Idempotency-Key"
-              .formatted(mayRead ? dropped : "some fields", DROP));
+          "%s. To reset what the body lacks, add ?%s=true. Use a new Idempotency-Key"
+              .formatted(loss, DROP));
     }
   }
 

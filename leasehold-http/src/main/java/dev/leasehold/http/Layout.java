@@ -3,6 +3,7 @@ package dev.leasehold.http;
 import dev.leasehold.internal.codec.json.EnumConstant;
 import dev.leasehold.internal.codec.json.FieldDefault;
 import dev.leasehold.internal.codec.json.Outline;
+import dev.leasehold.internal.codec.json.WideLeaves;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -35,17 +36,19 @@ final class Layout {
     OPAQUE
   }
 
-  /** A field, or a subtype. Each is its own object, for the sets that say which ones a body has. */
+  /** A field, or a subtype. */
   static final class Field {
     final String name;
     final Layout layout;
     final boolean takesNull;
     final boolean isAlwaysWritten;
+    private final Set<String> aliases;
     private final @Nullable FieldDefault missing;
 
     private Field(Outline holder, Outline.Member member, Layout layout) {
       this.layout = layout;
       name = member.name();
+      aliases = member.aliases();
       missing = member.missing();
       takesNull = holder.takesNullAs(member);
       isAlwaysWritten = missing != null && !member.leftOut();
@@ -75,6 +78,9 @@ final class Layout {
 
   final @Nullable String outerTypeProperty;
 
+  /** Whether an object may have other fields than those in {@link #fields}. */
+  final boolean hasUnlistedFields;
+
   /** An object's or a row's fields, or the subtypes of a one-of, in their order. */
   final Map<String, Field> fields = new LinkedHashMap<>();
 
@@ -87,6 +93,7 @@ final class Layout {
   private Layout(Outline outline, Sort sort) {
     this.outline = outline;
     this.sort = sort;
+    hasUnlistedFields = sort == Sort.OPAQUE || outline.open();
     typeProperty = outline.typeProperty();
     outerTypeProperty = outline.outerTypeProperty();
   }
@@ -121,6 +128,9 @@ final class Layout {
 
   /** A scalar that its field converts may be stored in any form. */
   private static Layout of(Outline.Member member, IdentityHashMap<Outline, Layout> made) {
+    if (WideLeaves.isComputed(member)) {
+      return new Layout(member.value(), Sort.WIDE);
+    }
     Layout layout = of(member.value(), made);
     boolean isConverted =
         !member.kind().equals(member.value().kind()) && !member.kind().equals(Outline.COMPUTED);
@@ -139,8 +149,30 @@ final class Layout {
       case "object" -> Sort.OBJECT;
       case "row" -> Sort.ROW;
       case "one-of" -> Sort.ONE_OF;
-      default -> Sort.OPAQUE;
+      default -> WideLeaves.holdsLong(outline) ? Sort.WIDE : Sort.OPAQUE;
     };
+  }
+
+  /** Whether some names include one for each field that can be read. */
+  boolean areAllIn(Set<String> names) {
+    for (Field field : fields.values()) {
+      if (field.missing != null
+          && !names.contains(field.name)
+          && field.aliases.stream().noneMatch(names::contains)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether some names lack a field whose default is not always the same. */
+  boolean variesWithout(Set<String> names) {
+    return fields.values().stream()
+        .anyMatch(
+            field ->
+                field.missing != null
+                    && !names.contains(field.name)
+                    && field.missing.initialJson().equals(FieldDefault.VARIES));
   }
 
   Layout element() {

@@ -134,7 +134,8 @@ final class OpenApi {
       Object drop =
           optional(KeyWrite.DROP, "query", type("boolean"), "Resets fields that the body lacks");
       Object done = object("description", "Applied, and durable", "headers", ETAG);
-      List<?> parameters = List.of(KEY, IDEMPOTENCY_KEY, IF_MATCH, IF_NONE_MATCH, drop);
+      Object version = versionOf(catalog.table(table).form());
+      List<?> parameters = List.of(KEY, IDEMPOTENCY_KEY, IF_MATCH, IF_NONE_MATCH, drop, version);
       add("put", at + "/keys/{key}", "put " + table, parameters, value, "204", done);
       done = object("description", "Applied, and durable");
       parameters = List.of(KEY, IDEMPOTENCY_KEY, IF_MATCH);
@@ -143,6 +144,21 @@ final class OpenApi {
     if (token.mayReadHistory(table)) {
       describeHistory(table, at, value);
     }
+  }
+
+  /** A client that is made from the document must keep sending the version that it describes. */
+  private static Object versionOf(ValueForm<?> form) {
+    return object(
+        "name",
+        DeclaredVersions.HEADER,
+        "in",
+        "header",
+        "required",
+        form.isVersioned(),
+        "description",
+        "The declared version of the body's class",
+        "schema",
+        object("type", "string", "enum", List.of(form.version), "default", form.version));
   }
 
   private void describeReads(String table, String at, Object value) {
@@ -323,7 +339,7 @@ final class OpenApi {
         "post",
         "/v1/procedures/" + escaped(procedure.name()) + "/" + procedure.version(),
         "run " + name,
-        List.of(IDEMPOTENCY_KEY),
+        List.of(IDEMPOTENCY_KEY, versionOf(offered.argument())),
         schemas.named(name + " call", call),
         "200",
         answer("Applied, and durable", schemas.named(name + " answer", result)));

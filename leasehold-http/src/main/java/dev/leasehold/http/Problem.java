@@ -84,8 +84,9 @@ final class Problem extends RuntimeException {
           .because("The first request under this name had another body, condition or time")
           .with("firstOutcome", Fault.word(reused.firstOutcome()));
     } else if (failure instanceof UnverifiedRetryException) {
-      return Fault.IDEMPOTENCY_KEY_REUSED
-          .because("The first request under this name cannot be compared with this one")
+      return Fault.UNVERIFIED_RETRY
+          .because(
+              "This try did nothing more, and cannot be compared with it. Unless the key was used twice, the request is done")
           .with("firstOutcome", "applied");
     }
     LOG.error("An HTTP request has failed", failure);

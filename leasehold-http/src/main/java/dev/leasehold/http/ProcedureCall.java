@@ -9,6 +9,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.TableKey;
 import dev.leasehold.Transaction;
 import dev.leasehold.Transfer;
+import dev.leasehold.internal.value.SentArguments;
 import dev.leasehold.internal.value.WrongClass;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,10 @@ record ProcedureCall<A, R>(
     String name = request.path.get(2);
     request.require(!request.token.tablesFor(name).isEmpty(), "run", name);
     Catalog.Offered<?, ?> offered = catalog.procedure(name, request.path.get(3));
+    if (!DeclaredVersions.isNamed(request, offered.argument())
+        && offered.argument().isVersioned()) {
+      throw DeclaredVersions.unnamed(offered.argument());
+    }
     return new ProcedureCall<>(request, IdempotencyKeys.idOf(request), offered, catalog, workers);
   }
 
@@ -69,7 +74,7 @@ record ProcedureCall<A, R>(
             .<TableKey<?>>map(each -> catalog.table(each.table).table().key(each.key))
             .toList();
     boolean mayRead = tables.stream().allMatch(request.token::mayRead);
-    return call(keys, argumentIn(fields))
+    return send(keys, argumentIn(fields))
         .handleAsync(
             (result, failure) -> {
               if (failure == null) {
@@ -123,7 +128,7 @@ record ProcedureCall<A, R>(
             .allMatch(i -> tables.get(i).equals(granted.get(Math.min(i, granted.size() - 1))));
   }
 
-  private @Nullable A argumentIn(Map<?, ?> fields) {
+  private ValueForm.@Nullable Received<A> argumentIn(Map<?, ?> fields) {
     Object tree = fields.get("argument");
     if (offered.argument().isNone()) {
       if (tree != null) {
@@ -132,7 +137,17 @@ record ProcedureCall<A, R>(
     } else if (!fields.containsKey("argument")) {
       throw Fault.BAD_VALUE.because("This procedure needs an argument");
     }
-    return tree == null ? null : offered.argument().receive(tree).value();
+    return tree == null ? null : offered.argument().receive(tree);
+  }
+
+  private CompletableFuture<R> send(List<TableKey<?>> keys, ValueForm.@Nullable Received<A> sent) {
+    if (sent == null) {
+      return call(keys, null);
+    }
+    String digest = offered.argument().digestIfUnsteady(sent);
+    return digest == null
+        ? call(keys, sent.value())
+        : SentArguments.comparedAs(sent.value(), digest, () -> call(keys, sent.value()));
   }
 
   // The token's right vouches for the tables' types, and Java's callers may pass null too.

@@ -42,8 +42,7 @@ final class Routes {
           Fault.UNAUTHORIZED.because("Send one header 'Authorization: Bearer SECRET'"));
     }
     String secret = given.get(0).substring(BEARER.length()).strip();
-    Supplier<CompletableFuture<Token>> token =
-        () -> tokens.read().handle((all, failure) -> find(all, failure, secret));
+    Supplier<CompletableFuture<Token>> token = () -> find(secret);
     return token
         .get()
         .thenApplyAsync(
@@ -69,16 +68,34 @@ final class Routes {
     };
   }
 
-  private static Token find(@Nullable TokenList all, @Nullable Throwable failure, String secret) {
-    if (failure != null) {
-      // The client may be a stranger, and the failure may name the cluster's machines.
-      throw Fault.UNAVAILABLE.because("This member cannot read the tokens now");
-    }
+  private CompletableFuture<Token> find(String secret) {
+    return tokens
+        .read()
+        .thenCompose(all -> usable(all, secret))
+        .exceptionally(
+            failure -> {
+              // The client may be a stranger, and the failure may name the cluster's machines.
+              throw Problem.causeOf(failure) instanceof Problem problem
+                  ? problem
+                  : Fault.UNAVAILABLE.because("This member cannot read the tokens now");
+            });
+  }
+
+  private CompletableFuture<Token> usable(@Nullable TokenList all, String secret) {
     Token token = all == null ? null : all.find(secret);
-    if (token == null) {
+    if (all == null || token == null) {
       throw Fault.UNAUTHORIZED.because("The secret is wrong, or its token has been withdrawn");
     }
-    return token;
+    return tokens
+        .areUsable(all)
+        .thenApply(
+            areUsable -> {
+              if (!areUsable) {
+                throw Fault.UNAUTHORIZED.because(
+                    "The cluster has been restored or repaired, and no token works until an operator runs `leasehold tokens confirm`");
+              }
+              return token;
+            });
   }
 
   private Call route(Request request, Supplier<CompletableFuture<Token>> token) {
@@ -104,10 +121,13 @@ final class Routes {
       case "keys" -> {
         request.requireMethod("GET", "PUT", "DELETE");
         if (request.method.equals("GET")) {
-          return new KeyReads<>(readable(request, table), workers).one(request, key(request));
+          Catalog.Served<?> served = readable(request, table);
+          return catalog.versions.showing(
+              request, served, new KeyReads<>(served, workers).one(request, key(request)));
         }
         request.require(request.token.mayWrite(table), "write", table);
-        return new KeyWrite<>(request, catalog.table(table), key(request), workers);
+        return new KeyWrite<>(
+            request, catalog.table(table), key(request), catalog.versions, workers);
       }
       case "get", "query" -> {
         if (request.path.size() > 4) {
@@ -115,9 +135,11 @@ final class Routes {
         }
         request.requireMethod("POST");
         Catalog.Served<?> served = readable(request, table);
-        return request.path.get(3).equals("get")
-            ? new KeyReads<>(served, workers).several()
-            : new QueryCall<>(served, workers);
+        Call read =
+            request.path.get(3).equals("get")
+                ? new KeyReads<>(served, workers).several()
+                : new QueryCall<>(served, workers);
+        return catalog.versions.showing(request, served, read);
       }
       case "rankings" -> {
         if (request.path.size() < 5) {
@@ -130,15 +152,20 @@ final class Routes {
       case "history" -> {
         request.requireMethod("GET");
         request.require(request.token.mayReadHistory(table), "history", table);
-        return new HistoryCall<>(request, catalog, catalog.table(table), key(request), workers);
+        Catalog.Served<?> served = catalog.table(table);
+        return catalog.versions.showing(
+            request, served, new HistoryCall<>(request, catalog, served, key(request), workers));
       }
       case "watch" -> {
         request.requireMethod("GET");
         Catalog.Served<?> served = readable(request, table);
         String key = key(request);
-        return (body, loop) ->
-            CompletableFuture.completedFuture(
-                Answer.following(new KeyEvents<>(served, key, token, workers)));
+        return catalog.versions.showing(
+            request,
+            served,
+            (body, loop) ->
+                CompletableFuture.completedFuture(
+                    Answer.following(new KeyEvents<>(served, key, token, workers))));
       }
       default -> throw noRoute();
     }

@@ -2,6 +2,7 @@ package dev.leasehold.http;
 
 import static dev.leasehold.http.Json.object;
 
+import dev.leasehold.internal.codec.json.WideLeaves;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -85,7 +86,9 @@ final class Schemas {
               "type",
               "string",
               "description",
-              "A Java " + layout.outline.takes() + " in decimal digits");
+              "A Java "
+                  + (WideLeaves.holdsLong(layout.outline) ? "Long" : layout.outline.takes())
+                  + " in decimal digits");
       case FRACTION ->
           object("type", "number", "format", layout.outline.takes().toLowerCase(Locale.ROOT));
       case SCALAR -> scalar(layout);
@@ -115,10 +118,8 @@ final class Schemas {
   /** Returns a reference to a class's schema, which has a type id if it stands for a subtype. */
   private Map<String, @Nullable Object> reference(
       Layout layout, @Nullable String typeProperty, @Nullable String typeId) {
-    // Each codec has its own layouts, but they are alike for a class with no type parameters.
     Class<?> type = layout.outline.type();
-    Object same = type == null || type.getTypeParameters().length > 0 ? layout : type;
-    List<?> key = Arrays.asList(same, List.copyOf(layout.fields.keySet()), typeProperty, typeId);
+    List<?> key = Arrays.asList(identityOf(layout), typeProperty, typeId);
     String name = names.get(key);
     if (name == null) {
       name = newName(type == null ? "Value" : type.getSimpleName());
@@ -146,6 +147,14 @@ final class Schemas {
     return object("$ref", PLACE + name);
   }
 
+  /** Each codec has its own layouts, but they are alike for a class with no type parameters. */
+  private static Object identityOf(Layout object) {
+    Class<?> type = object.outline.type();
+    return type == null || type.getTypeParameters().length > 0
+        ? object
+        : List.of(type, List.copyOf(object.fields.keySet()));
+  }
+
   private static Map<String, @Nullable Object> orNull(Map<String, @Nullable Object> schema) {
     Map<String, @Nullable Object> nullable =
         schema.containsKey("$ref") ? object("allOf", List.of(schema)) : schema;
@@ -157,7 +166,10 @@ final class Schemas {
     if (layout.fields.values().stream().anyMatch(each -> each.layout.sort != Layout.Sort.OBJECT)) {
       return object();
     }
-    List<?> key = layout.fields.values().stream().map(each -> each.layout.outline.type()).toList();
+    List<?> key =
+        layout.fields.values().stream()
+            .map(each -> List.of(each.name, "" + layout.typeProperty, identityOf(each.layout)))
+            .toList();
     String name = names.get(key);
     if (name == null) {
       name = newName(hint);

@@ -6,10 +6,12 @@ import dev.leasehold.Codecs;
 import dev.leasehold.internal.access.TokenList;
 import dev.leasehold.internal.codec.Comparison;
 import dev.leasehold.internal.codec.Digest;
+import dev.leasehold.internal.codec.FieldTrees;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.OutsideBytes;
 import dev.leasehold.internal.codec.OwnCodecs;
 import dev.leasehold.internal.codec.Schema;
+import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.OutsideValues;
@@ -17,6 +19,7 @@ import dev.leasehold.internal.version.VersionedCodec;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +31,19 @@ final class ValueForm<V> {
       Map.of(
           Codecs.string(), String.class, Codecs.int64(), Long.class, Codecs.bool(), Boolean.class);
 
-  /** A client's value. {@code fields} is null unless it is JSON. */
-  record Received<V>(V value, @Nullable BodyFields fields) {}
+  /**
+   * A client's value.
+   *
+   * @param tree the fields that the client has named, or null if nothing shows them
+   * @param mayLeaveOut false if it is sure to name every field
+   */
+  record Received<V>(V value, @Nullable Object tree, boolean mayLeaveOut) {}
 
   /** That of its JSON, or null if clients see bytes. */
   final @Nullable Layout layout;
+
+  /** The declared version that clients see, which is "0" for a codec with none. */
+  final String version;
 
   private final Codec<V> codec;
 
@@ -45,7 +56,7 @@ final class ValueForm<V> {
   @SuppressWarnings("unchecked") // Each scalar's codec is filed with its own class.
   ValueForm(Codec<V> codec) {
     this.codec = codec;
-    // Clients see the newest version, with no mark.
+    version = codec instanceof VersionedCodec<V> all ? "" + all.range.newest() : "0";
     Codec<?> plain = VersionedCodec.plainOf(codec);
     Class<?> scalar = SCALARS.get(plain);
     shown = (Codec<V>) (scalar == null ? plain : Codecs.json(scalar));
@@ -55,6 +66,10 @@ final class ValueForm<V> {
   /** Whether it is that of a procedure with no argument, or with no result. */
   boolean isNone() {
     return codec.equals(Codecs.none());
+  }
+
+  boolean isVersioned() {
+    return codec instanceof VersionedCodec;
   }
 
   boolean isJson() {
@@ -104,14 +119,19 @@ final class ValueForm<V> {
       throw Fault.BAD_VALUE.because("A value must not be null. DELETE removes a key");
     }
     if (layout == null) {
-      return new Received<>(checked(fromBase64(tree)), null);
+      V value = checked(fromBase64(tree));
+      boolean hasFields =
+          !(value instanceof byte[])
+              && Structure.of(value.getClass()).kind != Structure.Kind.SCALAR;
+      return new Received<>(value, treeOf(value), hasFields);
     }
     BodyFields fields = new BodyFields(tree, layout);
-    V value = checked(Json.write(WideNumbers.inward(tree, layout)));
+    Object stored = WideNumbers.inward(tree, layout);
+    V value = checked(Json.write(stored));
     if (fields.hasOtherNames()) {
-      fields.requireKeptIn(Json.parse(encode(value)));
+      fields.requireKeptIn(treeOf(value));
     }
-    return new Received<>(value, fields);
+    return new Received<>(value, stored, fields.mayLeaveOut());
   }
 
   private static byte[] fromBase64(Object tree) {
@@ -147,31 +167,69 @@ final class ValueForm<V> {
     return reading.value();
   }
 
-  /** Returns where a present value has set fields that a client's leaves out. */
-  Set<String> droppedBy(Received<V> received, @Nullable V present) {
-    BodyFields fields = received.fields;
-    return present == null || fields == null || !fields.leavesAnyOut()
-        ? Set.of()
-        : fields.droppedFrom(Json.parse(encode(present)));
+  /**
+   * Returns a digest of what a client has sent, if decoding that again may give another value.
+   * Otherwise it returns null.
+   */
+  @Nullable String digestIfUnsteady(Received<V> received) {
+    return received.mayLeaveOut
+            && layout != null
+            && new Parts(received.tree, layout)
+                .all.stream().anyMatch(part -> part.layout.variesWithout(part.fields.keySet()))
+        ? TokenList.sha256(Json.writeSorted(received.tree))
+        : null;
+  }
+
+  /** Returns the fields that a value has, or null if its codec does not show them. */
+  @SuppressWarnings("unchecked") // A codec shows its own values.
+  private @Nullable Object treeOf(V value) {
+    return layout != null
+        ? Json.parse(encode(value))
+        : shown instanceof FieldTrees<?> trees ? ((FieldTrees<V>) trees).treeOf(value) : null;
+  }
+
+  /** Says what a client's value may lose of a present one, or returns null if that is nothing. */
+  @Nullable String lossBy(Received<V> received, @Nullable V present) {
+    if (present == null || !received.mayLeaveOut) {
+      return null;
+    } else if (received.tree == null) {
+      return tagOf(present).equals(tagOf(received.value))
+          ? null
+          : "Nothing shows whether a value in this table's format leaves out a field";
+    }
+    Layout root = Objects.requireNonNullElse(layout, Layout.OPAQUE);
+    Parts body = new Parts(received.tree, root);
+    Set<String> dropped =
+        DroppedFields.in(
+            new Parts(treeOf(present), root),
+            body,
+            layout == null ? body : new Parts(treeOf(received.value), root));
+    if (dropped.isEmpty()) {
+      return null;
+    }
+    return "It would lose "
+        + dropped
+        + (layout == null
+            ? ", since a field that is set to its default cannot be told from one that is left out"
+            : ", unless it names them in every object that it changes or adds");
   }
 
   /**
    * Returns a value's entity tag, with its quotes. It is of the contents, since their bytes may
-   * differ between members: in the order of a set, in a cipher's text, or by an unset field.
+   * differ between members: in the order of a hashed set, in a cipher's text, or by an unset field.
    */
   String tagOf(V value) {
     OptionalLong digest =
         value instanceof byte[]
             ? OptionalLong.empty()
-            : Digest.ofState(
+            : Digest.ofStateAndOrder(
                 value,
                 shown instanceof JsonCodec<V> json ? json::storedFields : Comparison.ALL_FIELDS,
-                layout != null,
-                field -> false);
+                layout != null);
     String tag =
         digest.isPresent()
             ? HexFormat.of().toHexDigits(digest.getAsLong())
             : TokenList.sha256(encode(value));
-    return '"' + tag + '"';
+    return '"' + tag + (isVersioned() ? "v" + version : "") + '"';
   }
 }

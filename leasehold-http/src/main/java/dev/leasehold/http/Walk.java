@@ -18,14 +18,24 @@ abstract class Walk {
     return node;
   }
 
-  /** Sees an object of a class, before its fields. */
+  /** Sees an object that is not known to be a map, or a row as an object, before its fields. */
   void object(Map<String, @Nullable Object> fields, Layout layout) {}
+
+  /** Sees an array that no layout describes, before its elements. */
+  void opaqueArray(List<@Nullable Object> elements) {}
 
   /** Returns where the walk is, as in {@code $.items[2].price}. */
   final String place() {
     StringBuilder place = new StringBuilder("$");
     steps.forEach(step -> place.append(step instanceof Integer ? "[" + step + "]" : "." + step));
     return place.toString();
+  }
+
+  /** Returns the same without the numbers of elements, as in {@code $.items[].price}. */
+  final String pattern() {
+    StringBuilder pattern = new StringBuilder("$");
+    steps.forEach(step -> pattern.append(step instanceof Integer ? "[]" : "." + step));
+    return pattern.toString();
   }
 
   @SuppressWarnings("unchecked") // Json makes no other maps and lists.
@@ -44,7 +54,7 @@ abstract class Walk {
   private void fields(Map<String, @Nullable Object> fields, Layout declared) {
     String typeProperty = declared.typeProperty;
     Layout layout = typeProperty == null ? declared : declared.at(fields.get(typeProperty));
-    if (layout.sort == Layout.Sort.OBJECT) {
+    if (layout.sort == Layout.Sort.OBJECT || layout.sort == Layout.Sort.OPAQUE) {
       object(fields, layout);
     }
     for (Map.Entry<String, @Nullable Object> field : fields.entrySet()) {
@@ -58,12 +68,22 @@ abstract class Walk {
   private void elements(List<@Nullable Object> elements, Layout layout) {
     List<Layout.Field> places =
         layout.sort == Layout.Sort.ROW ? List.copyOf(layout.fields.values()) : List.of();
+    if (layout.sort == Layout.Sort.ROW) {
+      Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+      for (int i = 0; i < Math.min(places.size(), elements.size()); i++) {
+        fields.put(places.get(i).name, elements.get(i));
+      }
+      object(fields, layout);
+    } else if (layout.sort == Layout.Sort.OPAQUE) {
+      opaqueArray(elements);
+    }
     for (int i = 0; i < elements.size(); i++) {
       Layout inner = i < places.size() ? places.get(i).layout : layout.element();
       if (layout.sort == Layout.Sort.ONE_OF && i == 1) {
         inner = layout.at(elements.get(0));
       }
-      elements.set(i, step(i, elements.get(i), inner));
+      Object name = i < places.size() ? places.get(i).name : (Object) i;
+      elements.set(i, step(name, elements.get(i), inner));
     }
   }
 

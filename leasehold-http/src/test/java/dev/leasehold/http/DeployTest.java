@@ -4,7 +4,9 @@ import static dev.leasehold.http.Client.KEY;
 import static dev.leasehold.http.Client.newKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
+import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Migration;
 import dev.leasehold.Table;
@@ -15,6 +17,19 @@ import org.junit.jupiter.api.Timeout;
 /** A client goes back and forth between two builds, of which one has added a field. */
 @Timeout(120)
 class DeployTest {
+  private static final String VERSION = "Leasehold-Version";
+
+  /** Gold in version 0, and silver in version 1. */
+  record Purse(long coins) {}
+
+  private static final Codec<Purse> SILVER =
+      Codecs.versioned(
+          Codecs.json(Purse.class),
+          Migration.json(
+              1,
+              purse -> purse.put("coins", purse.path("coins").asLong() * 100),
+              purse -> purse.put("coins", purse.path("coins").asLong() / 100)));
+
   static final class Old {
     record Hero(long gold) {}
   }
@@ -40,9 +55,56 @@ class DeployTest {
     Client client = serve(newBuild, secret);
 
     assertThat(client.get("hero/ada").text()).isEqualTo("{'gold':'1','fame':0}");
-    client.put("hero/ada", "{'gold':2,'fame':0}", KEY, newKey()).is(204);
-    client.put("hero/ada", "{'gold':3,'fame':5}", KEY, newKey()).is(503, "incompatible");
+    client.put("hero/ada", "{'gold':2,'fame':0}", KEY, newKey(), VERSION, "1").is(204);
+    client
+        .put("hero/ada", "{'gold':3,'fame':5}", KEY, newKey(), VERSION, "1")
+        .is(503, "incompatible");
     assertThat(old.get("ada").gold()).isEqualTo(2);
+  }
+
+  @Test
+  void aValueIsNeverTakenInAnotherVersionThanItWasReadIn() {
+    String secret = game.tokens.add("client", "read:purse", "write:purse");
+    Leasehold oldBuild = game.join();
+    oldBuild.table("purse", Codecs.json(Purse.class));
+    Client viaOld = serve(oldBuild, secret);
+    viaOld.put("purse/ada", "{'coins':500}").is(204);
+    Leasehold newBuild = game.join();
+    newBuild.table("purse", SILVER);
+    Client viaNew = serve(newBuild, secret);
+
+    Client.Reply gold = viaOld.get("purse/ada");
+    viaNew.put("purse/ada", gold.text()).is(409, "wrong-version");
+    Client.Reply silver = viaNew.get("purse/ada");
+    viaOld.put("purse/ada", silver.text()).is(409, "wrong-version");
+    assertThat(gold.header(VERSION)).isEqualTo("0");
+    assertThat(silver.header(VERSION)).isEqualTo("1");
+
+    viaNew.put("purse/ada", gold.text(), KEY, newKey(), VERSION, "0").is(409, "wrong-version");
+    viaOld.put("purse/ada", silver.text(), KEY, newKey(), VERSION, "1").is(409, "wrong-version");
+    viaNew.get("purse/ada", VERSION, "0").is(409, "wrong-version");
+    viaOld.put("purse/ada", gold.text(), KEY, newKey(), VERSION, "0").is(204);
+    viaNew.put("purse/ada", silver.text(), KEY, newKey(), VERSION, "1").is(204);
+    viaNew
+        .put("purse/ada", silver.text(), KEY, newKey(), "If-Match", silver.header("etag"))
+        .is(204);
+    assertThat(viaOld.get("purse/ada").text()).isEqualTo(gold.text());
+
+    // An empty purse looks the same in both versions.
+    String tag = viaOld.put("purse/bo", "{'coins':0}", KEY, newKey(), VERSION, "0").header("etag");
+    viaNew.put("purse/bo", "{'coins':500}", KEY, newKey(), "If-Match", tag).is(412);
+  }
+
+  @Test
+  void norIsAnArgument() {
+    Command<Long, Purse, Long> earn =
+        new Command<>("earn", 1, SILVER, Codecs.int64(), (cell, purse) -> purse.coins);
+    Leasehold member = game.cluster.member(builder -> builder.register(earn));
+    member.table("gold", Codecs.int64());
+    Client client = serve(member, game.tokens.add("client", "run:earn:gold"));
+    String body = "{'keys':[{'table':'gold','key':'a'}],'argument':{'coins':100}}";
+    client.send("POST", "procedures/earn/1", body, KEY, newKey()).is(409, "wrong-version");
+    client.send("POST", "procedures/earn/1", body, KEY, newKey(), VERSION, "1").is(200);
   }
 
   @Test

@@ -2,11 +2,14 @@ package dev.leasehold.http;
 
 import static dev.leasehold.http.Client.KEY;
 import static dev.leasehold.http.Client.newKey;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
+import dev.leasehold.RequestId;
+import dev.leasehold.UnverifiedRetryException;
 import dev.leasehold.http.Client.Reply;
 import dev.leasehold.http.Game.Player;
 import dev.leasehold.internal.access.TokenList;
@@ -39,6 +42,20 @@ class OnceTest {
   private static String uuidAt(Instant time) {
     String hex = "%012x".formatted(time.toEpochMilli());
     return hex.substring(0, 8) + "-" + hex.substring(8) + "-7abc-8def-0123456789ab";
+  }
+
+  @Test
+  void aRetryThatCannotBeComparedIsNotCalledUnrun() {
+    Exception failure = new UnverifiedRetryException(RequestId.of("a", Instant.now()), "erased");
+    assertThat(
+            Problem.of(failure, true)
+                .answer()
+                .response
+                .content()
+                .toString(UTF_8)
+                .replace('"', '\''))
+        .contains(
+            "unverified-retry", "'outcome':'unknown'", "'firstOutcome':'applied'", "'retry':false");
   }
 
   @Test

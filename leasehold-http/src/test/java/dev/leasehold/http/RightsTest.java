@@ -38,7 +38,7 @@ class RightsTest {
     return Stream.of(
             client.get("player/ada"),
             client.send("POST", "tables/player/get", "{'keys':['ada']}"),
-            client.put("player/bo", "{'gold':1}"),
+            client.put("player/bo", "{'gold':1,'level':0,'items':[]}"),
             client.delete("player/bo", KEY, newKey()),
             client.history("player/ada"),
             client.run(newKey(), "spend", "0", "player/ada"))

@@ -147,7 +147,9 @@ class ValuesTest {
     admin.put("player/ada", "{'gold':9}").is(409, "would-drop-fields");
     assertThat(game.players.get("ada")).isEqualTo(enchanted);
 
-    admin.put("player/ada", old.replace("}]", ",'rune':'ice'},{'kind':'cap','serial':2}]")).is(204);
+    String cap = "},{'kind':'cap','serial':2}]";
+    admin.put("player/ada", old.replace("}]", ",'rune':'ice'" + cap)).is(409, "would-drop-fields");
+    admin.put("player/ada", old.replace("}]", ",'rune':'fire'" + cap)).is(204);
     admin.put("player/ada?drop-fields=true", old).is(204);
     assertThat(game.players.get("ada").items()).containsExactly(new Item("axe", 1, null));
   }

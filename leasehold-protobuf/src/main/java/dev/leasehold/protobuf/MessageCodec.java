@@ -10,6 +10,7 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.TextFormat;
 import com.google.protobuf.UnknownFieldSet;
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.FieldTrees;
 import dev.leasehold.internal.codec.NumberedFields;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.Setting;
@@ -28,7 +29,7 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One type of message in its binary form. */
-final class MessageCodec<M extends Message> implements Schema<M>, NumberedFields {
+final class MessageCodec<M extends Message> implements Schema<M>, NumberedFields, FieldTrees<M> {
   private final M prototype;
   private final Parser<M> parser;
   private final Parser<M> parserOfKnown;
@@ -85,6 +86,11 @@ final class MessageCodec<M extends Message> implements Schema<M>, NumberedFields
       packed.addEncodingsTo(byPath);
     }
     return byPath;
+  }
+
+  @Override
+  public Object treeOf(M value) {
+    return new MessageTrees(packed).of(value);
   }
 
   Descriptor type() {

@@ -59,6 +59,7 @@ public final class Digest {
 
   private long mostSteps = Long.MAX_VALUE;
   private boolean takesAddedFields;
+  private boolean takesOrder;
   private boolean whole = true;
   private boolean unordered;
   private boolean skipsUnset;
@@ -121,6 +122,15 @@ public final class Digest {
     Digest digest = new Digest(kept, MAX_DEPTH);
     digest.takesFractionsByBits = true;
     digest.countsIfUnset = hasDefault;
+    return digest.inUse(value, declared, true);
+  }
+
+  /** As {@link #ofState}, but the order of a set or a map counts if it is that of insertion. */
+  public static OptionalLong ofStateAndOrder(
+      Object value, Function<Class<?>, Field[]> kept, boolean declared) {
+    Digest digest = new Digest(kept, MAX_DEPTH);
+    digest.takesFractionsByBits = true;
+    digest.takesOrder = true;
     return digest.inUse(value, declared, true);
   }
 
@@ -314,12 +324,14 @@ public final class Digest {
   private long ofParts(Object container, Collection<?> parts, int depth) {
     boolean set = container instanceof Set;
     boolean map = container instanceof Map;
-    unordered |= (set || map) && parts.size() > 1;
+    boolean hasChoice = (set || map) && parts.size() > 1;
+    unordered |= hasChoice;
+    boolean inOrder = !(set || map) || (takesOrder && hasChoice && Contents.keepsOrder(container));
     long sum =
         map || container instanceof Map.Entry ? 4 : set ? 3 : container instanceof Optional ? 1 : 2;
     for (Object part : parts) {
       long next = of(part, depth);
-      sum = map ? sum + next : set ? sum + mix(3, next) : mix(sum, next);
+      sum = inOrder ? mix(sum, next) : sum + (map ? next : mix(3, next));
     }
     return sum;
   }

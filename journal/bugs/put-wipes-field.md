@@ -1,0 +1,18 @@
+# A PUT wiped a field that it left out
+
+**Found by** model-run tests of suspected losses and of the HTTP clients. `HttpPutWipesField` lost 7 gems in a row, behind a serializer, in a list, and in a record with two fields of one class. `ProtobufPutWipesNewField` lost a message's field. `WriteOnlyTokenReadsFields` learned from a 409 whether a field was set.
+
+**Cause.** The check knew only objects that a layout describes, and counted a field as known if the body named it in any object of that class. Other codecs were not checked at all. The refusal depended on the key, whatever the token could read.
+
+**Fix.** `DroppedFields` compares the value and the body object by object. Rows, serializers' objects and messages are objects too. A format that shows no fields, and a token that may not read, need `drop-fields=true`.
+
+| Option for finding an object's counterpart | Verdict |
+|---|---|
+| The same place only | Misses an item that an old client moves from the bag to the hand |
+| Any object of the class that is like it | `gold {5}` passes for `gems {5}`, and gold's bonus is wiped |
+| Count the set fields of each class | A body can wipe one item and enchant another |
+| **The same place, or a like element of the same list. Failing both, all new objects of the class** | Chosen. It refuses some sound bodies of clients that leave out nulls, and none that name every field |
+
+**Tests.** `DroppedFieldsTest`, of whose ten cases eight failed before, and the three programs. `ValuesTest` expected that a field may be left out of one item of a list if another has it, and now expects the refusal.
+
+**Cost.** A body that names every field costs as before. Any other takes two more passes over the value. In Protocol Buffers, setting a field to its default needs `drop-fields=true`, since the bytes are those of a client that lacks the field.

@@ -1,0 +1,92 @@
+package dev.leasehold.http;
+
+import dev.leasehold.AsyncTable;
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Keeps a body from being taken in another declared version than its client means. A member shows
+ * and takes only its build's newest version, and the same JSON may be gold in one and silver in the
+ * next. A request that names none means version 0, as stored data does.
+ *
+ * <p>A build without versions cannot know that a later one exists. So a member notes in the cluster
+ * that it is about to show a table in a version, and from then on every body must name its own.
+ */
+final class DeclaredVersions {
+  static final String HEADER = "Leasehold-Version";
+
+  /** The latest version that clients have been shown, by the table's name. */
+  private final AsyncTable<Long> shown;
+
+  private final Set<String> noted = ConcurrentHashMap.newKeySet();
+
+  DeclaredVersions(Leasehold member) {
+    shown = member.table("leasehold.http-versions", Codecs.int64()).async();
+  }
+
+  /** Returns whether a request names a version, and throws if that is not the form's. */
+  static boolean isNamed(Request request, ValueForm<?> form) {
+    String named = request.header(HEADER);
+    if (named != null && !named.equals(form.version)) {
+      throw Fault.WRONG_VERSION.because(
+          "This member's build has version %s, and the request's %s is %s"
+              .formatted(form.version, HEADER, named));
+    }
+    return named != null;
+  }
+
+  static Problem unnamed(ValueForm<?> form) {
+    return Fault.WRONG_VERSION.because(
+        ("The class has declared versions, so send the body's as the header %s, which every read"
+                + " answers with. This member's build has version %s")
+            .formatted(HEADER, form.version));
+  }
+
+  /** Returns a call that shows a table's values, and names their version. */
+  Call showing(Request request, Catalog.Served<?> served, Call read) {
+    ValueForm<?> form = served.form();
+    var unused = isNamed(request, form);
+    String table = served.table().name();
+    return (body, loop) ->
+        (!form.isVersioned() || noted.contains(table)
+                ? read.start(body, loop)
+                : note(table, Long.parseLong(form.version))
+                    .thenComposeAsync(done -> read.start(body, loop), loop))
+            .thenApply(answer -> answer.with(HEADER, form.version));
+  }
+
+  private CompletableFuture<?> note(String table, long version) {
+    return shown
+        .get(table)
+        .thenCompose(
+            latest ->
+                latest != null && latest >= version
+                    ? CompletableFuture.completedFuture(null)
+                    : shown.put(table, version))
+        .handle(
+            (done, failure) -> {
+              if (failure != null) {
+                throw Fault.UNAVAILABLE.because("This member cannot note the table's version now");
+              }
+              return noted.add(table);
+            });
+  }
+
+  /** Fails unless a body that names no version can only be of the table's in this build. */
+  CompletableFuture<?> requireNoOther(Catalog.Served<?> served) {
+    if (served.form().isVersioned()) {
+      throw unnamed(served.form());
+    }
+    return shown
+        .get(served.table().name())
+        .thenAccept(
+            latest -> {
+              if (latest != null) {
+                throw unnamed(served.form());
+              }
+            });
+  }
+}

@@ -1,0 +1,122 @@
+package dev.leasehold.http;
+
+import dev.leasehold.http.Parts.Part;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the set fields of a key's value that a body would reset by leaving them out.
+ *
+ * <p>An object of the value is compared with the one that the body has in its place, or in a list
+ * with one that is like it. If there is none, it has been removed, moved or changed, and nothing
+ * tells which. Its fields then count as dropped if any new object of its class lacks them.
+ */
+final class DroppedFields {
+  /** A refusal names so many places. */
+  private static final int MOST_PLACES = 10;
+
+  private final Parts present;
+  private final Parts body;
+  private final Parts kept;
+
+  /** For a part of the value, the one of the body that is like it. */
+  private final Map<Part, Part> twins = new HashMap<>();
+
+  /** For each kind, the names that all of the body's parts without a twin have. */
+  private final Map<Object, Set<String>> namedByAllNew = new HashMap<>();
+
+  private final Set<String> dropped = new TreeSet<>();
+
+  private DroppedFields(Parts present, Parts body, Parts kept) {
+    this.present = present;
+    this.body = body;
+    this.kept = kept;
+  }
+
+  /**
+   * Returns some of their places, or none if nothing would be dropped.
+   *
+   * @param kept the body, as its class writes it
+   */
+  static Set<String> in(Parts present, Parts body, Parts kept) {
+    DroppedFields search = new DroppedFields(present, body, kept);
+    search.pairUp();
+    present.all.forEach(search::check);
+    present.arrays.forEach(search::checkRow);
+    return search.dropped;
+  }
+
+  private void pairUp() {
+    Map<Object, Queue<Part>> unpaired = new HashMap<>();
+    for (Part part : present.all) {
+      unpaired.computeIfAbsent(part.likeness(), unused -> new ArrayDeque<>(1)).add(part);
+    }
+    for (Part sent : body.all) {
+      Queue<Part> alike = unpaired.get(sent.likeness());
+      if (alike != null && !alike.isEmpty()) {
+        twins.put(alike.remove(), sent);
+      } else {
+        namedByAllNew
+            .computeIfAbsent(sent.kind, unused -> new HashSet<>(sent.fields.keySet()))
+            .retainAll(sent.fields.keySet());
+      }
+    }
+  }
+
+  private void check(Part part) {
+    Part twin = twins.get(part);
+    Part sent = twin != null ? twin : body.inPlaceOf(part);
+    boolean isSurelyIt = twin != null || (sent != null && !part.isInList());
+    Set<String> named = isSurelyIt ? null : namedByAllNew.get(part.kind);
+    part.fields.forEach(
+        (name, content) -> {
+          boolean isLeftOut =
+              (sent != null && !sent.fields.containsKey(name))
+                  || (named != null && !named.contains(name));
+          if (isLeftOut && isSet(part, name, content, sent)) {
+            add(part.place + "." + name);
+          }
+        });
+  }
+
+  private boolean isSet(Part part, String name, @Nullable Object content, @Nullable Part sent) {
+    Layout.Field field = part.layout.fields.get(name);
+    if (field != null) {
+      return field.wouldLose(content);
+    } else if (!part.layout.hasUnlistedFields || part.layout.outline.tolerated().contains(name)) {
+      return false;
+    }
+    // Nothing lists its default, but the class has filled that in where the body lacks the field.
+    Part filled = sent == null || sent.fields.containsKey(name) ? null : kept.inPlaceOf(sent);
+    return filled != null && filled.fields.containsKey(name)
+        ? !Objects.equals(content, filled.fields.get(name))
+        : !Json.isEmpty(content);
+  }
+
+  /** An array is a row if the class makes it longer than the client has. */
+  private void checkRow(String place, List<@Nullable Object> elements) {
+    List<?> sent = body.arrays.get(place);
+    List<?> filled = kept.arrays.get(place);
+    if (sent != null && filled != null) {
+      for (int i = sent.size(); i < Math.min(filled.size(), elements.size()); i++) {
+        if (!Objects.equals(elements.get(i), filled.get(i))) {
+          add(place + "[" + i + "]");
+        }
+      }
+    }
+  }
+
+  private void add(String place) {
+    if (dropped.size() < MOST_PLACES) {
+      dropped.add(place);
+    }
+  }
+}
