@@ -21,7 +21,10 @@ public final class Limits {
   /** The most keys in one transaction. */
   public static final int MAX_TRANSACTION_KEYS = 64;
 
-  /** The most bytes in one transaction's values together, with its result counted for each key. */
+  /**
+   * The most bytes in one transaction's values together, with its result counted for each key. Its
+   * refusal counts for each key too.
+   */
   public static final int MAX_TRANSACTION_BYTES = 16 << 20;
 
   /** The most keys in one {@code getAll}. */

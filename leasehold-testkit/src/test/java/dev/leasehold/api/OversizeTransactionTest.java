@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Limits;
+import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestOutcome;
 import dev.leasehold.Table;
@@ -60,6 +61,28 @@ class OversizeTransactionTest {
     requireFailure(second, blobs);
     requireFailure(first, blobs);
     assertThat(second.banks().get("ada")).isEqualTo(100);
+  }
+
+  @Test
+  void aRefusalCountsForEachKeyThatKeepsIt() {
+    Transaction<Void, Void> refuse =
+        new Transaction<>(
+            "refuse",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (cells, unused) -> {
+              throw new RefusedException("x".repeat(1_100_000));
+            });
+    Game game = Game.of(cluster.member(builder -> builder.register(refuse)));
+    List<TableKey<?>> keys = keys(game, Limits.MAX_TRANSACTION_KEYS - 1);
+    Leasehold patient = game.leasehold().withTimeout(Duration.ofSeconds(30));
+
+    assertThatThrownBy(() -> patient.transact(refuse, keys, null, order))
+        .isInstanceOf(UpdateFailedException.class)
+        .hasMessageContaining("at most 262144 bytes");
+    assertThatThrownBy(() -> patient.transact(refuse, keys.subList(0, 8), null))
+        .isInstanceOf(RefusedException.class);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.Limits;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.LongMap;
@@ -384,6 +385,11 @@ public final class Batch {
       budget.giveBack(budgetBytes);
       budget = null;
     }
+  }
+
+  /** Whether it is near enough to the limit on a message to be measured. */
+  boolean isLarge() {
+    return bytes > Limits.MAX_TRANSACTION_BYTES;
   }
 
   public boolean isFull() {

@@ -1,8 +1,11 @@
 package dev.leasehold.internal.key;
 
 import dev.leasehold.Limits;
+import dev.leasehold.internal.shard.CommitForm;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Commit;
 import java.util.List;
 
 /**
@@ -26,6 +29,12 @@ public final class CommitSize {
       bytes += drafts.get(i).value.size();
     }
     return bytes + 2 * keys * (keys - 1) * PARTNER_BYTES + OTHER_BYTES;
+  }
+
+  /** Encodes a commit to see whether it can be sent, with room for its envelope. */
+  static boolean fitsMessage(Commit commit) {
+    return commit.bytes() < Message.MAX_BYTES / 2
+        || Wire.toBytes(out -> CommitForm.put(out, commit)).length < Message.MAX_BYTES - 1024;
   }
 
   /** Whether a write of that size may not fit beside a batch that is nearly full. */

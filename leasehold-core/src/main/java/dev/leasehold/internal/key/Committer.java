@@ -3,6 +3,7 @@ package dev.leasehold.internal.key;
 import dev.leasehold.Limits;
 import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.history.Recorder;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
@@ -20,9 +21,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 
 /** Sends batches to the store, and publishes and answers them once they are durable. */
 public final class Committer {
+  private static final Logger LOG = Logs.of(Committer.class);
+
   private final Context context;
   private final OwnedKeys keys;
   private final Agenda agenda;
@@ -276,6 +280,12 @@ public final class Committer {
     batch.number = lastNumber;
     int showOldMillis = showsOld ? Timing.SHOW_OLD_VALUE_MILLIS : 0;
     Commit commit = new Commit(context.self().id(), batch.number, showOldMillis, writes);
+    if (batch.isLarge() && !CommitSize.fitsMessage(commit)) {
+      // It would be sent in vain for ever, and keep its keys.
+      LOG.error("A commit is too large, which is a bug of Leasehold. Its calls are tried again");
+      ownership.abandon(batch);
+      return;
+    }
     context.count(Counters.Counter.COMMITS);
     batch.call = context.store().commit(commit, landed -> answered(batch, commit, values, landed));
   }

@@ -72,9 +72,11 @@ public record Effect(
           .ifItFits(values, cells.run.legendBytes());
     } catch (RefusedException e) {
       Value text = RefusalText.of(e);
-      return text.size() <= Limits.MAX_VALUE_BYTES
+      // Each key keeps it, as it would a result.
+      int most = Math.min(Limits.MAX_VALUE_BYTES, Limits.MAX_TRANSACTION_BYTES / values.size());
+      return text.size() <= most
           ? new Effect(Receipt.Outcome.REFUSED, values, text, null)
-          : failed("A refusal may hold at most " + Limits.MAX_VALUE_BYTES + " bytes", values);
+          : failed("A refusal on these keys may hold at most " + most + " bytes", values);
     } catch (Throwable e) {
       return new Effect(
           Receipt.Outcome.FAILED,
