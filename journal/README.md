@@ -193,6 +193,7 @@ that were not kept, and [programs/](programs) has the programs that entries meas
 - [The cost of one message](network/message-cost.md)
 - [Small network faults that stopped the main job](network/network-faults.md)
 - [Refusing processes before 0.7.2](network/oldest-release.md), replaced by [One upgrade with a stop](network/upgrade-with-a-stop.md)
+- [When members may store a new format](network/cluster-level.md)
 - [What TLS did to a fleet of 400](network/tls-at-size.md)
 - [Native TLS by default](network/native-tls.md)
 - [The transport](network/transport.md)

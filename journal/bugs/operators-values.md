@@ -1,0 +1,17 @@
+# `put` and `import` stored what the game could not use
+
+**Found by** model-run tests of the manual's recipes and of suspected losses. `ImportedTimeFreezesPlayer` imported a time with an offset, after which no command could write that player. `ImportTakesTextForNumber` stored "Lovelace" as 5.5 quintillion gold.
+`ImportedLotsAreNotFound` stored spellings that no query found. With no member running, a value that a constructor refuses was stored too, which was a known issue.
+
+**Cause.** The commands had a check of their own, which asked a member only whether it could read the bytes, and then stored them as they came. A line's form was gone before any check.
+
+**Fix.** The member now passes them through `OutsideValues`, as HTTP does, and sends back its class's own encoding, which is what is stored. That covers a service's own codec too. In outside bytes an offset is only a spelling.
+If only a member could check a value and none answers, the command refuses unless it is forced. A line's spelling must suit the table's kind of codec, and `export` now chooses one that does.
+`restore-key` puts stored bytes back, so it still asks only whether they can be read.
+
+**Cost.** Each value is encoded once more, and travels back from the member. An earlier export of an `int64` table has `text` lines for numbers whose eight bytes happen to be text, and those now need `--force`. No line shows which it is.
+During the roll, a member of 0.12.0 only reads, so the bytes that it passes stay as they came.
+
+**Left.** A line of another declared version is first converted as if it were stored, so it can still teach that member a computed getter's name. That is from reading.
+
+**Tests.** `OperatorsValuesTest`, whose four cases fail without the fix.
