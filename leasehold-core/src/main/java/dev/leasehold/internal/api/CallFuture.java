@@ -4,10 +4,12 @@ import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.SlowCall.Phase;
 import dev.leasehold.internal.call.Completion;
+import dev.leasehold.internal.call.IndexCall;
 import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Stopwatch;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Scan;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
@@ -138,7 +140,7 @@ final class CallFuture<A, T> implements Completion<A>, CallbackPool.Completion, 
   }
 
   private boolean end(@Nullable A result, @Nullable RuntimeException cause) {
-    int resultBytes = result instanceof Value value ? value.size() : 0;
+    int resultBytes = result instanceof Value value ? value.size() : pageBytes(result);
     if (!calls.answer(this, resultBytes)) {
       return false;
     }
@@ -152,6 +154,13 @@ final class CallFuture<A, T> implements Completion<A>, CallbackPool.Completion, 
     }
     run(this, executor);
     return true;
+  }
+
+  private static int pageBytes(@Nullable Object result) {
+    if (result instanceof Scan.Page page) {
+      return page.items().stream().mapToInt(item -> Value.of(item.row().value()).size()).sum();
+    }
+    return result instanceof IndexCall.Result page ? page.size() : 0;
   }
 
   /** Runs a completion on the user's executor. */

@@ -4,12 +4,16 @@ import dev.leasehold.Codec;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.codec.OutsideBytes;
 import dev.leasehold.internal.codec.PlainCodecs;
+import dev.leasehold.internal.index.Definition;
+import dev.leasehold.internal.index.FieldSurvey;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.peer.TrialMessage;
+import dev.leasehold.internal.peer.TrialMessage.AskIndex;
 import dev.leasehold.internal.peer.TrialMessage.AskUsage;
 import dev.leasehold.internal.peer.TrialMessage.Convert;
 import dev.leasehold.internal.peer.TrialMessage.Converted;
+import dev.leasehold.internal.peer.TrialMessage.IndexIs;
 import dev.leasehold.internal.peer.TrialMessage.Rewritten;
 import dev.leasehold.internal.peer.TrialMessage.Tried;
 import dev.leasehold.internal.peer.TrialMessage.TryToRead;
@@ -26,6 +30,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +55,8 @@ public final class Trials {
     } else if (message instanceof AskUsage question) {
       List<Usage> usages = router.host.keys.schemas.versions.describe(question.subject());
       router.context.env.send(from, new UsageIs(question.number(), usages));
+    } else if (message instanceof AskIndex question) {
+      answer(from, question);
     } else if (message instanceof Convert question) {
       answerAside(from, () -> new Converted(question.number(), conversionsFor(question)));
     } else if (open.containsKey(message.number())) {
@@ -71,6 +78,18 @@ public final class Trials {
             new Rewritten(
                 question.number(),
                 question.values().stream().map(value -> rewritten(codec, use, value)).toList()));
+  }
+
+  private void answer(Address asker, AskIndex question) {
+    Definition index = Objects.requireNonNull(Definition.named(question.name()));
+    OwnedTable table = router.host.keys.table(index.table());
+    Codec<?> codec = table.isUsable() ? table.codec() : null;
+    answerAside(
+        asker,
+        () ->
+            new IndexIs(
+                question.number(),
+                (codec == null ? index : FieldSurvey.typed(index, codec)).name()));
   }
 
   private List<Conversion> conversionsFor(Convert question) {

@@ -8,6 +8,7 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a tool, which has no classes, asks of the members that have them. */
 public sealed interface TrialMessage extends Message {
@@ -44,6 +45,24 @@ public sealed interface TrialMessage extends Message {
    */
   @Tag(123)
   record Tried(long number, boolean hasClasses, List<String> problems) implements TrialMessage {}
+
+  /** Asks how the receiver's class reads the fields of the index that has this untyped name. */
+  @Tag(470)
+  record AskIndex(long number, String name) implements TrialMessage {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_13) ? this : null;
+    }
+  }
+
+  /** Answers {@link AskIndex}. The name is the same if the member has no class for the table. */
+  @Tag(471)
+  record IndexIs(long number, String name) implements TrialMessage {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_13) ? this : null;
+    }
+  }
 
   /** Asks with which versions the receiver uses a subject. */
   @Tag(460)
