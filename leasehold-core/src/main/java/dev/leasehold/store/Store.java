@@ -127,7 +127,8 @@ public interface Store extends AutoCloseable {
 
   /**
    * Gives every part of the store a table's setting. The reply is the newest that any part has.
-   * After it, no commit lands by an older setting than the one given, unless it was sent before.
+   * After it, no commit lands by an older setting than the one given, unless it was sent before. If
+   * the store had that era already, not even such a commit does.
    */
   default Call setHistory(HistorySetting setting, Consumer<HistorySetting> reply) {
     throw new UnsupportedOperationException("This store cannot keep history");

@@ -15,7 +15,7 @@ import org.slf4j.Logger;
  */
 final class Alterations {
   private static final Logger LOG = Logs.of(Alterations.class);
-  private static final String ALTER_ROWS = "SELECT leasehold.alter_rows()";
+  private static final String ALTER_ROWS = "CALL leasehold.alter_next(NULL)";
   private static final String TABLES_DUE = "SELECT cardinality(leasehold.unaltered_tables())";
   private static final String INDEX_STATE =
       """

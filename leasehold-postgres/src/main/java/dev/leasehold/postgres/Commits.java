@@ -70,7 +70,13 @@ final class Commits implements Lane.Work<Commits.Pending> {
   }
 
   private String call(Session session, List<BatchedWrite> parts) throws SQLException {
-    IndexColumns entries = new IndexColumns(session, indexes.known, parts);
+    return session.callWith(
+        String.class,
+        "commit_4",
+        server -> columnsOf(parts, new IndexColumns(session, server, indexes.known, parts)));
+  }
+
+  private Object[] columnsOf(List<BatchedWrite> parts, IndexColumns entries) {
     List<Brought<Receipt>> receipts = BatchedWrite.gather(parts, Commit.Write::archive);
     List<Object> columns = new ArrayList<>();
     Collections.addAll(
@@ -102,7 +108,7 @@ final class Commits implements Lane.Work<Commits.Pending> {
     }
     columns.addAll(entries.columns());
     columns.addAll(NameColumns.of(parts, idsAhead, retention.get()));
-    return session.call(String.class, "commit_4", columns.toArray());
+    return columns.toArray();
   }
 
   private static byte[] encoded(Receipt receipt) {

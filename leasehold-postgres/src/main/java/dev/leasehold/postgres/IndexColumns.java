@@ -23,12 +23,15 @@ final class IndexColumns {
   private record Made(BatchedWrite by, long id, byte @Nullable [] entry, long expiresMillis) {}
 
   private final Indexes indexes;
+  private final @Nullable Server server;
   private final Map<String, EntryMaker> makers = new HashMap<>();
   private final List<Made> made = new ArrayList<>();
 
-  /** Makes them. It must ask the database for the values that patches leave out. */
-  IndexColumns(Session session, Indexes indexes, List<BatchedWrite> writes) throws SQLException {
+  /** Makes them. It must ask the batch's server for the values that patches leave out. */
+  IndexColumns(Session session, @Nullable Server server, Indexes indexes, List<BatchedWrite> writes)
+      throws SQLException {
     this.indexes = indexes;
+    this.server = server;
     List<BatchedWrite> patches = new ArrayList<>();
     long patchedBytes = 0;
     for (BatchedWrite each : indexes.byTable().isEmpty() ? List.<BatchedWrite>of() : writes) {
@@ -56,8 +59,9 @@ final class IndexColumns {
         new Buffer(
             session.query(
                 byte[].class,
-                "SELECT leasehold.values_at(?, ?)",
+                "SELECT leasehold.values_at(?, leasehold.only_in_4(?, ?))",
                 Columns.bytes(patches, BatchedWrite::key),
+                server == null ? null : server.situation(),
                 Columns.numbers(patches, patch -> patch.write().row().version() - 1)));
     for (BatchedWrite patch : patches) {
       byte[] earlier = Columns.getSized(in);

@@ -22,7 +22,7 @@ final class Schema {
    * Counts changes to the procedures that processes of the same format need not know of. They are
    * replaced by the first process with a higher revision, and earlier ones then call the new ones.
    */
-  private static final int REVISION = 16;
+  private static final int REVISION = 17;
 
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
 
@@ -59,6 +59,7 @@ final class Schema {
       IF revision < %4$s THEN
       %5$s
         CREATE OR REPLACE FUNCTION leasehold.revision() RETURNS integer LANGUAGE sql AS 'SELECT %4$s';
+        PERFORM leasehold.adopt_routines();
       END IF;
       IF NOT %6$s THEN
       %7$s

@@ -55,22 +55,35 @@ final class Session extends Link {
   /** An argument that is given by its name. These come after all others. */
   record Named(String name, Object value) {}
 
+  /** Makes a call's arguments. What they take from the database must be from this very server. */
+  @FunctionalInterface
+  interface Arguments {
+    @Nullable Object[] at(@Nullable Server server) throws SQLException;
+  }
+
   /** Calls a procedure, and returns its last parameter once that may be passed on. */
   <T> T call(Class<T> type, String procedure, @Nullable Object... arguments) throws SQLException {
+    return callWith(type, procedure, server -> arguments);
+  }
+
+  /** The same, with arguments that are made again if the call has to go to another server. */
+  <T> T callWith(Class<T> type, String procedure, Arguments arguments) throws SQLException {
     Admission admission = database.admission();
     if (admission == null) {
-      return accept(callIn(null, Admission.ANY_COORDINATOR, type, procedure, arguments));
+      return accept(callIn(null, Admission.ANY_COORDINATOR, type, procedure, arguments.at(null)));
     }
     Admission.Pass pass = admission.require(this);
     Answer<T> answer;
     try {
-      answer = callIn(pass.server(), pass.coordinator(), type, procedure, arguments);
+      answer =
+          callIn(pass.server(), pass.coordinator(), type, procedure, arguments.at(pass.server()));
     } catch (SQLException e) {
       if (!NOT_ADMITTED.contains(String.valueOf(e.getSQLState()))) {
         throw e;
       }
       pass = admission.admit(this, pass);
-      answer = callIn(pass.server(), pass.coordinator(), type, procedure, arguments);
+      answer =
+          callIn(pass.server(), pass.coordinator(), type, procedure, arguments.at(pass.server()));
     }
     admission.confirm(pass, answer);
     return accept(answer);

@@ -163,6 +163,16 @@ EXCEPTION WHEN lock_not_available OR query_canceled THEN
   RETURN false;
 END $$;
 
+-- Under an older snapshot, that function would not see a change that another process has just made.
+CREATE OR REPLACE PROCEDURE leasehold.alter_next(INOUT answer boolean) LANGUAGE plpgsql
+AS $$
+BEGIN
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  answer := leasehold.alter_rows();
+  COMMIT;
+END $$;
+
 IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'leasehold.rows'::regclass AND attname = 'era') THEN
   -- Stands in for the column in a table of format 1.
   CREATE OR REPLACE FUNCTION leasehold.era(r leasehold.rows) RETURNS bigint LANGUAGE sql IMMUTABLE

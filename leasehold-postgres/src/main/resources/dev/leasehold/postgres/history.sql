@@ -26,6 +26,14 @@ BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   PERFORM leasehold.enter_3(ticket, known_lineage, declared);
+  -- A commit that began before a feed or a history was on may bring nothing for it. Whoever has turned it on
+  -- comes here again to note since when it is kept, and so does a mirror that finds no such time.
+  IF EXISTS (SELECT FROM leasehold.history_tables
+             WHERE name = wanted AND era = new_era AND keep_millis > 0 AND since_millis = 0) THEN
+    IF NOT leasehold.commits_end_within('1.5 s') THEN
+      RAISE lock_not_available USING MESSAGE = 'A commit that began before this setting has not ended.';
+    END IF;
+  END IF;
   -- The purge holds this too, so none goes on by a shorter time once a longer one has been confirmed.
   PERFORM pg_advisory_xact_lock(1818583411, 6);
   -- A setting that says "none" must not begin format 4.

@@ -26,7 +26,8 @@ BEGIN
 END $$;
 
 -- Answers the values that patches are to fill, or null for a key that is at another version. It need not be
--- durable, since a patch lands only on that version.
+-- durable, since a patch lands only on that version. It must be of the server that gets the patch, since a deposed
+-- primary may have another value under that version.
 CREATE OR REPLACE FUNCTION leasehold.values_at(keys bytea[], versions bigint[]) RETURNS bytea LANGUAGE plpgsql
 SET search_path = leasehold SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off
 AS $$
@@ -59,6 +60,9 @@ END $$;
 
 -- Answers one page for each query, until it holds max_bytes; the caller asks for the rest again. A page is an
 -- IndexQuery.State, a count, and up to one entry more than the limit.
+--
+-- While a snapshot stays open, a query steps over every entry that has been deleted since. So a batch also ends once
+-- it has taken a while, since other calls may be waiting for its connection.
 CREATE OR REPLACE PROCEDURE leasehold.read_indexes(
   ticket bigint[], known_lineage uuid, declared text, max_bytes bigint,
   names bytea[], lowests bytea[], aboves bytea[], backwards boolean[], limits bigint[],
@@ -66,10 +70,12 @@ CREATE OR REPLACE PROCEDURE leasehold.read_indexes(
 AS $$
 DECLARE
   page bytea;
+  deadline timestamptz;
 BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   PERFORM leasehold.enter_3(ticket, known_lineage, declared);
+  deadline := clock_timestamp() + interval '25 ms';
   answer := '';
   FOR i IN 1 .. cardinality(names) LOOP
     -- One statement, so that no index is dropped between the look at its state and the reading.
@@ -87,21 +93,23 @@ BEGIN
       FROM (SELECT leasehold.index_id(id, era) FROM leasehold.history_tables WHERE name = names[i] AND era % 2 = 1) t(id),
         LATERAL (SELECT (SELECT entry FROM leasehold.index_entries WHERE index_id = t.id AND key = '')) p(progress);
     answer := answer || coalesce(page, '\x0100000000');
-    EXIT WHEN octet_length(answer) >= max_bytes;
+    EXIT WHEN octet_length(answer) >= max_bytes OR clock_timestamp() > deadline;
   END LOOP;
   COMMIT;
 END $$;
 
--- Waits for the batches of commits that are under way, which may not know of a new index. It blocks none.
-CREATE OR REPLACE FUNCTION leasehold.earlier_commits_end() RETURNS boolean LANGUAGE plpgsql
+-- Waits for the batches of commits that are under way, which may not know of a new setting. It blocks none.
+CREATE OR REPLACE FUNCTION leasehold.commits_end_within(patience interval) RETURNS boolean LANGUAGE plpgsql
 AS $$
 DECLARE
+  deadline constant timestamptz := clock_timestamp() + patience;
   earlier text[];
 BEGIN
-  FOR try IN 1 .. 100 LOOP
+  WHILE clock_timestamp() < deadline LOOP
     earlier := ARRAY(
       SELECT virtualtransaction FROM pg_locks
       WHERE locktype = 'advisory' AND classid = 1818583411 AND objid = 20 AND objsubid = 2
+        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
         AND (earlier IS NULL OR virtualtransaction = ANY (earlier)));
     IF cardinality(earlier) = 0 THEN
       RETURN true;
@@ -135,7 +143,7 @@ BEGIN
     table_name := substring(table_name FROM position('/'::bytea IN table_name) + 1);
     IF NOT EXISTS (SELECT FROM leasehold.index_entries WHERE index_id = wanted AND key = '') THEN
       answer := '\x00';
-      CONTINUE WHEN NOT leasehold.earlier_commits_end();
+      CONTINUE WHEN NOT leasehold.commits_end_within('0.2 s');
       INSERT INTO leasehold.index_entries (index_id, expires_millis, key, entry)
         VALUES (wanted, 0, '', '\xff'::bytea || table_name || '\xff'::bytea) ON CONFLICT DO NOTHING;
     END IF;

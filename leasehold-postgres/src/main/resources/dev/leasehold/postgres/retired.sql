@@ -10,7 +10,7 @@ BEGIN
       'halt_if_behind', 'await_predecessor', 'succeed', 'survey', 'survey_2', 'followers', 'senders', 'leave',
       'place', 'is_loopback', 'continuity', 'own_continuity', 'note_unmarked_use', 'is_used_elsewhere',
       'serve_coordinator', 'hides_headers', 'is_hidden', 'refuse_header', 'erase_receipts',
-      'load_3', 'read_old_3', 'read_old_4', 'only_in', 'commit_3', 'purge_history')
+      'load_3', 'read_old_3', 'read_old_4', 'only_in', 'commit_3', 'purge_history', 'earlier_commits_end')
       OR proname = 'commit_4' AND 'name_commits' <> ALL (proargnames))
   LOOP
     EXECUTE format('DROP ROUTINE %s', routine);

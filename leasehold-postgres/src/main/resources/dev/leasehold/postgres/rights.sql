@@ -19,3 +19,17 @@ BEGIN
       (SELECT relowner::regrole FROM pg_class WHERE oid = 'leasehold.rows'::regclass));
   END LOOP;
 END $$;
+
+-- Gives the routines that owner too, since its processes must be able to replace them.
+CREATE OR REPLACE FUNCTION leasehold.adopt_routines() RETURNS void LANGUAGE plpgsql
+AS $$
+DECLARE
+  heir constant regrole := (SELECT relowner FROM pg_class WHERE oid = 'leasehold.rows'::regclass);
+  made regprocedure;
+BEGIN
+  FOR made IN SELECT oid FROM pg_proc
+      WHERE pronamespace = 'leasehold'::regnamespace AND proowner <> heir
+        AND pg_has_role(proowner, 'USAGE') AND pg_has_role(heir, 'USAGE') LOOP
+    EXECUTE format('ALTER ROUTINE %s OWNER TO %s', made, heir);
+  END LOOP;
+END $$;

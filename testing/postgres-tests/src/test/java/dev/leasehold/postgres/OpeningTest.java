@@ -203,6 +203,6 @@ class OpeningTest {
     assertThat(member.client().findReceipt(TestMember.key("ada"), order).receipt().result())
         .containsExactly(9);
     assertThat(member.commit(TestMember.write("ada", 7, 2, "shield")).get()).isTrue();
-    assertThat(SERVER.sql("select leasehold.revision()")).containsExactly("16");
+    assertThat(SERVER.sql("select leasehold.revision()")).containsExactly("17");
   }
 }

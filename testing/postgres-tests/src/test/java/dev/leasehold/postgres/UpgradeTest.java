@@ -33,6 +33,39 @@ class UpgradeTest {
   }
 
   @Test
+  void whatAnAdministratorHasAddedBelongsToTheOwnerOfTheRows() throws Exception {
+    Past.FORMAT_3.load(SERVER);
+    SERVER.sql("create role heir");
+    SERVER.sql("alter table leasehold.rows owner to heir");
+
+    open();
+
+    assertThat(
+            SERVER.sql(
+                "select distinct proowner::regrole::text from pg_proc"
+                    + " where pronamespace = 'leasehold'::regnamespace"))
+        .containsExactly("heir");
+  }
+
+  /** Under an older snapshot, a process would add the columns that another has just added. */
+  @Test
+  void theTablesAreAlteredAtReadCommittedWhateverTheDefault() throws Exception {
+    SERVER.member("first").client().store().close();
+    SERVER.sql(
+        """
+        create or replace function leasehold.alter_rows() returns boolean language plpgsql as $$
+        begin
+          assert current_setting('transaction_isolation') = 'read committed';
+          return true;
+        end $$""");
+
+    TestMember next =
+        SERVER.member("next&options=-c%20default_transaction_isolation=repeatable%5C%20read");
+
+    assertThat(next.read("ada").get()).isNull();
+  }
+
+  @Test
   void anotherClustersDatabaseIsLeftAsItIs() throws Exception {
     Past.OPENED_BY_0_7_2.load(SERVER);
     List<String> before = routines();
