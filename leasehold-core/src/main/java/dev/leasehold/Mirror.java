@@ -1,5 +1,6 @@
 package dev.leasehold;
 
+import dev.leasehold.internal.mirror.GivenKeys;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +41,7 @@ public interface Mirror extends AutoCloseable {
 
   /**
    * The code that keeps the copy. Its calls come one at a time, on the mirror's own thread, and may
-   * block. One that throws is made again, after a pause of up to 10 s.
+   * block. One that throws anything is made again, after a pause of up to 10 s.
    */
   @FunctionalInterface
   interface Handler<V> {
@@ -49,10 +50,14 @@ public interface Mirror extends AutoCloseable {
 
     /**
      * Hears that all present values are about to come: at the start, and again if changes have left
-     * the store before the mirror came to them. Begin a new, empty copy, since a key that was
-     * deleted meanwhile will not be mentioned.
+     * the store before the mirror came to them. If you override this, begin a new, empty copy,
+     * since a key that was deleted meanwhile will not be mentioned. A copy that outlives the
+     * process needs that. Otherwise the mirror remembers the keys that it has given, in about 100
+     * bytes each, and gives the deletion of each that is gone.
      */
-    default void loading() throws Exception {}
+    default void loading() throws Exception {
+      GivenKeys.keepCopy();
+    }
 
     /**
      * Hears that the copy is whole. Until then an update may have a lower version than an earlier

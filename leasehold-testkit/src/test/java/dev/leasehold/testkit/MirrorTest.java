@@ -151,6 +151,54 @@ class MirrorTest {
   }
 
   @Test
+  void aHandlerThatKeepsItsCopyAfterAGapHearsOfTheKeysThatAreGone() throws Exception {
+    fill(3);
+    CountDownLatch held = new CountDownLatch(1);
+    CountDownLatch gap = new CountDownLatch(1);
+    Map<String, Long> versions = new HashMap<>();
+    Copy copy = new Copy();
+    try (Mirror mirror =
+        scores.mirror(
+            updates -> {
+              held.countDown();
+              gap.await();
+              updates.forEach(update -> versions.put(update.key(), update.version()));
+              copy.handle(updates);
+            })) {
+      held.await();
+      scores.changes().discard();
+      scores.delete("p1");
+      scores.erase("p2");
+      scores.changes().keepFor(Duration.ofHours(1));
+      gap.countDown();
+      mirror.catchUp().join();
+      assertThat(copy.values).containsOnlyKeys("p0");
+
+      long deleted = versions.get("p1");
+      scores.put("p1", new Score(1));
+      mirror.catchUp().join();
+      assertThat(versions.get("p1")).isGreaterThan(deleted);
+    }
+  }
+
+  @Test
+  void aHandlerThatThrowsAnErrorIsCalledAgain() {
+    fill(1);
+    List<String> keys = new ArrayList<>();
+    try (Mirror mirror =
+        scores.mirror(
+            updates -> {
+              keys.add(updates.get(0).key());
+              if (keys.size() == 1) {
+                throw new OutOfMemoryError("One array was too large");
+              }
+            })) {
+      mirror.catchUp().join();
+      assertThat(keys).containsExactly("p0", "p0");
+    }
+  }
+
+  @Test
   void aRankingGivesTheTopAKeysRankAndItsNeighbours() {
     fill(1000);
     try (Ranking board = scores.ranking("points")) {

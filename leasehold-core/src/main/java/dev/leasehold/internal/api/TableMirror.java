@@ -2,22 +2,18 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.Mirror;
 import dev.leasehold.NotAppliedException;
-import dev.leasehold.internal.call.HistoryCall;
 import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.feed.FeedScan;
 import dev.leasehold.internal.mirror.Follower;
+import dev.leasehold.internal.mirror.GivenKeys;
 import dev.leasehold.internal.mirror.Sink;
 import dev.leasehold.internal.mirror.StoreCalls;
 import dev.leasehold.internal.value.Value;
-import dev.leasehold.store.FeedQuery;
 import dev.leasehold.store.Feeds;
 import dev.leasehold.store.Key;
-import dev.leasehold.store.Scan;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Joins a {@link Follower} to its member. */
@@ -31,7 +27,7 @@ final class TableMirror implements Mirror {
     calls.table.requireAdmitted();
     this.gate = gate;
     this.table = calls.table.name;
-    StoreCalls store = new Calls(gate, Feeds.changesOf(table));
+    StoreCalls store = new MirrorCalls(gate);
     if (StoredFeed.changesOf(gate, calls).isKnownToBeOff()) {
       throw FeedScan.off(Feeds.changesOf(table));
     }
@@ -41,23 +37,24 @@ final class TableMirror implements Mirror {
 
   /** Returns the sink that decodes for a user's handler. */
   static <V> Sink sinkOf(TableCalls<V> calls, Handler<V> handler) {
-    return new Sink() {
-      @Override
-      public void loading() throws Exception {
-        handler.loading();
-      }
+    return new GivenKeys(
+        new Sink() {
+          @Override
+          public void loading() throws Exception {
+            handler.loading();
+          }
 
-      @Override
-      public void take(List<State> states) throws Exception {
-        handler.handle(
-            states.stream().<Update<V>>map(state -> new Decoded<>(calls, state)).toList());
-      }
+          @Override
+          public void take(List<State> states) throws Exception {
+            handler.handle(
+                states.stream().<Update<V>>map(state -> new Decoded<>(calls, state)).toList());
+          }
 
-      @Override
-      public void loaded() throws Exception {
-        handler.loaded();
-      }
-    };
+          @Override
+          public void loaded() throws Exception {
+            handler.loaded();
+          }
+        });
   }
 
   private record Decoded<V>(TableCalls<V> calls, Sink.State state) implements Update<V> {
@@ -86,35 +83,6 @@ final class TableMirror implements Mirror {
     @Override
     public String toString() {
       return key() + "@" + version();
-    }
-  }
-
-  private record Calls(Gate gate, String feed) implements StoreCalls {
-    @Override
-    public Supplier<FeedQuery.Page> readFeed(FeedQuery query) {
-      return begin((store, reply) -> store.readFeed(query, reply));
-    }
-
-    @Override
-    public Supplier<Scan.Page> scan(Scan scan) {
-      return begin((store, reply) -> store.scan(scan, reply));
-    }
-
-    private <T> Supplier<T> begin(TableIndex.Question<T> question) {
-      Key whole = new Key(feed, "*");
-      CallFuture<T, T> call =
-          gate.begin(
-              new PreparedCall<T, T>(
-                  feed,
-                  "mirror",
-                  (router, done) -> new HistoryCall<>(router, whole, question, done),
-                  Function.identity()));
-      return () -> gate.await(call);
-    }
-
-    @Override
-    public boolean isOpen() {
-      return gate.isOpen();
     }
   }
 

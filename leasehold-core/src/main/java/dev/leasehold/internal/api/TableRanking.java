@@ -72,7 +72,7 @@ final class TableRanking implements Ranking {
 
   @Override
   public boolean isReady() {
-    return mirror.isReady();
+    return mirror.isReady() && board.isShown();
   }
 
   @Override

@@ -12,7 +12,7 @@ public final class PageRead {
 
   final Consumer<FeedQuery.Page> reply;
 
-  PageRead(FeedQuery query, boolean isBehind, Consumer<FeedQuery.Page> reply) {
+  public PageRead(FeedQuery query, boolean isBehind, Consumer<FeedQuery.Page> reply) {
     this.query = query;
     this.isBehind = isBehind;
     this.reply = reply;

@@ -54,10 +54,27 @@ public final class Board implements Sink {
     put(changes);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private synchronized void put(List<SortedEntries.Change> changes) {
-    if (written != null) {
-      written.putAll(changes, change -> {});
+    SortedEntries entries = written;
+    boolean isShown = entries == shown;
+    if (entries != null) {
+      // A full heap may leave them half changed, and nobody must read them then.
+      written = null;
+      shown = isShown ? null : shown;
+      entries.putAll(changes, change -> {});
+      written = entries;
+      shown = isShown ? entries : shown;
     }
+  }
+
+  @Override
+  public synchronized boolean isIntact() {
+    return written != null;
+  }
+
+  public synchronized boolean isShown() {
+    return shown != null;
   }
 
   @Override

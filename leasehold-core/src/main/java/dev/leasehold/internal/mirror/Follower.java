@@ -3,7 +3,9 @@ package dev.leasehold.internal.mirror;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.log.Logs;
+import dev.leasehold.internal.mirror.StoreCalls.Answer;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Scan;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -104,33 +105,37 @@ public final class Follower {
     }
   }
 
+  /** Nothing but closing ends it. The heap may be full, so a failure is logged after the pause. */
   private void run() {
-    try {
-      for (long pauseNanos = 0; ; pauseNanos = longer(pauseNanos)) {
+    Throwable failure = null;
+    for (long pauseNanos = 0; isOpen(); pauseNanos = longer(pauseNanos)) {
+      long beforeNanos = freshNanos;
+      try {
         pause(pauseNanos);
-        long beforeNanos = freshNanos;
-        try {
-          follow();
-        } catch (Changes.Gap e) {
+        if (failure instanceof Changes.Gap) {
           LOG.warn(
               "The mirror of '{}' has missed changes, and reads the table again. If this repeats, keep the changes for longer",
               table);
-        } catch (RuntimeException e) {
-          LOG.error("The mirror of '{}' cannot follow it, and will start again", table, e);
+        } else if (failure != null) {
+          LOG.error("The mirror of '{}' could not follow it, and starts again", table, failure);
         }
-        pauseNanos = freshNanos == beforeNanos ? pauseNanos : 0;
+        follow();
+      } catch (Throwable thrown) {
+        failure = thrown;
       }
-    } catch (InterruptedException closed) {
-      LOG.debug("The mirror of '{}' has ended", table);
-    } finally {
-      isClosed = true;
-      waiting.forEach(each -> each.cancel(false));
+      pauseNanos = freshNanos == beforeNanos ? pauseNanos : 0;
     }
+    isClosed = true;
+    waiting.forEach(each -> each.cancel(false));
   }
 
   private void follow() throws Changes.Gap, InterruptedException {
-    Changes changes = new Changes(store, table);
+    Changes changes = new Changes(store, clock, table);
     insist(changes::settle);
+    HistorySetting unconfirmed = changes.unconfirmed();
+    if (unconfirmed != null) {
+      var unused = await(store.confirm(unconfirmed));
+    }
     give(sink::loading);
     readRows();
     // The rows may have shown commits that were still being finished.
@@ -172,18 +177,10 @@ public final class Follower {
 
   /** Each page is fetched while the sink has the one before. */
   private void readRows() throws InterruptedException {
-    String after = null;
-    Supplier<Scan.Page> coming = scanAfter(null);
+    Answer<Scan.Page> coming = scanAfter(null);
     while (true) {
-      Scan.Page page;
-      try {
-        page = coming.get();
-      } catch (NotAppliedException e) {
-        pause(FIRST_PAUSE_NANOS);
-        coming = scanAfter(after);
-        continue;
-      }
-      after = page.next();
+      Scan.Page page = await(coming);
+      String after = page.next();
       coming = after == null ? coming : scanAfter(after);
       List<Sink.State> states =
           page.items().stream()
@@ -198,8 +195,18 @@ public final class Follower {
     }
   }
 
-  private Supplier<Scan.Page> scanAfter(@Nullable String after) {
+  private Answer<Scan.Page> scanAfter(@Nullable String after) {
     return store.scan(new Scan(table, "", after, Scan.MOST_KEYS, true));
+  }
+
+  private <T> T await(Answer<T> answer) throws InterruptedException {
+    for (pause(0); ; pause(0)) {
+      try {
+        return answer.await(clock.nanos() + Timing.SECOND_NANOS);
+      } catch (NotAppliedException e) {
+        LOG.debug("The mirror of '{}' waits for the store", table, e);
+      }
+    }
   }
 
   private interface Reading {
@@ -220,15 +227,20 @@ public final class Follower {
 
   /** Repeats a call of the sink until it returns. */
   private void give(Step call) throws InterruptedException {
+    Throwable failure = null;
     for (long pauseNanos = 0; ; pauseNanos = longer(pauseNanos)) {
       pause(pauseNanos);
       try {
+        if (failure != null) {
+          LOG.warn("The handler of the mirror of '{}' threw, and is called again", table, failure);
+        }
         call.run();
         return;
-      } catch (Exception | AssertionError | LinkageError e) {
-        if (isOpen()) {
-          LOG.warn("The handler of the mirror of '{}' threw, and will be called again", table, e);
+      } catch (Throwable thrown) {
+        if (!sink.isIntact()) {
+          throw new IllegalStateException("Its copy is lost", thrown);
         }
+        failure = thrown;
       }
     }
   }

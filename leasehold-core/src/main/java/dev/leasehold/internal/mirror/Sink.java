@@ -13,4 +13,9 @@ public interface Sink {
   void take(List<State> states) throws Exception;
 
   void loaded() throws Exception;
+
+  /** False if a failure has cost it what it had, so that it needs the whole table again. */
+  default boolean isIntact() {
+    return true;
+  }
 }

@@ -9,6 +9,7 @@ import dev.leasehold.internal.mirror.Follower;
 import dev.leasehold.internal.mirror.StoreCalls;
 import dev.leasehold.sim.world.World;
 import dev.leasehold.store.FeedQuery;
+import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.Scan;
 import dev.leasehold.store.Store;
 import java.util.ArrayDeque;
@@ -88,25 +89,44 @@ final class MirrorThread implements StoreCalls, Clock {
   }
 
   @Override
-  public Supplier<FeedQuery.Page> readFeed(FeedQuery query) {
+  public Answer<FeedQuery.Page> readFeed(FeedQuery query, boolean isBehind) {
     return ask((store, reply) -> store.readFeed(query, reply));
   }
 
   @Override
-  public Supplier<Scan.Page> scan(Scan scan) {
+  public Answer<Scan.Page> scan(Scan scan) {
     // Small pages let commits come between them.
     Scan shorter = new Scan(scan.table(), scan.prefix(), scan.after(), 2, true);
     return ask((store, reply) -> store.scan(shorter, reply));
   }
 
-  private <T> Supplier<T> ask(BiConsumer<Store, Consumer<T>> question) {
+  @Override
+  public Answer<HistorySetting> confirm(HistorySetting setting) {
+    return ask((store, reply) -> store.setHistory(setting, reply));
+  }
+
+  /** Each wait after the first asks another member too, and any of their answers will do. */
+  private <T> Answer<T> ask(BiConsumer<Store, Consumer<T>> question) {
+    CompletableFuture<T> first = new CompletableFuture<>();
+    Queue<Supplier<T>> tries = new ArrayDeque<>(List.of(askOnce(question, first)));
+    return untilNanos ->
+        first.isDone()
+            ? first.join()
+            : (tries.isEmpty() ? askOnce(question, first) : tries.remove()).get();
+  }
+
+  private <T> Supplier<T> askOnce(
+      BiConsumer<Store, Consumer<T>> question, CompletableFuture<T> first) {
     CompletableFuture<T> answer = new CompletableFuture<>();
     inWorld(
         () -> {
           List<Service> steady = cluster.services.stream().filter(Service::steady).toList();
           world
               .pick(steady.isEmpty() ? cluster.services : steady)
-              .withStore(store -> question.accept(store, answer::complete));
+              .withStore(
+                  store ->
+                      question.accept(
+                          store, ((Consumer<T>) first::complete).andThen(answer::complete)));
           world.after(TIMEOUT_NANOS, () -> answer.cancel(false));
         });
     return () -> {
