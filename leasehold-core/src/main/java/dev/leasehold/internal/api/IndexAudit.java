@@ -5,6 +5,8 @@ import dev.leasehold.NotAppliedException;
 import dev.leasehold.internal.index.Definition;
 import dev.leasehold.internal.index.EntryMaker;
 import dev.leasehold.internal.index.Selection;
+import dev.leasehold.internal.value.ExpiryHeader;
+import dev.leasehold.internal.version.Conversion;
 import dev.leasehold.store.IndexQuery;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
@@ -13,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Compares an index with its table while both may change, in memory that does not grow with them.
  * Each value's entry must be there, and each entry must be its value's. A key that seems wrong is
  * looked at again between two reads of its row, and counts only if that stood still.
+ *
+ * <p>A tool also has a running member decode each value and write it again. That must not move it.
  */
 public final class IndexAudit {
   private static final int PAGE = 1000;
@@ -32,6 +37,11 @@ public final class IndexAudit {
   private final Definition index;
   private final EntryMaker maker;
   private final Set<String> wrong = new TreeSet<>();
+  private final Set<String> misread = new TreeSet<>();
+
+  /** Null once it has turned out that no member has the table's class. */
+  private @Nullable RepairCheck classes;
+
   private long entries;
   private long leftOut;
 
@@ -39,6 +49,41 @@ public final class IndexAudit {
     source = (TableIndex<?>) audited;
     index = source.inUse();
     maker = new EntryMaker(List.of(index));
+    classes = RepairCheck.of(new BlockingTable<>(source.gate, source.calls));
+  }
+
+  /** Returns the first hundred keys that the table's class reads otherwise than they are filed. */
+  public List<String> misread() {
+    return List.copyOf(misread);
+  }
+
+  /** Whether a member has decoded all values. */
+  public boolean hasDecoded() {
+    return classes != null;
+  }
+
+  /** Whether the store knows the types and defaults of the index's fields. */
+  public boolean isTyped() {
+    return index.isTyped();
+  }
+
+  private void checkDecoded(List<Scan.Item> items) {
+    List<byte[]> stored =
+        items.stream()
+            .map(item -> ExpiryHeader.strip(Objects.requireNonNull(item.row().value())))
+            .toList();
+    try {
+      List<Conversion> written = classes == null ? List.of() : classes.asWritten(stored, false);
+      for (int i = 0; i < written.size() && misread.size() < MOST_WRONG; i++) {
+        byte[] shown = written.get(i).bytes();
+        if (shown != null
+            && !Arrays.equals(maker.read(stored.get(i)).sortKey(0), maker.read(shown).sortKey(0))) {
+          misread.add(items.get(i).name());
+        }
+      }
+    } catch (NotAppliedException noMemberAnswers) {
+      classes = null;
+    }
   }
 
   /** Returns the keys that are wrong. It stops once it has found a hundred. */
@@ -49,6 +94,7 @@ public final class IndexAudit {
       Scan.Page page =
           this.<Scan.Page>askAll(List.of((store, reply) -> store.scan(scan, reply))).get(0);
       checkValues(page.items());
+      checkDecoded(page.items());
       after = page.next();
     } while (after != null && wrong.size() < MOST_WRONG);
     for (IndexQuery query = Selection.all(index).query(null, PAGE); wrong.size() < MOST_WRONG; ) {

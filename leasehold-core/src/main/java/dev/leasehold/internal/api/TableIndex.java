@@ -9,6 +9,9 @@ import dev.leasehold.internal.index.FieldCheck;
 import dev.leasehold.internal.index.OpenIndex;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.lease.ClusterLevel;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.peer.TrialMessage.AskIndex;
+import dev.leasehold.internal.peer.TrialMessage.IndexIs;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.version.VersionUse;
 import dev.leasehold.internal.wire.Level;
@@ -52,7 +55,18 @@ final class TableIndex<V> extends TableQuery<V> implements Index<V> {
             calls.codec,
             () -> level.has(Level.V0_13),
             () -> versions != null && versions.mayHoldOlder());
-    return Objects.requireNonNullElse(table.indexes.putIfAbsent(index, fresh), fresh);
+    known = table.indexes.putIfAbsent(index, fresh);
+    if (known == null && !level.has(Level.V0_13)) {
+      var unused = level.whenCurrent().thenRun(() -> gate.env.execute(() -> tend(gate, fresh)));
+    }
+    return known == null ? fresh : known;
+  }
+
+  private static void tend(Gate gate, OpenIndex index) {
+    Context context = gate.entrance.router().context;
+    if (context.hasStore() && context.store().keepsIndexes()) {
+      index.tend(context.store());
+    }
   }
 
   static <V> List<Index<V>> allOf(Gate gate, TableCalls<V> calls) {
@@ -94,7 +108,7 @@ final class TableIndex<V> extends TableQuery<V> implements Index<V> {
     // One that stands is sent again, since its answer shows that the coordinator has a copy.
     var unused =
         send.apply(
-            standing.isEmpty() ? Definition.toggled(open.creatable().in(all)) : standing.get(0));
+            standing.isEmpty() ? Definition.toggled(firstDefinition().in(all)) : standing.get(0));
     open.forget();
     long deadlineNanos = gate.clock.nanos() + gate.timeoutNanos;
     try {
@@ -105,6 +119,22 @@ final class TableIndex<V> extends TableQuery<V> implements Index<V> {
     } catch (NotAppliedException waitIsOver) {
       // The index exists, and the caller is promised no more.
     }
+  }
+
+  /** A tool has no class, so it asks the members that have one. */
+  private Definition firstDefinition() {
+    if (open.wanted.isTyped() || !gate.entrance.keys().clusterLevel.has(Level.V0_13)) {
+      return open.creatable();
+    }
+    return RunningBuilds.ask(
+            gate, null, index.table(), number -> new AskIndex(number, index.name()))
+        .given()
+        .values()
+        .stream()
+        .map(answer -> Objects.requireNonNull(Definition.named(((IndexIs) answer).name())))
+        .filter(Definition::fitsAStore)
+        .max(Definition.BY_KNOWLEDGE)
+        .orElse(index);
   }
 
   /** Returns the definition that answers its queries now. */

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -34,6 +35,15 @@ public record Definition(String table, List<Field> fields, int version) {
    * What the names of indexes' settings start with. The fields, their filings and the table follow.
    */
   public static final String PREFIX = "leasehold.index/";
+
+  /** Orders the definitions of one index. The last is of the newest class, and says the most. */
+  public static final Comparator<Definition> BY_KNOWLEDGE =
+      Comparator.comparingInt(Definition::version)
+          .thenComparingInt(each -> each.name().length())
+          .thenComparing(Definition::name);
+
+  /** PostgreSQL cannot look up a name of over 2,700 bytes. */
+  private static final int MOST_NAME_BYTES = 2600;
 
   private static final int MOST_FIELD_BYTES = 200;
   private static final Pattern NAME = Pattern.compile("[^-\\s,/*\\[\\]][^,/*\\[\\]]*");
@@ -155,6 +165,10 @@ public record Definition(String table, List<Field> fields, int version) {
         + (isTyped() ? "*" + filingText() : "")
         + "/"
         + table;
+  }
+
+  public boolean fitsAStore() {
+    return name().getBytes(StandardCharsets.UTF_8).length <= MOST_NAME_BYTES;
   }
 
   private String filingText() {

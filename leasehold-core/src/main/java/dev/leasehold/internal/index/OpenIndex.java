@@ -6,7 +6,6 @@ import dev.leasehold.store.HistorySetting;
 import dev.leasehold.store.IndexQuery;
 import dev.leasehold.store.IndexQuery.State;
 import dev.leasehold.store.Store;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -19,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * it is ready. It asks the store on the engine's thread.
  */
 public final class OpenIndex {
-  /** PostgreSQL cannot look up a name of over 2,700 bytes. */
-  private static final int MOST_NAME_BYTES = 2600;
-
   /** What this build's class gives. */
   public final Definition wanted;
 
@@ -45,10 +41,10 @@ public final class OpenIndex {
   public OpenIndex(
       Definition index, Codec<?> codec, BooleanSupplier takesTypes, BooleanSupplier mayHoldOlder) {
     this.wanted = FieldSurvey.typed(index, codec);
-    if (wanted.name().getBytes(StandardCharsets.UTF_8).length > MOST_NAME_BYTES) {
+    if (!wanted.fitsAStore()) {
       throw new IllegalArgumentException(
-          "The fields of the index %s have too many subtypes, aliases or long defaults to describe in %d bytes"
-              .formatted(index, MOST_NAME_BYTES));
+          "The fields of the index %s have too many subtypes, aliases or long defaults for a store to keep"
+              .formatted(index));
     }
     this.migration = new MigrationCheck(wanted, codec, mayHoldOlder);
     this.takesTypes = takesTypes;
@@ -69,17 +65,21 @@ public final class OpenIndex {
   public Call read(
       Store store, Function<Definition, IndexQuery> query, Consumer<IndexQuery.Page> reply) {
     Reading reading = new Reading(store, query, reply, true);
+    tend(store);
+    Plan known = plan;
+    reading.ask(known != null ? known : Plan.asking(creatable()));
+    return reading;
+  }
+
+  /** Looks for a definition to replace or to drop, if there may be a new one. No query waits. */
+  public void tend(Store store) {
     Basis now = new Basis(takesTypes.getAsBoolean(), mayHoldOlder.getAsBoolean());
     if (!now.equals(basis)) {
       basis = now;
-      // There may be a definition to replace or to drop. No query needs to wait for that.
       if (creatable().isTyped()) {
         new Reading(store, OpenIndex::nothingOf, page -> {}, false).list();
       }
     }
-    Plan known = plan;
-    reading.ask(known != null ? known : Plan.asking(creatable()));
-    return reading;
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.leasehold.internal.index;
 
 import dev.leasehold.store.HistorySetting;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param obsolete the settings of those that no build needs once it has been
  */
 record Plan(Definition target, List<Definition> meanwhile, List<HistorySetting> obsolete) {
-  private static final Comparator<Definition> BY_KNOWLEDGE =
-      Comparator.comparingInt(Definition::version)
-          .thenComparingInt(each -> each.name().length())
-          .thenComparing(Definition::name);
-
   static Plan asking(Definition only) {
     return new Plan(only, List.of(), List.of());
   }
@@ -38,7 +32,7 @@ record Plan(Definition target, List<Definition> meanwhile, List<HistorySetting> 
             .map(Definition::existingBy)
             .filter(Objects::nonNull)
             .filter(each -> each.untyped().equals(wanted.untyped()))
-            .sorted(BY_KNOWLEDGE)
+            .sorted(Definition.BY_KNOWLEDGE)
             .toList();
     if (stored.isEmpty()) {
       return null;

@@ -59,7 +59,15 @@ public final class IndexCommand extends MemberCommand {
     }
   }
 
-  record Verified(String table, long entries, long leftOut, List<String> wrong) implements Report {
+  /**
+   * What an audit has found.
+   *
+   * @param wrong the keys whose entries are not those of their stored values
+   * @param misread the keys that the table's class reads otherwise than the store does
+   */
+  record Verified(
+      String table, long entries, long leftOut, List<String> wrong, List<String> misread)
+      implements Report {
     @Override
     public void print(Terminal terminal) {
       terminal.line(
@@ -67,12 +75,22 @@ public final class IndexCommand extends MemberCommand {
               .formatted(entries, leftOut));
       wrong.forEach(
           key -> terminal.line(Names.of(new Key(table, key)) + " is not in it as its value says"));
-      terminal.line(wrong.isEmpty() ? "It agrees with the table." : "Drop it and create it again.");
+      misread.forEach(
+          key ->
+              terminal.line(
+                  Names.of(new Key(table, key)) + " is not in it as your class reads it"));
+      if (!wrong.isEmpty()) {
+        terminal.line("Drop it and create it again.");
+      } else if (!misread.isEmpty()) {
+        terminal.line("Have your service write those keys again.");
+      } else {
+        terminal.line("It agrees with the table.");
+      }
     }
 
     @Override
     public int exitStatus() {
-      return wrong.isEmpty() ? 0 : 1;
+      return wrong.isEmpty() && misread.isEmpty() ? 0 : 1;
     }
   }
 
@@ -85,7 +103,15 @@ public final class IndexCommand extends MemberCommand {
     if (action.verify != null) {
       IndexAudit audit = new IndexAudit(existing(table, action.verify));
       List<String> wrong = audit.run();
-      return new Verified(table.name(), audit.entries(), audit.leftOut(), wrong);
+      if (!audit.hasDecoded()) {
+        say(
+            "warning: no member that has the table's class answered, so only the stored JSON was compared.");
+      }
+      if (!audit.isTyped()) {
+        say(
+            "warning: this index does not know its fields' types and defaults. It is rebuilt when a service uses it, once the cluster's level is 0.13.");
+      }
+      return new Verified(table.name(), audit.entries(), audit.leftOut(), wrong, audit.misread());
     } else if (action.drop != null) {
       existing(table, action.drop).drop();
     } else if (action.create != null) {

@@ -1,0 +1,268 @@
+package dev.leasehold.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.leasehold.Codec;
+import dev.leasehold.Codecs;
+import dev.leasehold.Index;
+import dev.leasehold.Leasehold;
+import dev.leasehold.Migration;
+import dev.leasehold.Page;
+import dev.leasehold.Query;
+import dev.leasehold.Ranking;
+import dev.leasehold.Table;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** An index files a value as the table's class reads it, or its queries fail clearly. */
+@Timeout(120)
+class IndexTypesTest {
+  /** As a tool, or a process of 0.12.0, has no class to tell the store of. */
+  private static final Codec<String> TEXT =
+      new Codec<>() {
+        @Override
+        public byte[] encode(String json) {
+          return json.replace('\'', '"').getBytes(UTF_8);
+        }
+
+        @Override
+        public String decode(byte[] json) {
+          return new String(json, UTF_8).replace('"', '\'');
+        }
+
+        @Override
+        public String kind() {
+          return "json";
+        }
+      };
+
+  record Veteran(long level) {}
+
+  record Player(long level, long fame, List<String> titles) {
+    Player {
+      titles = titles == null ? List.of() : List.copyOf(titles);
+      if (fame < 0) {
+        throw new IllegalArgumentException("Fame is never negative");
+      }
+    }
+  }
+
+  private final EmbeddedCluster cluster = EmbeddedCluster.start();
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  private Leasehold member() {
+    return cluster.member(builder -> builder.timeout(Duration.ofSeconds(30)));
+  }
+
+  private static List<String> keys(Query<?> query) {
+    return query.keys(null, 100).items();
+  }
+
+  @Test
+  void anIndexWithoutTypesIsRebuiltWhileItAnswersAndItsCursorsGoOn() {
+    Table<String> raw = member().table("player", TEXT);
+    raw.put("ada", "{'level':1}");
+    raw.put("bo", "{'level':2,'fame':5}");
+    raw.put("cy", "{'level':3,'fame':6}");
+    Index<String> untyped = raw.index("fame").create();
+    Page<String> first = untyped.keys(null, 1);
+    assertThat(first.items()).containsExactly("bo");
+
+    Index<Player> typed = member().table("player", Codecs.json(Player.class)).index("fame");
+    List<String> found;
+    do {
+      found = keys(typed);
+      assertThat(found).endsWith("bo", "cy");
+    } while (found.size() < 3);
+
+    assertThat(typed.keys(first.next(), 5).items()).containsExactly("cy");
+    while (keys(untyped).size() < 3) {
+      assertThat(keys(typed)).containsExactly("ada", "bo", "cy");
+    }
+    assertThat(raw.indexes()).hasSize(1);
+    typed.drop();
+    assertThat(raw.indexes()).isEmpty();
+    assertThatIllegalStateException().isThrownBy(() -> keys(untyped));
+  }
+
+  @Test
+  void aProcessWithoutTheClassCreatesAnIndexAsARunningMemberWould() {
+    member().table("player", Codecs.json(Player.class));
+    Table<String> raw = member().table("player", TEXT);
+    raw.put("ada", "{'level':1}");
+
+    Index<String> byFame = raw.index("fame").create();
+
+    assertThat(keys(byFame.where(0))).containsExactly("ada");
+    assertThatIllegalArgumentException().isThrownBy(() -> keys(byFame.where(true)));
+  }
+
+  @Test
+  void aValueThatAnEarlierReleaseHasWrappedIsFound() {
+    Table<String> raw = member().table("player", TEXT);
+    raw.put("ada", "{'@leasehold.v':1,'@leasehold.value':{ 'level' : 4 }}");
+    Table<Player> players = member().table("player", Codecs.json(Player.class));
+
+    assertThat(keys(players.index("level", "fame").create().where(4, 0))).containsExactly("ada");
+  }
+
+  record Before(@JsonAlias("coins") long gold) {}
+
+  record After(@JsonAlias("gold") long coins) {}
+
+  @Test
+  void bothBuildsOfARenameFindBothNames() {
+    Table<Before> before = member().table("purse", Codecs.json(Before.class));
+    Table<After> after = member().table("purse", Codecs.json(After.class));
+    before.put("ada", new Before(5));
+    after.put("bo", new After(3));
+
+    assertThat(keys(before.index("gold").create().above(0))).containsExactly("bo", "ada");
+    assertThat(keys(after.index("gold").above(0))).containsExactly("bo", "ada");
+    assertThat(keys(after.index("coins").create().above(0))).containsExactly("bo", "ada");
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+  @JsonSubTypes({
+    @JsonSubTypes.Type(value = Sword.class, name = "sword"),
+    @JsonSubTypes.Type(value = Axe.class, name = "axe"),
+    @JsonSubTypes.Type(value = Club.class, name = "club"),
+    @JsonSubTypes.Type(value = Gift.class, name = "gift")
+  })
+  interface Item {}
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  public static class Sword implements Item {
+    public int damage = 9;
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  record Axe(int damage) implements Item {}
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  record Club(int damage) implements Item {}
+
+  record Gift(String from) implements Item {}
+
+  @Test
+  void eachSubtypeHasItsOwnDefaultOrNoPlace() {
+    Table<Item> items = member().table("item", Codecs.json(Item.class));
+    items.put("sword", new Sword());
+    items.put("axe", new Axe(0));
+    items.put("club", new Club(0));
+    items.put("sharp axe", new Axe(4));
+    items.put("gift", new Gift("ada"));
+
+    assertThat(keys(items.index("damage").create()))
+        .containsExactly("axe", "club", "sharp axe", "sword");
+  }
+
+  record Auction(long endMillis, Instant end, LocalDateTime listed, String name, boolean open) {}
+
+  @Test
+  void aBoundThatTheFieldCannotBeComparedWithIsRefused() {
+    Table<Auction> lots = member().table("lot", Codecs.json(Auction.class));
+    Stream.<Runnable>of(
+            () -> lots.index("endMillis").atMost(Instant.EPOCH),
+            () -> lots.index("endMillis").atMost("soon"),
+            () -> lots.index("endMillis").startingWith("1"),
+            () -> lots.index("end").atMost(5),
+            () -> lots.index("end").atMost(LocalDate.EPOCH),
+            () -> lots.index("listed").atMost(LocalDate.EPOCH),
+            () -> lots.index("listed").atMost(Instant.EPOCH),
+            () -> lots.index("name").where(5),
+            () -> lots.index("open").where(1))
+        .forEach(
+            query ->
+                assertThatIllegalArgumentException()
+                    .isThrownBy(query::run)
+                    .withMessageContaining("cannot be compared"));
+  }
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Row(long price) {}
+
+  @Test
+  void aClassThatIsStoredAsAnArrayIsRefused() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> member().table("row", Codecs.json(Row.class)).index("price").create())
+        .withMessageContaining("stored by name");
+  }
+
+  @Test
+  void queriesFailWhileAMigrationChangesTheirFieldButRanksAreRight() {
+    Codec<Veteran> inTenths =
+        Codecs.versioned(
+            Codecs.json(Veteran.class),
+            Migration.json(
+                1,
+                json -> json.put("level", json.path("level").asLong() * 10),
+                json -> json.put("level", json.path("level").asLong() / 10)));
+    Leasehold old = member();
+    Table<Veteran> before = old.table("player", Codecs.json(Veteran.class));
+    before.changes().keepFor(Duration.ofHours(1));
+    before.put("ada", new Veteran(5));
+    before.index("level").create();
+    Table<Veteran> after = member().table("player", inTenths);
+    Index<Veteran> byLevel = after.index("level").create();
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> keys(byLevel.where(50)))
+        .withMessageContaining("until `leasehold migrate player --to 1` has finished");
+    assertThat(keys(before.index("level").where(5))).containsExactly("ada");
+    try (Ranking board = after.ranking("level")) {
+      assertThat(board.top(1).get(0).score()).isEqualByComparingTo("50");
+    }
+    old.close();
+    cluster.migrate("player", 1);
+    while (byLevel.where(50).keysAsync(null, 1).exceptionally(failure -> null).join() == null) {
+      Thread.onSpinWait();
+    }
+    assertThat(keys(byLevel.where(50))).containsExactly("ada");
+  }
+
+  record Lot(long price, String text) {}
+
+  @Test
+  void pagesThatWaitForTheirCallbacksHoldFurtherOnesBack() throws InterruptedException {
+    BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+    Table<Lot> lots =
+        cluster
+            .member(builder -> builder.maxMemoryBytes(32 << 20).callbackExecutor(callbacks::add))
+            .table("lot", Codecs.json(Lot.class));
+    member().table("lot", Codecs.json(Lot.class)).put("k", new Lot(1, "x".repeat(1 << 20)));
+    Index<Lot> byPrice = lots.index("price").create();
+
+    List<CompletableFuture<Page<Page.Item<Lot>>>> pages =
+        Stream.generate(() -> byPrice.pageAsync(null, 1)).limit(200).toList();
+    while (callbacks.size() + pages.stream().filter(CompletableFuture::isDone).count() < 200) {
+      Thread.sleep(10);
+    }
+    callbacks.forEach(Runnable::run);
+
+    assertThat(pages.stream().filter(page -> !page.isCompletedExceptionally()).count())
+        .isLessThanOrEqualTo(64);
+  }
+}
