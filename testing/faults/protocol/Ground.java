@@ -99,6 +99,8 @@ final class Ground {
           file,
           Files.readString(file).replaceAll("(?m)^" + c.split("=")[0] + ".*$", "") + "\n" + c + "\n");
     if (postgres) {
+      if (args.contains("hardship"))
+        need(Rig.sh("mkdir %1$s/pg && mount -t tmpfs -o size=900m,uid=65534,mode=700 tmpfs %1$s/pg".formatted(dir)).isEmpty(), "a small disk");
       pg("initdb -D pg -U postgres -A trust -E UTF8 --no-locale --no-sync");
       Files.writeString(
           dir.resolve("pg/postgresql.conf"),
