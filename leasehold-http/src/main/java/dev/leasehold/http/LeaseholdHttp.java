@@ -16,7 +16,6 @@ import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -24,8 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 import org.slf4j.Logger;
 
 /**
@@ -47,10 +44,13 @@ import org.slf4j.Logger;
  *       and the headers 16 KiB (431).
  *   <li>One call may read 1,000 keys and 16 MiB (413), or 1,000 entries of history (400). Four
  *       reads of history run at once, and 64 wait (429).
- *   <li>Past {@link Builder#maxConnections}, 256 further connections get 429, and others are
- *       closed. So is one with over 128 pipelined requests.
+ *   <li>A connection counts against {@link Builder#maxConnections} once it has shown a token. One
+ *       more gets 429, unless a watch has lasted 30 s: the oldest is then ended. Those that have
+ *       shown none may take the free places, or 256, and past that the oldest of them is closed.
+ *   <li>From Netty 4.1.138 and 4.2.18 on, a connection with over 128 pipelined requests is closed.
  *   <li>Bodies and answers over 16 KiB may together take a sixteenth of the heap, or 64 MiB if that
- *       is more (429). A body counts eight times.
+ *       is more (429). A body counts eight times. A watch's events wait while half of that is
+ *       taken. A procedure's result that finds no room is left to a retry (504).
  *   <li>A client has 10 s for its first headers, for each body (408) and to take each answer, and
  *       75 s between requests. Its connection is then closed.
  *   <li>A cluster's tokens and their rights may take 64 KiB, which is about 300 tokens.
@@ -158,6 +158,7 @@ public final class LeaseholdHttp implements AutoCloseable {
             "Tokens would cross the network in clear on %s. Set TLS for HTTP, choose plaintext, or listen on 127.0.0.1"
                 .formatted(address));
       }
+      var unused = security.httpContext(); // It throws if the files cannot be used.
       return new LeaseholdHttp(
           new Catalog(member, Map.copyOf(views), rankings.values()),
           resolved,
@@ -201,7 +202,7 @@ public final class LeaseholdHttp implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    security.sslContext().ifPresent(tls -> channel.pipeline().addLast(tls(tls)));
+                    security.httpContext().ifPresent(tls -> Https.addTo(channel, tls));
                     channel.pipeline().addLast(codec(), new Connection(routes, capacity, answers));
                     all.add(channel);
                   }
@@ -215,12 +216,6 @@ public final class LeaseholdHttp implements AutoCloseable {
           "Cannot serve HTTP on " + address + ": " + bound.cause().getMessage(), bound.cause());
     }
     LOG.info("Serving HTTP on {}", listener.localAddress());
-  }
-
-  private static SslHandler tls(SSLContext context) {
-    SSLEngine engine = context.createSSLEngine();
-    engine.setUseClientMode(false);
-    return new SslHandler(engine);
   }
 
   private static HttpServerCodec codec() {

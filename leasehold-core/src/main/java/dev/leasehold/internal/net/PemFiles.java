@@ -26,6 +26,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,11 +43,11 @@ final class PemFiles {
           "(?:^|\\G)(?:\\xEF\\xBB\\xBF)?\\h*-----BEGIN ([A-Z0-9 ]+)-----(.*?)-----END \\1-----",
           Pattern.DOTALL | Pattern.MULTILINE);
 
-  /** An extended key usage that allows everything, or both of those that a process needs. */
+  /** An extended key usage that allows everything. */
   private static final String ANY_USAGE = "2.5.29.37.0";
 
-  private static final List<String> SERVER_AND_CLIENT =
-      List.of("1.3.6.1.5.5.7.3.1", "1.3.6.1.5.5.7.3.2");
+  private static final String SERVER = "1.3.6.1.5.5.7.3.1";
+  private static final String CLIENT = "1.3.6.1.5.5.7.3.2";
 
   private static final char[] NO_PASSWORD = {};
 
@@ -59,13 +60,14 @@ final class PemFiles {
    */
   record Loaded(SSLContext context, Instant issued, Instant expiry, @Nullable String objection) {}
 
-  static Loaded load(Path certificate, Path key, Path authority) {
+  /** {@code isForWeb} says that it only listens, for clients that show no certificate. */
+  static Loaded load(Path certificate, Path key, Path authority, boolean isForWeb) {
     List<X509Certificate> chain = certificates(certificate);
     Authorities trusted = new Authorities(certificates(authority));
     X509Certificate own = chain.get(0);
     Instant now = Instant.now();
     List<X509Certificate> needed = upToAuthority(chain, trusted, now);
-    checkUsable(needed, certificate);
+    checkUsable(needed, certificate, isForWeb);
     Instant expiry = expiry(needed, trusted);
     if (expiry.isBefore(now)) {
       throw new IllegalArgumentException(
@@ -78,9 +80,16 @@ final class PemFiles {
       KeyManagerFactory keys =
           KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       keys.init(identity, NO_PASSWORD);
+      Instant issued = own.getNotBefore().toInstant();
+      if (isForWeb) {
+        // Conscrypt would ignore the algorithms that the JVM has disabled.
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(keys.getKeyManagers(), new TrustManager[] {trusted}, null);
+        return new Loaded(context, issued, expiry, null);
+      }
       return new Loaded(
           trusted.newContext(keys.getKeyManagers(), own.getPublicKey()),
-          own.getNotBefore().toInstant(),
+          issued,
           expiry,
           trusted.objection(chain, false));
     } catch (GeneralSecurityException | IOException e) {
@@ -129,19 +138,32 @@ final class PemFiles {
     return found;
   }
 
-  private static void checkUsable(List<X509Certificate> chain, Path file) {
-    List<String> usages;
+  private static void checkUsable(List<X509Certificate> chain, Path file, boolean isForWeb) {
     try {
       for (X509Certificate certificate : chain) {
         certificate.checkValidity();
       }
-      usages = chain.get(0).getExtendedKeyUsage();
     } catch (CertificateException e) {
       throw new IllegalArgumentException(file + " is not valid now: " + e.getMessage(), e);
     }
-    if (usages != null && !usages.contains(ANY_USAGE) && !usages.containsAll(SERVER_AND_CLIENT)) {
+    if (!allows(chain.get(0), SERVER, file)) {
+      throw new IllegalArgumentException(file + " must allow serverAuth");
+    } else if (!isForWeb && !allows(chain.get(0), CLIENT, file)) {
       throw new IllegalArgumentException(
           file + " must allow both serverAuth and clientAuth, since a process dials and listens");
+    }
+  }
+
+  static boolean allowsDialling(Path certificate) {
+    return allows(certificates(certificate).get(0), CLIENT, certificate);
+  }
+
+  private static boolean allows(X509Certificate certificate, String usage, Path file) {
+    try {
+      List<String> usages = certificate.getExtendedKeyUsage();
+      return usages == null || usages.contains(ANY_USAGE) || usages.contains(usage);
+    } catch (CertificateException e) {
+      throw new IllegalArgumentException(file + " holds a damaged certificate", e);
     }
   }
 

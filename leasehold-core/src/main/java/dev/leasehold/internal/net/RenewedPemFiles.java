@@ -17,7 +17,7 @@ import org.slf4j.Logger;
  * A TLS context that follows its PEM files. They are looked at when the context is asked for, so
  * there is no thread to stop. Their contents are compared, since a copy or a link may keep a date.
  */
-public final class RenewedPemFiles {
+final class RenewedPemFiles {
   private static final Logger LOG = Logs.of(RenewedPemFiles.class);
   private static final long LOOK_NANOS = Timing.SECOND_NANOS;
   private static final long WARNING_GAP_NANOS = 3600 * Timing.SECOND_NANOS;
@@ -28,25 +28,27 @@ public final class RenewedPemFiles {
   private final Path certificate;
   private final Path key;
   private final Path authority;
+  private final boolean isForWeb;
   private PemFiles.Loaded loaded;
   private List<String> contents;
   private String lastProblem = "";
   private long lookNanos;
   private long warningNanos;
 
-  public RenewedPemFiles(Path certificate, Path key, Path authority) {
+  RenewedPemFiles(Path certificate, Path key, Path authority, boolean isForWeb) {
+    this.isForWeb = isForWeb;
     this.certificate = certificate;
     this.key = key;
     this.authority = authority;
     contents = List.of(text(certificate), text(key), text(authority));
-    loaded = PemFiles.load(certificate, key, authority);
+    loaded = PemFiles.load(certificate, key, authority, isForWeb);
   }
 
-  public SSLContext context() {
+  SSLContext context() {
     return current().context();
   }
 
-  public Instant expiry() {
+  Instant expiry() {
     return current().expiry();
   }
 
@@ -73,7 +75,7 @@ public final class RenewedPemFiles {
       return;
     }
     try {
-      PemFiles.Loaded next = PemFiles.load(certificate, key, authority);
+      PemFiles.Loaded next = PemFiles.load(certificate, key, authority, isForWeb);
       // An authority may be dropped at any time, but a certificate that works is not given up.
       boolean sameAuthorities = found.get(2).equals(contents.get(2));
       if (next.objection() != null && loaded.objection() == null && sameAuthorities) {

@@ -51,6 +51,7 @@ final class Sockets {
     this.settings = settings;
     this.poller = poller;
     this.lobby = new Lobby(poller);
+    var unused = context(); // It throws if the certificate is only a web server's.
   }
 
   /** Binds, and returns the address that others dial. */

@@ -70,11 +70,15 @@ public final class Connection implements Poller.Handler {
 
   /** Starts to read, with TLS if there is a context. */
   public void start(Optional<SSLContext> context, boolean dialled) {
+    start(context, dialled, Tls.MOST_BYTES_PER_KEY);
+  }
+
+  void start(Optional<SSLContext> context, boolean dialled, long bytesPerKey) {
     try {
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
       key = poller.register(channel, SelectionKey.OP_READ, this);
       if (context.isPresent()) {
-        tls = new Tls(context.get(), dialled, this, poller, listener);
+        tls = new Tls(context.get(), dialled, this, poller, listener, bytesPerKey);
         tls.begin();
       } else {
         listener.opened();

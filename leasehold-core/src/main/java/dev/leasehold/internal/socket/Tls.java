@@ -29,6 +29,12 @@ final class Tls {
   /** Far more than a handshake needs, so that a stranger cannot fill the heap during one. */
   static final int MOST_HANDSHAKE_BYTES = 256 << 10;
 
+  /**
+   * How much one end may send under its key, by RFC 8446, section 5.5, with a margin. Conscrypt
+   * never changes the key, so the connection ends then, and its next one has new keys.
+   */
+  static final long MOST_BYTES_PER_KEY = 256L << 30;
+
   /** Some providers date a session in whole seconds. */
   private static final long DATE_SLACK_MILLIS = 2000;
 
@@ -49,13 +55,16 @@ final class Tls {
   private boolean computing;
 
   private int turns;
+  private long bytesLeftForKey;
 
   Tls(
       SSLContext context,
       boolean dialled,
       Connection connection,
       Poller poller,
-      Connection.Listener listener) {
+      Connection.Listener listener,
+      long bytesPerKey) {
+    bytesLeftForKey = bytesPerKey;
     this.connection = connection;
     this.poller = poller;
     this.buffers = poller.buffers;
@@ -274,8 +283,12 @@ final class Tls {
   }
 
   private void wrap(ByteBuffer in) throws SSLException {
+    if (bytesLeftForKey <= 0) {
+      throw new SSLException("its TLS key has been used enough, and a new connection gets another");
+    }
     ByteBuffer record = buffers.record(recordBytes);
     SSLEngineResult result = engine.wrap(in, record);
+    bytesLeftForKey -= result.bytesProduced();
     if (result.bytesProduced() > 0) {
       connection.addRaw(
           buffers.take().writeBytes(record.array(), record.arrayOffset(), record.position()));
