@@ -23,27 +23,32 @@ final class Answer {
   /** What follows the headers in place of a body. */
   @Nullable KeyEvents<?> events;
 
-  Answer(int status, @Nullable String type, byte[] body) {
+  Answer(int status, @Nullable String type, byte[]... body) {
     response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
     response.headers().set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     if (type != null) {
       response.headers().set(HttpHeaderNames.CONTENT_TYPE, type);
-      response.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+      response.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes());
     }
   }
 
   static Answer of(@Nullable Object tree) {
-    return new Answer(200, JSON, Json.write(tree));
+    return new Answer(200, JSON, Json.writeInPieces(tree));
   }
 
   static Answer empty(int status) {
-    return new Answer(status, null, new byte[0]);
+    return new Answer(status, null);
   }
 
   static Answer following(KeyEvents<?> events) {
-    Answer answer = empty(200).with("content-type", EVENTS).with("transfer-encoding", "chunked");
+    // A proxy that buffers or compresses an answer would hold its events back.
+    Answer answer =
+        empty(200)
+            .with("content-type", EVENTS)
+            .with("cache-control", "no-store, no-cache, no-transform")
+            .with("x-accel-buffering", "no");
     answer.events = events;
     return answer;
   }

@@ -9,8 +9,9 @@ interface Call {
    * Starts it, on the connection's thread, which it must not hold up.
    *
    * @param loop runs a task on that thread, at once if it is called there
+   * @param room takes the bytes that it gathers before it has an answer
    */
-  CompletableFuture<Answer> start(byte[] body, Executor loop);
+  CompletableFuture<Answer> start(byte[] body, Executor loop, Capacity.Room room);
 
   /** Whether it may change a key. Its answer must then never be replaced by a refusal. */
   default boolean writes() {

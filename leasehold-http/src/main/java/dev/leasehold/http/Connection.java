@@ -2,7 +2,6 @@ package dev.leasehold.http;
 
 import dev.leasehold.internal.log.Logs;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
@@ -14,6 +13,7 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
@@ -44,9 +44,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Closing with unread bytes resets a connection, and the client may then miss the answer. */
   private static final Duration LINGER = Duration.ofSeconds(2);
 
-  /** So many connections past the limit are told why. Further ones are only closed. */
-  private static final int MOST_TURNED_AWAY = 256;
-
   private static final String UNROUTED = "none";
 
   /** What it waits for. */
@@ -64,6 +61,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final Routes routes;
   private final Capacity capacity;
+  private final Capacity.Room room;
   private final LeaseholdHttp.Listener listener;
   private final Executor loop = this::onLoop;
 
@@ -74,10 +72,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private Future<?> clock;
   private State state = State.HEAD;
   private boolean isReading;
-  private boolean isOneTooMany;
+  private boolean isSeated;
   private boolean isLast;
   private boolean hasDeadline;
   private long deadlineNanos;
+
+  /** Whether the read from the socket that has brought the request's head is still going on. */
+  private boolean isHeadFresh;
+
+  /** Whether bytes have come later than that, so that the token may have been withdrawn before. */
+  private boolean isBodyLate;
 
   private HttpRequest head;
   private Call call;
@@ -90,25 +94,25 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.listener = listener;
     this.routes = routes;
     this.capacity = capacity;
+    room = capacity.new Room();
   }
 
   @Override
   public void channelActive(ChannelHandlerContext given) {
     context = given;
     clock = context.executor().scheduleWithFixedDelay(this::checkDeadline, 1, 1, TimeUnit.SECONDS);
-    int beyond = capacity.connect() - capacity.maxConnections;
-    isOneTooMany = beyond > 0;
-    await(State.HEAD, isOneTooMany ? LINGER : capacity.transfer);
-    if (beyond > MOST_TURNED_AWAY) {
-      context.close();
-    }
+    await(State.HEAD, capacity.transfer);
+    capacity.seats.arrive(context.channel());
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext unused) {
-    capacity.disconnect();
+    capacity.seats.leave(context.channel());
     clock.cancel(false);
-    dropBody();
+    // A call that is under way still has its body.
+    if (state != State.ANSWER) {
+      room.close();
+    }
     if (events != null) {
       events.close();
     }
@@ -118,8 +122,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext unused, Object message) {
     if (message instanceof HttpObject part && state != State.EVENTS) {
+      isHeadFresh |= state == State.HEAD && unread.isEmpty();
+      isBodyLate |= !isHeadFresh;
       unread.add(part);
       readOn();
+      if (unread.size() > 1 || (!unread.isEmpty() && !(part instanceof LastHttpContent))) {
+        context.channel().config().setAutoRead(false);
+      }
     } else {
       ReferenceCountUtil.release(message);
     }
@@ -127,6 +136,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext unused) {
+    isHeadFresh = false;
     if (!unread.isEmpty()) {
       context.channel().config().setAutoRead(false);
     }
@@ -215,10 +225,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void readHead(HttpRequest request) {
     head = request;
     isLast |= !HttpUtil.isKeepAlive(request);
-    if (isOneTooMany) {
-      turnAway(Fault.BUSY.because("It takes at most " + capacity.maxConnections + " connections"));
-      return;
-    }
+    isBodyLate = false;
     await(State.TOKEN, null);
     whenDone(routes.admit(request, loop), this::admitted);
   }
@@ -232,7 +239,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     callName = admitted.name();
-    if (hasRoomFor(HttpUtil.getContentLength(head, 0L))) {
+    isSeated = isSeated || capacity.seats.take(context.channel());
+    long length = HttpUtil.getContentLength(head, 0L);
+    if (!isSeated) {
+      turnAway(Fault.BUSY.because("It takes at most " + capacity.maxConnections + " connections"));
+    } else if (length > Capacity.MOST_BODY_BYTES) {
+      turnAway(bodyTooLarge());
+    } else if (length > Capacity.SMALL_BYTES && capacity.isFull()) {
+      turnAway(Capacity.tooManyBytes());
+    } else {
       call = admitted.call();
       if (HttpUtil.is100ContinueExpected(head)) {
         context.writeAndFlush(Answer.empty(100).response);
@@ -241,59 +256,59 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Turns the request away if not. */
-  private boolean hasRoomFor(long bytes) {
-    if (bytes > Capacity.MOST_BODY_BYTES) {
-      turnAway(Fault.TOO_LARGE.because("A body may have 6 MiB"));
-    } else if (bytes > Capacity.SMALL_BYTES && capacity.isFull()) {
-      turnAway(tooManyBytes());
-    }
-    return state != State.END;
-  }
-
-  private static Problem tooManyBytes() {
-    return Fault.BUSY.because("Too many large bodies and answers are under way");
+  private static Problem bodyTooLarge() {
+    return Fault.TOO_LARGE.because("A body may have 6 MiB");
   }
 
   private void readBody(HttpContent content) {
     int size = body.size() + content.content().readableBytes();
-    if (size > body.size()) {
-      if (!hasRoomFor(size)) {
-        return;
-      }
-      capacity.resizeBody(body.size(), size);
+    if (size > Capacity.MOST_BODY_BYTES || !room.tryHoldBody(size)) {
+      turnAway(size > Capacity.MOST_BODY_BYTES ? bodyTooLarge() : Capacity.tooManyBytes());
+      return;
+    } else if (size > body.size()) {
       body.writeBytes(ByteBufUtil.getBytes(content.content()));
     }
     if (content instanceof LastHttpContent) {
       byte[] whole = body.toByteArray();
       body = new ByteArrayOutputStream(0);
       await(State.ANSWER, null);
+      CompletableFuture<Call> allowed =
+          isBodyLate
+              ? routes.admit(head, loop).thenApply(Routes.Admitted::call)
+              : CompletableFuture.completedFuture(call);
+      boolean writes = call.writes();
       whenDone(
-          CompletableFuture.completedFuture(whole).thenCompose(bytes -> call.start(bytes, loop)),
-          (answer, failure) -> {
-            capacity.resizeBody(whole.length, 0);
-            answer(answer != null ? answer : Problem.of(failure, !call.writes()).answer());
-          });
+          allowed
+              .thenComposeAsync(again -> again.start(whole, loop, room), loop)
+              .exceptionally(failure -> Problem.of(failure, !writes).answer())
+              .thenApply(answer -> held(answer, writes)),
+          (answer, failure) ->
+              answer(answer != null ? answer : Problem.of(failure, false).answer()));
     }
   }
 
-  private void dropBody() {
-    capacity.resizeBody(body.size(), 0);
-    body = new ByteArrayOutputStream(0);
+  /** Counts an answer, or returns a small one in its place. It runs where the answer was made. */
+  private Answer held(Answer answer, boolean writes) {
+    if (room.tryHold(answer.response.content().readableBytes())) {
+      return answer;
+    }
+    room.clear();
+    String remedy = "There is no room for its answer now. Repeat it with the same Idempotency-Key";
+    return (writes ? Fault.OUTCOME_UNKNOWN.because(remedy) : Capacity.tooManyBytes()).answer();
   }
 
   private void answer(Answer answer) {
+    if (state != State.ANSWER) {
+      room.close();
+    }
     if (answer.events != null) {
       report(answer.response);
       follow(answer.response, answer.events);
     } else if (state == State.ANSWER) {
-      int size = answer.response.content().readableBytes();
-      boolean fits = size <= Capacity.SMALL_BYTES || call.writes() || !capacity.isFull();
-      FullHttpResponse response = fits ? answer.response : tooManyBytes().answer().response;
-      HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), !isLast);
-      report(response);
+      HttpUtil.setKeepAlive(answer.response.headers(), head.protocolVersion(), !isLast);
+      report(answer.response);
       state = State.DELIVERY;
-      deliver(response, fits ? size : 0, this::awaitNext);
+      deliver(answer.response, this::awaitNext);
     }
   }
 
@@ -314,15 +329,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Sends something, and goes on once the client has taken it. */
-  private void deliver(HttpObject message, int size, Runnable then) {
+  /** Sends what the room holds, and goes on once the client has taken it. */
+  private void deliver(HttpObject message, Runnable then) {
     await(state, capacity.transfer);
-    capacity.resizeAnswer(0, size);
     context
         .writeAndFlush(message)
         .addListener(
             sent -> {
-              capacity.resizeAnswer(size, 0);
+              room.clear();
               if (sent.isSuccess()) {
                 then.run();
               } else {
@@ -333,7 +347,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Answers a request that has not been read to its end, so the connection can carry no other. */
   private void turnAway(Problem problem) {
-    dropBody();
+    body = new ByteArrayOutputStream(0);
+    room.clear();
     FullHttpResponse response = problem.answer().with("connection", "close").response;
     report(response);
     context
@@ -350,9 +365,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     events = watched;
     state = State.EVENTS;
+    capacity.seats.watch(context.channel());
+    // HTTP/1.0, which proxies often speak, has no chunks. The stream ends with the connection.
+    HttpUtil.setTransferEncodingChunked(
+        response, !head.protocolVersion().equals(HttpVersion.HTTP_1_0));
     deliver(
         new DefaultHttpResponse(response.protocolVersion(), response.status(), response.headers()),
-        0,
         () -> sendNext(watched));
   }
 
@@ -362,18 +380,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     watched
         .next(loop)
         .thenAcceptAsync(
-            event -> {
-              byte[] bytes = event.bytes();
-              deliver(
-                  new DefaultHttpContent(Unpooled.wrappedBuffer(bytes)),
-                  bytes.length,
-                  event.isLast() ? this::endEvents : () -> sendNext(watched));
-            },
+            event ->
+                deliver(
+                    new DefaultHttpContent(event.bytes()),
+                    event.isLast() ? this::endEvents : () -> sendNext(watched)),
             context.executor());
   }
 
   private void endEvents() {
-    deliver(LastHttpContent.EMPTY_LAST_CONTENT, 0, context::close);
+    deliver(LastHttpContent.EMPTY_LAST_CONTENT, context::close);
   }
 
   private <T> void whenDone(CompletableFuture<T> future, BiConsumer<T, Throwable> step) {

@@ -50,11 +50,11 @@ final class DeclaredVersions {
     ValueForm<?> form = served.form();
     var unused = isNamed(request, form);
     String table = served.table().name();
-    return (body, loop) ->
+    return (body, loop, room) ->
         (!form.isVersioned() || noted.contains(table)
-                ? read.start(body, loop)
+                ? read.start(body, loop, room)
                 : note(table, Long.parseLong(form.version))
-                    .thenComposeAsync(done -> read.start(body, loop), loop))
+                    .thenComposeAsync(done -> read.start(body, loop, room), loop))
             .thenApply(answer -> answer.with(HEADER, form.version));
   }
 

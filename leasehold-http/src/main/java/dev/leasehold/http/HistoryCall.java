@@ -42,7 +42,7 @@ final class HistoryCall<V> implements Call {
   }
 
   @Override
-  public CompletableFuture<Answer> start(byte[] body, Executor loop) {
+  public CompletableFuture<Answer> start(byte[] body, Executor loop, Capacity.Room room) {
     return CompletableFuture.supplyAsync(this::page, workers.history);
   }
 

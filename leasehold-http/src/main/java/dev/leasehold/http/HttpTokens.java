@@ -32,7 +32,7 @@ public final class HttpTokens {
   }
 
   /**
-   * Removes a token. No member admits a request with it that begins after this returns.
+   * Removes a token. No member admits a request with it of which a part is sent after this returns.
    *
    * @throws RefusedException if there is no such token
    */

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class Json {
   static final int MOST_DEPTH = 100;
 
+  /** Smaller parts are copied, which costs less than a piece of their own. */
+  private static final int PIECE_BYTES = 1024;
+
   /** A number, as it was spelt. */
   record Numeral(String text) {}
 
@@ -97,25 +100,34 @@ final class Json {
   }
 
   static byte[] write(@Nullable Object tree) {
-    return write(tree, false);
+    return write(tree, false, null);
+  }
+
+  /** Returns the same in pieces, among which each {@link Written} stands without being copied. */
+  static byte[][] writeInPieces(@Nullable Object tree) {
+    List<byte[]> pieces = new ArrayList<>();
+    pieces.add(write(tree, false, pieces));
+    return pieces.toArray(byte[][]::new);
   }
 
   /** Returns the same bytes whatever the order of the fields was. */
   static byte[] writeSorted(@Nullable Object tree) {
-    return write(tree, true);
+    return write(tree, true, null);
   }
 
-  private static byte[] write(@Nullable Object tree, boolean sorted) {
+  private static byte[] write(
+      @Nullable Object tree, boolean sorted, @Nullable List<byte[]> pieces) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
     try (JsonGenerator out = JsonCodec.FACTORY.createGenerator(bytes)) {
-      write(out, tree, sorted);
+      write(out, tree, sorted, pieces);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return bytes.toByteArray();
   }
 
-  private static void write(JsonGenerator out, @Nullable Object node, boolean sorted)
+  private static void write(
+      JsonGenerator out, @Nullable Object node, boolean sorted, @Nullable List<byte[]> pieces)
       throws IOException {
     if (node instanceof String text) {
       out.writeString(text);
@@ -125,15 +137,22 @@ final class Json {
       out.writeStartObject();
       for (Map.Entry<?, ?> field : (sorted ? new TreeMap<>(fields) : fields).entrySet()) {
         out.writeFieldName((String) field.getKey());
-        write(out, field.getValue(), sorted);
+        write(out, field.getValue(), sorted, pieces);
       }
       out.writeEndObject();
     } else if (node instanceof List<?> elements) {
       out.writeStartArray();
       for (Object element : elements) {
-        write(out, element, sorted);
+        write(out, element, sorted, pieces);
       }
       out.writeEndArray();
+    } else if (node instanceof Written part && pieces != null && part.bytes.length > PIECE_BYTES) {
+      out.writeRawValue("");
+      out.flush();
+      ByteArrayOutputStream before = (ByteArrayOutputStream) out.getOutputTarget();
+      pieces.add(before.toByteArray());
+      pieces.add(part.bytes);
+      before.reset();
     } else if (node instanceof Written part) {
       out.writeRawValue(new String(part.bytes, StandardCharsets.UTF_8));
     } else {

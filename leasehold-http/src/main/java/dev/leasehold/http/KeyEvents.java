@@ -3,6 +3,8 @@ package dev.leasehold.http;
 import dev.leasehold.CodecException;
 import dev.leasehold.Watch;
 import dev.leasehold.internal.access.Token;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -13,76 +15,109 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A watch as server-sent events. A state is fetched only once the last has been sent, so a slow
- * client skips states and holds no memory. The token is read again before each event.
+ * client skips states. One for which there is no room is dropped, and the key is watched anew when
+ * there is. The token is read again before each event.
  */
 final class KeyEvents<V> {
   /** Proxies close a silent stream, and only a write shows that a client has gone. */
   private static final long QUIET_SECONDS = 15;
 
-  private static final String COMMENT = ":\n\n";
+  private static final byte[] DATA = bytesOf("data: ");
+  private static final byte[] END = bytesOf("\n\n");
 
-  /** The text of an event, and whether the stream ends with it. */
-  record Event(String text, boolean isLast) {
-    byte[] bytes() {
-      return text.getBytes(StandardCharsets.UTF_8);
-    }
-  }
+  /** The bytes of an event, and whether the stream ends with it. */
+  record Event(ByteBuf bytes, boolean isLast) {}
 
   private final Catalog.Served<V> served;
-  private final Watch<V> watch;
+  private final String key;
   private final Supplier<CompletableFuture<Token>> token;
   private final Workers workers;
+  private final Capacity.Room room;
+
+  // Only the connection's thread uses these.
+  private Watch<V> watch;
+  private boolean isClosed;
 
   KeyEvents(
       Catalog.Served<V> served,
       String key,
       Supplier<CompletableFuture<Token>> token,
-      Workers workers) {
+      Workers workers,
+      Capacity.Room room) {
     this.served = served;
+    this.key = key;
     this.token = token;
     this.workers = workers;
+    this.room = room;
     watch = served.table().watch(key);
   }
 
-  /** Gives the next event. Call it once the last has been sent. */
+  /** Gives the next event, which the room then holds. Call it once the last has been sent. */
   CompletableFuture<Event> next(Executor loop) {
-    return watch
-        .nextAsync()
-        .orTimeout(QUIET_SECONDS, TimeUnit.SECONDS)
-        .handleAsync(this::describe, workers.forValuesOf(served.form(), loop))
-        .thenComposeAsync(text -> token.get().thenApply(found -> allowed(found, text)), loop)
+    return fitting(loop)
+        .thenComposeAsync(bytes -> token.get().thenApply(found -> allowed(found, bytes)), loop)
         .exceptionally(failure -> new Event(problem(failure), true));
   }
 
-  private String describe(@Nullable V value, @Nullable Throwable failure) {
-    if (failure != null) {
-      if (Problem.causeOf(failure) instanceof TimeoutException) {
-        return COMMENT;
-      } else if (Problem.causeOf(failure) instanceof CodecException) {
-        return problem(failure);
-      }
-      throw Fault.UNAVAILABLE.because("The watch has ended");
-    }
-    return "data: "
-        + (value == null ? "null" : new String(served.form().json(value), StandardCharsets.UTF_8))
-        + "\n\n";
+  private CompletableFuture<ByteBuf> fitting(Executor loop) {
+    return watch
+        .nextAsync()
+        .orTimeout(QUIET_SECONDS, TimeUnit.SECONDS)
+        .handleAsync((value, failure) -> held(describe(value, failure), loop), workers.encoders)
+        .thenCompose(bytes -> bytes);
   }
 
-  private Event allowed(Token now, String text) {
+  private CompletableFuture<ByteBuf> held(ByteBuf bytes, Executor loop) {
+    if (room.tryHoldEvent(bytes.readableBytes())) {
+      return CompletableFuture.completedFuture(bytes);
+    }
+    CompletableFuture<@Nullable Void> granted = new CompletableFuture<>();
+    room.awaitRoomForEvent(bytes.readableBytes(), () -> granted.complete(null));
+    return granted.thenComposeAsync(unused -> watchAnew(loop), loop);
+  }
+
+  private CompletableFuture<ByteBuf> watchAnew(Executor loop) {
+    if (isClosed) {
+      throw ended();
+    }
+    watch.close();
+    watch = served.table().watch(key);
+    return fitting(loop);
+  }
+
+  private ByteBuf describe(@Nullable V value, @Nullable Throwable failure) {
+    if (failure == null) {
+      return Unpooled.wrappedBuffer(DATA, served.form().json(value), END);
+    } else if (Problem.causeOf(failure) instanceof TimeoutException) {
+      return Unpooled.wrappedBuffer(bytesOf(":"), END);
+    } else if (Problem.causeOf(failure) instanceof CodecException) {
+      return problem(failure);
+    }
+    throw ended();
+  }
+
+  private static Problem ended() {
+    return Fault.UNAVAILABLE.because("The watch has ended");
+  }
+
+  private Event allowed(Token now, ByteBuf bytes) {
     if (!now.mayRead(served.table().name())) {
       throw Fault.FORBIDDEN.because("The token has lost its right to read the table");
     }
-    return new Event(text, false);
+    return new Event(bytes, false);
   }
 
-  private static String problem(Throwable failure) {
-    Answer answer = Problem.of(failure, true).answer();
-    return "event: problem\ndata: "
-        + answer.response.content().toString(StandardCharsets.UTF_8)
-        + "\n\n";
+  private static ByteBuf problem(Throwable failure) {
+    return Unpooled.wrappedBuffer(
+        bytesOf("event: problem\n"), DATA, Problem.of(failure, true).json(), END);
+  }
+
+  private static byte[] bytesOf(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
   }
 
   void close() {
+    isClosed = true;
     watch.close();
   }
 }

@@ -1,20 +1,29 @@
 package dev.leasehold.http;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one key of a table, or several. */
-record KeyReads<V>(Catalog.Served<V> served, Workers workers) {
+final class KeyReads<V> {
   static final int MOST_KEYS = 1000;
 
-  /** So many are read at once while nothing is known of their size. */
-  private static final int FIRST_ROUND = 16;
+  /** So many are read at once, so that an answer that is too large is refused early. */
+  private static final int ROUND = 64;
+
+  private final Catalog.Served<V> served;
+  private final Workers workers;
+
+  KeyReads(Catalog.Served<V> served, Workers workers) {
+    this.served = served;
+    this.workers = workers;
+  }
 
   Call one(Request request, String key) {
     Condition condition = Condition.of(request);
-    return (body, loop) ->
+    return (body, loop, room) ->
         served
             .table()
             .async()
@@ -39,10 +48,9 @@ record KeyReads<V>(Catalog.Served<V> served, Workers workers) {
   }
 
   Call several() {
-    return (body, loop) ->
+    return (body, loop, room) ->
         CompletableFuture.supplyAsync(() -> keysIn(body), workers.callers)
-            .thenCompose(keys -> readRest(keys, Json.object(), 0))
-            .thenApply(values -> Answer.of(Json.object("values", values)));
+            .thenCompose(keys -> new Gathering(keys, room).readFrom(0));
   }
 
   private static List<String> keysIn(byte[] body) {
@@ -58,31 +66,64 @@ record KeyReads<V>(Catalog.Served<V> served, Workers workers) {
         .toList();
   }
 
-  /** Reads in rounds, so that an answer that is too large is refused before it fills the heap. */
-  private CompletableFuture<Map<String, @Nullable Object>> readRest(
-      List<String> keys, Map<String, @Nullable Object> values, long bytesSoFar) {
-    if (keys.isEmpty()) {
-      return CompletableFuture.completedFuture(values);
+  /** The values of one request. Each is written and counted as it comes. */
+  private final class Gathering {
+    private final List<String> keys;
+    private final Capacity.Room room;
+    private final Map<String, Json.Written> found = new HashMap<>();
+    private long bytes;
+    private volatile @Nullable Problem refusal;
+
+    Gathering(List<String> keys, Capacity.Room room) {
+      this.keys = keys;
+      this.room = room;
     }
-    int largest = served.form().largestBytes();
-    int round = Math.min(keys.size(), largest == 0 ? FIRST_ROUND : 1 + Answer.MOST_BYTES / largest);
-    return served
-        .table()
-        .async()
-        .getAll(keys.subList(0, round))
-        .thenComposeAsync(
-            found -> {
-              long bytes = bytesSoFar;
-              for (Map.Entry<String, V> each : found.entrySet()) {
-                byte[] json = served.form().json(each.getValue());
-                bytes += json.length;
-                if (bytes > Answer.MOST_BYTES) {
-                  throw Fault.TOO_LARGE.because("The values pass 16 MiB. Ask for fewer keys");
-                }
-                values.put(each.getKey(), new Json.Written(json));
-              }
-              return readRest(keys.subList(round, keys.size()), values, bytes);
-            },
-            workers.callers);
+
+    CompletableFuture<Answer> readFrom(int first) {
+      if (first >= keys.size() || refusal != null) {
+        return CompletableFuture.completedFuture(answer());
+      }
+      CompletableFuture<?>[] round =
+          keys.stream().skip(first).limit(ROUND).map(this::read).toArray(CompletableFuture[]::new);
+      return CompletableFuture.allOf(round)
+          .thenComposeAsync(unused -> readFrom(first + ROUND), workers.encoders);
+    }
+
+    private CompletableFuture<?> read(String key) {
+      return refusal != null
+          ? CompletableFuture.completedFuture(null)
+          : served
+              .table()
+              .async()
+              .get(key)
+              .thenAcceptAsync(value -> take(key, value), workers.encoders);
+    }
+
+    private void take(String key, @Nullable V value) {
+      if (value != null && refusal == null) {
+        count(key, served.form().json(value));
+      }
+    }
+
+    private synchronized void count(String key, byte[] json) {
+      bytes += json.length;
+      if (bytes > Answer.MOST_BYTES) {
+        refusal = Fault.TOO_LARGE.because("The values pass 16 MiB. Ask for fewer keys");
+      } else if (!room.tryHold(bytes)) {
+        refusal = Capacity.tooManyBytes();
+      } else {
+        found.put(key, new Json.Written(json));
+      }
+    }
+
+    private synchronized Answer answer() {
+      Problem problem = refusal;
+      if (problem != null) {
+        throw problem;
+      }
+      Map<String, @Nullable Object> values = Json.object();
+      keys.stream().filter(found::containsKey).forEach(key -> values.put(key, found.get(key)));
+      return Answer.of(Json.object("values", values));
+    }
   }
 }

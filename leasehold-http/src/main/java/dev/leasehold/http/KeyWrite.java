@@ -60,7 +60,7 @@ final class KeyWrite<V> implements Call {
   }
 
   @Override
-  public CompletableFuture<Answer> start(byte[] body, Executor loop) {
+  public CompletableFuture<Answer> start(byte[] body, Executor loop, Capacity.Room room) {
     CompletableFuture<?> checked =
         isVersionKnown ? CompletableFuture.completedFuture(null) : versions.requireNoOther(served);
     return checked.thenComposeAsync(unused -> deletes ? delete(body) : put(body), workers.callers);

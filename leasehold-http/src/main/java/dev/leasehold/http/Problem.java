@@ -93,7 +93,7 @@ final class Problem extends RuntimeException {
     return Fault.INTERNAL.because("The member's log has the cause");
   }
 
-  Answer answer() {
+  byte[] json() {
     String detail = String.valueOf(getMessage());
     Map<String, @Nullable Object> body =
         Json.object(
@@ -109,7 +109,11 @@ final class Problem extends RuntimeException {
             "outcome", Fault.word(fault.outcome),
             "retry", fault.isWorthARetry());
     body.putAll(fields);
-    Answer answer = new Answer(fault.status, Answer.PROBLEM, Json.write(body));
+    return Json.write(body);
+  }
+
+  Answer answer() {
+    Answer answer = new Answer(fault.status, Answer.PROBLEM, json());
     if (fault.isWorthARetry()) {
       answer.with("retry-after", "1");
     } else if (fault == Fault.UNAUTHORIZED) {

@@ -54,7 +54,7 @@ record ProcedureCall<A, R>(
   }
 
   @Override
-  public CompletableFuture<Answer> start(byte[] body, Executor loop) {
+  public CompletableFuture<Answer> start(byte[] body, Executor loop, Capacity.Room room) {
     return CompletableFuture.completedFuture(body)
         .thenComposeAsync(bytes -> run(bytes, loop), workers.callers);
   }

@@ -27,10 +27,10 @@ record QueryCall<V>(Catalog.Served<V> served, Workers workers) implements Call {
           .toArray(String[]::new);
 
   @Override
-  public CompletableFuture<Answer> start(byte[] body, Executor loop) {
+  public CompletableFuture<Answer> start(byte[] body, Executor loop, Capacity.Room room) {
     return CompletableFuture.completedFuture(body)
         .thenComposeAsync(this::ask, workers.callers)
-        .handleAsync(this::answer, workers.callers);
+        .handleAsync(this::answer, workers.encoders);
   }
 
   private CompletableFuture<Page<Page.Item<V>>> ask(byte[] body) {

@@ -43,7 +43,7 @@ record RankCall(Ranking ranking, @Nullable String key, int from, int count, bool
   }
 
   @Override
-  public CompletableFuture<Answer> start(byte[] body, Executor loop) {
+  public CompletableFuture<Answer> start(byte[] body, Executor loop, Capacity.Room room) {
     return (catchesUp ? ranking.catchUp() : CompletableFuture.<Void>completedFuture(null))
         .thenApplyAsync(unused -> answer(), loop);
   }

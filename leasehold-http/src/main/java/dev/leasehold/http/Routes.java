@@ -102,7 +102,7 @@ final class Routes {
     List<String> path = request.path;
     if (path.equals(List.of("v1", "openapi.json"))) {
       request.requireMethod("GET");
-      return (body, loop) ->
+      return (body, loop, room) ->
           CompletableFuture.supplyAsync(
               () -> Answer.of(new OpenApi(catalog, request.token).document()), workers.callers);
     } else if (path.size() >= 4 && path.get(0).equals("v1")) {
@@ -163,9 +163,9 @@ final class Routes {
         return catalog.versions.showing(
             request,
             served,
-            (body, loop) ->
+            (body, loop, room) ->
                 CompletableFuture.completedFuture(
-                    Answer.following(new KeyEvents<>(served, key, token, workers))));
+                    Answer.following(new KeyEvents<>(served, key, token, workers, room))));
       }
       default -> throw noRoute();
     }

@@ -3,6 +3,7 @@ package dev.leasehold.http;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
+import dev.leasehold.Limits;
 import dev.leasehold.internal.access.TokenList;
 import dev.leasehold.internal.codec.Comparison;
 import dev.leasehold.internal.codec.Digest;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** How clients see the values of one codec: as their JSON, or else as their bytes in Base64. */
@@ -30,6 +32,12 @@ final class ValueForm<V> {
   private static final Map<Codec<?>, Class<?>> SCALARS =
       Map.of(
           Codecs.string(), String.class, Codecs.int64(), Long.class, Codecs.bool(), Boolean.class);
+
+  /** A value of this size takes about a millisecond to write as JSON. */
+  private static final int LARGE_BYTES = 64 << 10;
+
+  /** A tree can take twenty times the bytes of its value, so few large ones exist at once. */
+  private static final Semaphore LARGE_TREES = new Semaphore(Limits.MAX_VALUE_BYTES, true);
 
   /**
    * A client's value.
@@ -50,8 +58,8 @@ final class ValueForm<V> {
   /** The codec of what clients see. */
   private final Codec<V> shown;
 
-  /** The size of the largest value that a client has been shown, or 0. Races only lower it. */
-  private volatile int largestBytes;
+  /** Whether a client has been shown one. */
+  private volatile boolean hasLargeValues;
 
   @SuppressWarnings("unchecked") // Each scalar's codec is filed with its own class.
   ValueForm(Codec<V> codec) {
@@ -78,25 +86,36 @@ final class ValueForm<V> {
 
   /** Returns a value as a tree for a client. */
   @Nullable Object show(@Nullable V value) {
-    if (value == null) {
-      return null;
-    }
+    return value == null ? null : treeFor(encode(value));
+  }
+
+  private @Nullable Object treeFor(byte[] encoded) {
     return layout == null
-        ? Base64.getEncoder().encodeToString(encode(value))
-        : WideNumbers.outward(Json.parse(encode(value)), layout);
+        ? Base64.getEncoder().encodeToString(encoded)
+        : WideNumbers.outward(Json.parse(encoded), layout);
   }
 
   /** Returns the same, written out. */
   byte[] json(@Nullable V value) {
-    byte[] json = Json.write(show(value));
-    if (json.length > largestBytes) {
-      largestBytes = json.length;
+    if (value == null) {
+      return Json.write(null);
     }
-    return json;
+    byte[] bytes = encode(value);
+    if (bytes.length <= LARGE_BYTES) {
+      return Json.write(treeFor(bytes));
+    }
+    hasLargeValues = true;
+    int size = Math.min(bytes.length, Limits.MAX_VALUE_BYTES);
+    LARGE_TREES.acquireUninterruptibly(size);
+    try {
+      return Json.write(treeFor(bytes));
+    } finally {
+      LARGE_TREES.release(size);
+    }
   }
 
-  int largestBytes() {
-    return largestBytes;
+  boolean hasLargeValues() {
+    return hasLargeValues;
   }
 
   /** Returns a tree for stored bytes, or null unless this build can read all of them. */

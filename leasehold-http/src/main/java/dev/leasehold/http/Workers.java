@@ -11,11 +11,9 @@ final class Workers implements AutoCloseable {
   /** Twice the functions that may hang before a member reports that it is not live. */
   private static final int CALLERS = 16;
 
+  private static final int ENCODERS = 4;
   private static final int HISTORY_READERS = 4;
   private static final int WAITING_HISTORY_READS = 64;
-
-  /** A value of this size takes about a millisecond to write as JSON. */
-  private static final int LARGE_BYTES = 64 << 10;
 
   /** They parse bodies and start writes. A thread that starts a write may run its procedure. */
   final ThreadPoolExecutor callers;
@@ -23,8 +21,15 @@ final class Workers implements AutoCloseable {
   /** They wait for the store. */
   final ThreadPoolExecutor history = pool("history", HISTORY_READERS, WAITING_HISTORY_READS);
 
+  /**
+   * They write values as JSON. If they fall behind, the thread that has a value writes it, so that
+   * decoded values never pile up.
+   */
+  final ThreadPoolExecutor encoders = pool("encoder", ENCODERS, ENCODERS);
+
   Workers(int maxConnections) {
     callers = pool("worker", CALLERS, maxConnections);
+    encoders.setRejectedExecutionHandler((task, full) -> task.run());
   }
 
   private static ThreadPoolExecutor pool(String name, int threads, int waiting) {
@@ -45,21 +50,13 @@ final class Workers implements AutoCloseable {
 
   /** Returns where to write such values as JSON, given the connection's own thread. */
   Executor forValuesOf(ValueForm<?> form, Executor loop) {
-    return form.largestBytes() > LARGE_BYTES ? task -> callerOrLoop(task, loop) : loop;
-  }
-
-  /** A write may have ended by now, so a full queue must not turn its answer into a refusal. */
-  private void callerOrLoop(Runnable task, Executor loop) {
-    try {
-      callers.execute(task);
-    } catch (Problem busy) {
-      loop.execute(task);
-    }
+    return task -> (form.hasLargeValues() ? encoders : loop).execute(task);
   }
 
   @Override
   public void close() {
     callers.shutdown();
+    encoders.shutdown();
     history.shutdown();
   }
 }

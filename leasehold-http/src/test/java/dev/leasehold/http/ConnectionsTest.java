@@ -5,10 +5,15 @@ import static dev.leasehold.http.Client.newKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.Codecs;
+import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Security;
+import dev.leasehold.Table;
 import dev.leasehold.http.Client.Reply;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -22,7 +27,13 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -111,6 +122,171 @@ class ConnectionsTest {
       Thread.onSpinWait();
     }
     client.get("note/n").is(404);
+  }
+
+  @Test
+  void connectionsWithNoTokenShutNoClientOut() throws IOException {
+    Client client = serve(2, Duration.ofMinutes(10), 1 << 20);
+    List<Socket> silent = new ArrayList<>();
+    try {
+      while (silent.size() < 300) {
+        silent.add(send(client, "GET /v1/"));
+      }
+      client.get("note/n").is(404);
+    } finally {
+      for (Socket each : silent) {
+        each.close();
+      }
+    }
+  }
+
+  private String watch(String key) {
+    return head("GET", key).replace("/keys/", "/watch/");
+  }
+
+  @Test
+  void anOldWatchGivesItsPlaceUpToANewClient() throws Exception {
+    Client client = serve(1, Duration.ofSeconds(3), 1 << 20);
+    try (Socket lost = send(client, watch("n"))) {
+      assertThat(lost.getInputStream().read()).isEqualTo('H');
+      while (client.get("note/n").status() == 429) {
+        Thread.sleep(100);
+      }
+      assertThat(readAll(lost)).contains("data: null");
+    }
+  }
+
+  @Test
+  void aWatchPassesAProxyThatBuffersAndSpeaksHttp10() throws IOException {
+    try (Socket proxy = send(game.admin, watch("n").replace("HTTP/1.1", "HTTP/1.0"))) {
+      assertThat(readUntil(proxy, "data: null"))
+          .contains("x-accel-buffering: no", "no-transform")
+          .doesNotContain("chunked")
+          .endsWith("\r\n\r\ndata: null");
+    }
+  }
+
+  private static String readUntil(Socket socket, String end) throws IOException {
+    StringBuilder text = new StringBuilder();
+    while (!text.toString().endsWith(end)) {
+      int next = socket.getInputStream().read();
+      assertThat(next).as("%s", text).isNotNegative();
+      text.append((char) next);
+    }
+    return text.toString();
+  }
+
+  @Test
+  void aBodyThatComesAfterItsTokensWithdrawalIsRefused() throws IOException {
+    String head =
+        head("PUT", "n", "Content-Length: 3", "Expect: 100-continue", "Connection: close");
+    try (Socket held = send(game.admin, head)) {
+      readUntil(held, "100 Continue");
+      game.tokens.withdraw("admin");
+      held.getOutputStream().write("\"a\"".getBytes(StandardCharsets.UTF_8));
+      assertThat(readAll(held)).contains("HTTP/1.1 401");
+    }
+    assertThat(game.notes.get("n")).isNull();
+  }
+
+  @Test
+  void watchersWaitForRoomAndLeaveSomeForRequests() throws Exception {
+    Client client = serve(100, Duration.ofMinutes(10), 20 << 20);
+    game.notes.put("other", "x".repeat(20_000));
+    List<Socket> watchers = new ArrayList<>();
+    ExecutorService readers = Executors.newCachedThreadPool();
+    try {
+      while (watchers.size() < 30) {
+        watchers.add(send(client, watch("n")));
+        readUntil(watchers.get(watchers.size() - 1), "data: null");
+      }
+      game.notes.put("n", "x".repeat(4_000_000) + "!");
+      for (int i = 0; i < 100; i++) {
+        client.get("note/other").is(200);
+        Thread.sleep(10);
+      }
+      List<Callable<Integer>> reads = new ArrayList<>();
+      watchers.forEach(each -> reads.add(() -> countUntil(each, '!')));
+      for (Future<Integer> read : readers.invokeAll(reads)) {
+        assertThat(read.get()).isGreaterThan(4_000_000);
+      }
+    } finally {
+      readers.shutdownNow();
+      for (Socket each : watchers) {
+        each.close();
+      }
+    }
+  }
+
+  private static int countUntil(Socket socket, char end) throws IOException {
+    InputStream in = new BufferedInputStream(socket.getInputStream());
+    int count = 0;
+    for (int next = in.read(); next != end && next >= 0; next = in.read()) {
+      count++;
+    }
+    return count;
+  }
+
+  static final class Save {
+    static final AtomicInteger DECODED = new AtomicInteger();
+
+    public String state;
+
+    Save() {
+      DECODED.incrementAndGet();
+    }
+
+    Save(String state) {
+      this.state = state;
+    }
+  }
+
+  @Test
+  void aReadOfManyKeysStopsSoonAfterItsLimit() {
+    Table<Save> saves = game.member.table("save", Codecs.json(Save.class));
+    Client client = game.client("support", "read:save");
+    saves.put("small", new Save(""));
+    List<String> keys = IntStream.range(0, 300).mapToObj(i -> "s" + i).toList();
+    keys.forEach(key -> saves.put(key, new Save("x".repeat(300_000))));
+    client.get("save/small").is(200);
+
+    Save.DECODED.set(0);
+    client.send("POST", "tables/save/get", "{'keys':['" + String.join("','", keys) + "']}").is(413);
+    assertThat(Save.DECODED).hasValueLessThan(150);
+    assertThat(
+            client
+                .send("POST", "tables/save/get", "{'keys':['s1','none','small','s0']}")
+                .json()
+                .get("values")
+                .fieldNames())
+        .toIterable()
+        .containsExactly("s1", "small", "s0");
+  }
+
+  @Test
+  void aLargeResultWaitsInItsReceiptWhileThereIsNoRoom() throws IOException {
+    Command<String, Void, String> fill =
+        new Command<>(
+            "fill", 1, Codecs.none(), Codecs.string(), (cell, none) -> "x".repeat(20_000));
+    Leasehold member = game.cluster.member(builder -> builder.register(fill));
+    member.table("note", Codecs.string()).put("large", "x".repeat(20_000));
+    int port =
+        game.serve(member, http -> http.start(new Capacity(9, Duration.ofMinutes(1), 1 << 20)))
+            .port();
+    Client client = new Client(port, game.tokens.add("shop", "read:note", "run:fill:note"));
+    String key = newKey();
+    try (Socket unused =
+        send(client, head("PUT", "n", "Content-Length: 500000") + "x".repeat(1 << 17))) {
+      while (client.get("note/large").status() != 429) {
+        Thread.onSpinWait();
+      }
+      client.run(key, "fill", "null", "note/a").is(504, "outcome-unknown");
+    }
+    while (client.get("note/large").status() == 429) {
+      Thread.onSpinWait();
+    }
+    assertThat(client.run(key, "fill", "null", "note/a").is(200).json().get("result").asText())
+        .hasSize(20_000);
   }
 
   @Test

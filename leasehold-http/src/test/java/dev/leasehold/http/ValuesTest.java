@@ -128,10 +128,11 @@ class ValuesTest {
   }
 
   @Test
-  void anInstantMustBeInUtc() {
+  void anInstantIsStoredInUtc() {
     admin.put("hoard/h", "{'seen':'2027-01-05T12:00:00.1234560+00:00'}").is(204);
     admin.put("hoard/h", "{'seen':'2027-01-05T12:00:00.000Z'}").is(204);
-    assertThat(whyRefused("hoard/h", "{'seen':'2027-01-05T12:00:00+02:00'}")).contains("UTC");
+    admin.put("hoard/h", "{'seen':'2027-01-05T12:00:00+02:00'}").is(204);
+    assertThat(admin.get("hoard/h").json().get("seen").asText()).isEqualTo("2027-01-05T10:00:00Z");
   }
 
   @Test
