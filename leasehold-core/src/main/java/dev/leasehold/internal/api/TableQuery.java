@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -153,7 +154,7 @@ class TableQuery<V> implements Query<V> {
         "query",
         (router, done) -> new IndexCall(router, open, calls.table, queries, values, done),
         page -> {
-          requireFiledAsRead(page);
+          requireFiledAsRead(page, values);
           byte[] next = page.next();
           return new Page<>(
               page.found().stream().map(shown).toList(),
@@ -161,7 +162,7 @@ class TableQuery<V> implements Query<V> {
         });
   }
 
-  private void requireFiledAsRead(IndexCall.Result page) {
+  private void requireFiledAsRead(IndexCall.Result page, boolean values) {
     MigrationCheck check = open.migration;
     if (!check.appliesTo(page.index())) {
       return;
@@ -170,11 +171,9 @@ class TableQuery<V> implements Query<V> {
     if (sample != null) {
       check.tryOn(page.index(), sample, gate.clock.nanos());
     }
-    for (IndexCall.Found found : page.found()) {
-      byte[] value = found.value();
-      if (value != null) {
-        check.tryOn(page.index(), nameOf(found), value);
-      }
+    if (values) {
+      BiConsumer<String, byte @Nullable []> trial = check.trialOf(page.index());
+      page.found().forEach(found -> trial.accept(nameOf(found), found.value()));
     }
     check.require();
   }

@@ -8,6 +8,7 @@ import dev.leasehold.internal.version.VersionedCodec;
 import dev.leasehold.store.Scan;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,25 +77,29 @@ public final class MigrationCheck {
 
   /** Tries a page that {@link #nextSample} has asked for. */
   public void tryOn(Definition index, Scan.Page sample, long nowNanos) {
-    EntryMaker maker = new EntryMaker(List.of(index, wanted));
-    sample.items().forEach(item -> tryOn(maker, item.name(), item.row().value()));
+    BiConsumer<String, byte @Nullable []> trial = trialOf(index);
+    sample.items().forEach(item -> trial.accept(item.name(), item.row().value()));
     after = sample.next();
     dueNanos = nowNanos + NANOS_PER_VALUE * Math.max(0, sample.items().size() - FREE_VALUES);
   }
 
-  /** Tries a value that a query has found. */
-  public void tryOn(Definition index, String key, byte[] stored) {
-    tryOn(new EntryMaker(List.of(index, wanted)), key, stored);
-  }
-
+  /**
+   * Returns what tries keys' stored values, for one thread. A definition that answers only until
+   * the wanted one is built may have mistakes that are not the migration's.
+   */
   @SuppressWarnings("ReferenceEquality") // A value that needs no conversion comes back as it is.
-  private void tryOn(EntryMaker maker, String key, byte @Nullable [] stored) {
-    byte[] shown = converted(codec, stored);
-    if (shown != null
-        && shown != stored
-        && !Arrays.equals(maker.read(stored).sortKey(0), maker.read(shown).sortKey(1))) {
-      misfiledKey = key;
-    }
+  public BiConsumer<String, byte @Nullable []> trialOf(Definition index) {
+    EntryMaker maker = new EntryMaker(List.of(wanted, index));
+    return (key, stored) -> {
+      byte[] shown = converted(codec, stored);
+      if (shown != null && shown != stored) {
+        byte[] due = maker.read(shown).sortKey(0);
+        maker.read(stored);
+        if (!Arrays.equals(due, maker.sortKey(0)) && !Arrays.equals(due, maker.sortKey(1))) {
+          misfiledKey = key;
+        }
+      }
+    };
   }
 
   /** Throws {@link IllegalStateException} if any value that has been tried was filed wrongly. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.Codecs;
 import dev.leasehold.Index;
+import dev.leasehold.Leasehold;
 import dev.leasehold.Ranking;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Address;
@@ -78,6 +79,31 @@ class IndexCommandsTest {
     assertThat(cluster.run("index", "lot", "--create=-prize").err()).contains("Check the names");
     assertThat(cluster.run("index", "lot", "--drop", "type,price").out().strip())
         .isEqualTo("-prize");
+  }
+
+  public record OldSale(long price) {}
+
+  public record Sale(long price, Long total) {
+    public Sale {
+      total = total == null ? price : total;
+    }
+  }
+
+  @Test
+  void verifyNamesAKeyThatTheClassReadsOtherwiseThanItIsStored() {
+    try (Leasehold old = cluster.member(builder -> builder)) {
+      old.table("sale", Codecs.json(OldSale.class)).put("old", new OldSale(5));
+    }
+    Table<Sale> sales = cluster.member(builder -> builder).table("sale", Codecs.json(Sale.class));
+    sales.put("new", new Sale(5, 6L));
+    sales.index("total").create();
+
+    Outcome verified = cluster.run("index", "sale", "--verify", "total");
+
+    assertThat(verified.status()).isOne();
+    assertThat(verified.out())
+        .contains("sale/old is not in it as your class reads it")
+        .doesNotContain("sale/new");
   }
 
   @Test
