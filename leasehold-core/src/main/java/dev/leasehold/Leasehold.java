@@ -17,11 +17,10 @@ import org.jspecify.annotations.Nullable;
  * OutcomeUnknownException}. Only the last leaves open whether it happened. A retry can also throw
  * {@link AlreadyAppliedException}, {@link RequestIdReusedException} or {@link
  * UnverifiedRetryException}, which say that its id has run. A first call throws {@link
- * AlreadyAppliedException} if it took effect and this build cannot decode its result. If its key is
- * erased while the library sends it again, it can throw {@link UnverifiedRetryException}. A value
- * or an argument that cannot be encoded throws {@link CodecException}, and changes nothing. An
- * argument past one of the {@link Limits} throws {@link IllegalArgumentException} at once, from
- * asynchronous calls too.
+ * AlreadyAppliedException} if it took effect and this build cannot decode its result. A value or an
+ * argument that cannot be encoded throws {@link CodecException}, and changes nothing. An argument
+ * past one of the {@link Limits} throws {@link IllegalArgumentException} at once, from asynchronous
+ * calls too.
  */
 public interface Leasehold extends AutoCloseable {
   /** Returns a builder with safe defaults. Only the coordinators' addresses are required. */

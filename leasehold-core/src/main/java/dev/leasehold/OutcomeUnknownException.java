@@ -1,5 +1,8 @@
 package dev.leasehold;
 
+import dev.leasehold.internal.protocol.CarriedCalls;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +16,15 @@ public final class OutcomeUnknownException extends LeaseholdException {
   private static final long serialVersionUID = 2;
 
   // The id's parts. Its text is made only if it is asked for, since overload makes many of these.
-  private final String name;
+  private String name;
   private final long member;
   private final long sequence;
   private final long issuedAtMillis;
   private final boolean tooOld;
   private final transient @Nullable Retry retry;
+
+  /** Completes the id's name when that is first asked for. */
+  private transient CarriedCalls.@Nullable Source naming;
 
   /** Creates one for a request that is worth a retry. */
   public OutcomeUnknownException(String reason, RequestId requestId) {
@@ -34,6 +40,7 @@ public final class OutcomeUnknownException extends LeaseholdException {
       String reason, RequestId requestId, boolean tooOld, @Nullable Retry retry) {
     super(reason, null, false);
     this.retry = retry;
+    naming = retry instanceof CarriedCalls.Source source ? source : null;
     this.tooOld = tooOld;
     name = requestId.name();
     member = requestId.member();
@@ -79,8 +86,20 @@ public final class OutcomeUnknownException extends LeaseholdException {
     return tooOld;
   }
 
-  /** Returns the id under which a retry is safe. */
-  public RequestId requestId() {
+  /**
+   * Returns the id under which a retry is safe. For a call that takes no id, such as {@link
+   * Table#clear}, it only names the call.
+   */
+  public synchronized RequestId requestId() {
+    if (naming != null) {
+      name = naming.idForRetry().name();
+      naming = null;
+    }
     return new RequestId(name, member, sequence, issuedAtMillis);
+  }
+
+  private void writeObject(ObjectOutputStream out) throws IOException {
+    var unused = requestId();
+    out.defaultWriteObject();
   }
 }

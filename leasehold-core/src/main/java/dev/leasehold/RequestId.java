@@ -1,8 +1,11 @@
 package dev.leasehold;
 
+import dev.leasehold.internal.protocol.CarriedCalls;
 import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.wire.Text;
 import java.time.Instant;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * that its write was applied to that key. Its text ends with {@code -applied-} and a code. A call
  * on that key under it throws {@link IllegalArgumentException}, and does not run. On other keys it
  * is an id like any other. It equals the same id from an {@link OutcomeUnknownException}.
+ *
+ * <p>The id of an {@link OutcomeUnknownException} whose call had none ends with {@code -call-} and
+ * digests of that call, so keep all of its text. Its arguments count as those over 1 KiB do below.
  *
  * <p>A later call under the id is compared with the first:
  *
@@ -41,11 +47,15 @@ import org.jspecify.annotations.Nullable;
  * deploy is over. A wrong clock can make a write end as unknown. It cannot make one run twice under
  * the same name and time.
  *
- * @param name the caller's name for the request; in the library's own ids, empty or that ending
+ * @param name the caller's name for the request; in the library's own ids, empty or such an ending
  * @param member the member that made one of the library's ids; otherwise 0
  * @param sequence that member's number for it; otherwise 0
  */
 public record RequestId(String name, long member, long sequence, long issuedAtMillis) {
+  private static final Pattern LIBRARYS_NAME =
+      Pattern.compile(
+          "/[0-9]+(%s[0-9a-f]{16}|%s[\\w-]+)$".formatted(RecordedIds.MARK, CarriedCalls.MARK));
+
   /** Checks the parts. Callers use {@link #of} or {@link #parse}. */
   public RequestId {
     if (member == 0) {
@@ -69,9 +79,8 @@ public record RequestId(String name, long member, long sequence, long issuedAtMi
   public static RequestId parse(String text) {
     try {
       int at = text.lastIndexOf('@');
-      int mark = text.indexOf(RecordedIds.MARK, at);
-      int end =
-          mark >= 0 && text.substring(at + 1).matches(".*/.*[0-9a-f]{16}") ? mark : text.length();
+      Matcher named = LIBRARYS_NAME.matcher(text).region(at + 1, text.length());
+      int end = named.find() ? named.start(1) : text.length();
       String[] tail = text.substring(at + 1, end).split("/", -1);
       long millis = Instant.parse(tail[0]).toEpochMilli();
       return tail.length == 1

@@ -8,7 +8,6 @@ import dev.leasehold.Timers;
 import dev.leasehold.internal.call.Change;
 import dev.leasehold.internal.call.TimerListCall;
 import dev.leasehold.internal.codec.Source;
-import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.schema.OpenSchemas;
 import dev.leasehold.internal.value.Intent;
@@ -60,10 +59,12 @@ final class ClusterTimers implements Timers {
     Intent cancel =
         new Intent.CancelTimer(0, Text.check("A timer's name", name, Limits.MAX_NAME_BYTES));
     Value named = Value.of(name.getBytes(StandardCharsets.UTF_8));
-    Stamp stamp = gate.stamp(id, "=cancel", List.of(checked), Codecs.bytes(), named);
-    Change change = Change.intending(checked, stamp, cancel);
+    Arguments arguments =
+        new Arguments("=cancel", List.of(checked), Codecs.bytes(), List.of(named), List.of());
+    Change change = Change.intending(checked, gate.stamp(id, arguments), cancel);
     gate.await(
-        PreparedWrite.<@Nullable Void>of(gate, "cancelTimer", "", change, null, result -> null));
+        PreparedWrite.<@Nullable Void>of(
+            gate, "cancelTimer", "", change, arguments, result -> null));
   }
 
   private Page<Timers.Entry> queue(boolean failing, @Nullable String after, int limit) {

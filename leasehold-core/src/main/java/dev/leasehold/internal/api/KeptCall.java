@@ -23,6 +23,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a receipt keeps of its request, for {@link RetryCheck}. It is stored.
@@ -40,6 +41,7 @@ import java.util.Objects;
  * @param isAdjusted see {@link ArgumentState#isAdjusted}
  * @param values the arguments, or empty if they are large or their bytes say all
  * @param fillings see {@link ArgumentFields#fillings}
+ * @param result null for a table's own call, and before release 0.13.0
  */
 record KeptCall(
     long target,
@@ -52,7 +54,8 @@ record KeptCall(
     long allFields,
     boolean isAdjusted,
     List<Value> values,
-    List<Integer> fillings) {
+    List<Integer> fillings,
+    @Nullable ResultForm result) {
   /** The most that a receipt takes for arguments, which stay on disk for the whole retention. */
   static final int MOST_KEPT_BYTES = 1024;
 
@@ -122,7 +125,31 @@ record KeptCall(
             : ArgumentState.UNKNOWN,
         state.isAdjusted(),
         values,
-        values.isEmpty() ? List.of() : fillings);
+        values.isEmpty() ? List.of() : fillings,
+        arguments.procedure() == null ? null : ResultForm.of(arguments.procedure()));
+  }
+
+  /** Returns what would be kept if the arguments were large. */
+  KeptCall withoutValues() {
+    return new KeptCall(
+        target,
+        bytes,
+        format,
+        livesMillis,
+        form,
+        state,
+        isStateWhole,
+        allFields,
+        isAdjusted,
+        List.of(),
+        List.of(),
+        result);
+  }
+
+  /** Returns a number that two of the library's codecs share only if they write alike. */
+  static int formAndFormatOf(Codec<?> codec) {
+    Kind kind = Kind.of(codec);
+    return kind.form + kind.format;
   }
 
   /** Whether a codec is an application's. */
@@ -240,6 +267,9 @@ record KeptCall(
       Wire.putList(out, values, Value::put);
       Wire.putList(out, fillings, Buffer::writeInt);
     }
+    if (result != null) {
+      result.put(out);
+    }
     return out.toArray();
   }
 
@@ -252,7 +282,18 @@ record KeptCall(
     if (isPlain(format)) {
       long none = ArgumentState.UNKNOWN;
       return new KeptCall(
-          target, bytes, format, lives, 0, none, true, none, false, List.of(), List.of());
+          target,
+          bytes,
+          format,
+          lives,
+          0,
+          none,
+          true,
+          none,
+          false,
+          List.of(),
+          List.of(),
+          ResultForm.get(in));
     }
     int form = in.readInt();
     long state = in.readLong();
@@ -268,6 +309,7 @@ record KeptCall(
         isWhole ? ArgumentState.UNKNOWN : in.readLong(),
         in.readBoolean(),
         Wire.getList(in, Value::get),
-        Wire.getList(in, Buffer::readInt));
+        Wire.getList(in, Buffer::readInt),
+        ResultForm.get(in));
   }
 }

@@ -2,6 +2,7 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.RequestId;
 import dev.leasehold.Retry;
 import dev.leasehold.internal.call.Change;
 import dev.leasehold.internal.call.Completion;
@@ -15,10 +16,13 @@ import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.OutdatedTypes.Excuse;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.protocol.CarriedCalls;
+import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -29,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * that a retry carries the bytes of the first try whatever the caller has done to its objects.
  *
  * @param name with the procedure, what a {@link dev.leasehold.CallListener} is told
- * @param arguments null if the owner's comparison with an earlier receipt needs no second look
+ * @param arguments null if it is the library's own write, which nobody retries
  * @param thread the caller's, whose writes to one key stay in order
  * @param isRetry whether an earlier try has ended as unknown
  */
@@ -42,7 +46,7 @@ record PreparedWrite<T>(
     Function<Value, T> decode,
     long thread,
     boolean isRetry)
-    implements BiFunction<Router, Completion<Value>, PendingCall>, Retry {
+    implements BiFunction<Router, Completion<Value>, PendingCall>, Retry, CarriedCalls.Source {
 
   /** Returns the first try of a write. */
   static <T> PreparedCall<Value, T> of(
@@ -100,6 +104,25 @@ record PreparedWrite<T>(
   }
 
   @Override
+  public RequestId idForRetry() {
+    Stamp stamp = change.stamp();
+    Arguments asked = arguments;
+    if (asked == null
+        || !stamp.id().generated()
+        || !stamp.mark().isEmpty()
+        || stamp.isUnproven()
+        || !gate.idsCarryCalls()) {
+      return stamp.givenId();
+    }
+    try {
+      return OutdatedTypes.excusing(Excuse.ALL, () -> asked.carriedBy(stamp.id()));
+    } catch (RuntimeException ofTheCodec) {
+      // The exception's message needs the id. No call under this one can be compared.
+      return stamp.id();
+    }
+  }
+
+  @Override
   public T run() {
     return gate.await(again());
   }
@@ -109,12 +132,25 @@ record PreparedWrite<T>(
     return gate.async(again());
   }
 
-  /** An owner looks for the receipt of a supplied id in the store too. */
   private PreparedCall<Value, T> again() {
     Stamp first = change.stamp();
     Change same =
-        first.supplied() ? change : change.under(new Stamp(first.id(), true, first.fingerprint()));
+        first.supplied()
+            ? change
+            : again(new WriteRequest(change, Objects.requireNonNull(arguments)), first.id());
     long caller = gate.env.callingThread();
     return new PreparedWrite<>(gate, name, procedure, same, arguments, decode, caller, true).call();
+  }
+
+  /**
+   * Returns a write under the id that the library made for it. An owner then looks for its receipt
+   * in the store too, and tells it from another call that has run under that id.
+   */
+  static Change again(WriteRequest request, RequestId id) {
+    return request
+        .change()
+        .under(
+            OutdatedTypes.excusing(
+                Excuse.ALL, () -> request.arguments().stamp(RecordedIds.unmarked(id))));
   }
 }

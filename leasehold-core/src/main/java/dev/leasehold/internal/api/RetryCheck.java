@@ -46,7 +46,14 @@ final class RetryCheck {
     own = KeptCall.from(Objects.requireNonNull(stamp.call()));
   }
 
-  Verdict judge(Receipt receipt) {
+  Verdict judge(Receipt stored) {
+    Receipt receipt =
+        stamp.isUnproven() && Fingerprints.isNone(stored)
+            ? Arguments.withCallIn(stamp.givenId(), stored)
+            : stored;
+    if (receipt == null) {
+      return Verdict.UNCOMPARED;
+    }
     Verdict verdict = compareWith(receipt);
     return verdict == Verdict.OTHER && isOfUnnamedUpdate(receipt) ? Verdict.UNCOMPARED : verdict;
   }
@@ -79,9 +86,15 @@ final class RetryCheck {
       return Verdict.OTHER;
     }
     Verdict verdict = first.bytes() == own.bytes() ? byMeaning(first) : byContents(first, receipt);
-    // A deploy may have changed the view. The library's id is given out only for a retry.
-    boolean livesAlike = first.livesMillis().equals(own.livesMillis()) || stamp.retriesUnknown();
-    return verdict == Verdict.RETRY && !livesAlike ? Verdict.UNCOMPARED : verdict;
+    if (verdict != Verdict.RETRY) {
+      return verdict;
+    } else if (!first.livesMillis().equals(own.livesMillis())) {
+      // A deploy may have changed the view.
+      return Verdict.UNCOMPARED;
+    }
+    boolean readsResult =
+        first.result() == null || own.result() == null || own.result().reads(first.result());
+    return readsResult ? Verdict.RETRY : Verdict.RETRY_WITH_OTHER_RESULT;
   }
 
   /** A deploy may have given equal bytes another meaning, as by moving an ordinal. */

@@ -175,22 +175,27 @@ final class TableCalls<V> {
 
   PreparedCall<Value, Void> erase(String name, @Nullable RequestId id) {
     Key key = key(name);
-    Stamp stamp = gate.stamp(id, "=erase", List.of(key), codec);
-    return write("erase", "", Change.erasing(key, codec, stamp), unused -> null);
+    Arguments arguments = new Arguments("=erase", List.of(key), codec, List.of(), List.of());
+    Change change = Change.erasing(key, codec, gate.stamp(id, arguments));
+    return write("erase", "", change, arguments, unused -> null);
   }
 
   /** Puts stored bytes back. {@code state} says in the key's history which they were. */
   PreparedCall<Value, Boolean> restore(
       Key key, Value value, String state, long version, @Nullable RequestId id) {
     Value named = Value.of(state.getBytes(StandardCharsets.UTF_8));
-    Stamp stamp = gate.stamp(id, "=restore", List.of(key), Codecs.bytes(), named);
+    Arguments arguments =
+        new Arguments("=restore", List.of(key), Codecs.bytes(), List.of(named), List.of());
+    Stamp stamp = gate.stamp(id, arguments);
     Change change = Change.restoring(key, codec, new Ask.Restore(stamp, version, value, named));
-    return write("restore", "", change, Puts::wasSet);
+    return write("restore", "", change, arguments, Puts::wasSet);
   }
 
-  /** Puts a value that has been encoded. */
+  /** Puts a value that has been encoded. With an id, that was made for this very put. */
   PreparedCall<Value, Void> set(Key key, Value value, @Nullable RequestId id) {
-    return write("put", "", request(id, () -> setting(key, value, id)), unused -> null);
+    WriteRequest put = request(id, () -> setting(key, value, null));
+    Change change = id == null ? put.change() : PreparedWrite.again(put, id);
+    return write("put", "", change, put.arguments(), unused -> null);
   }
 
   private WriteRequest setting(Key key, Value value, @Nullable RequestId id) {
@@ -317,7 +322,8 @@ final class TableCalls<V> {
       @Nullable RequestId id) {
     Value encoded = Value.encode(procedure.argument(), argument);
     Arguments arguments =
-        new Arguments(procedure.name(), keys, procedure.argument(), List.of(encoded), lives);
+        new Arguments(
+            procedure.name(), keys, procedure.argument(), List.of(encoded), lives, procedure);
     Stamp stamp = gate.stamp(id, arguments);
     OwnProcedures.Standing standing = gate.procedures.standingOf(procedure);
     Terms terms = standing.hasNamesake() ? null : Terms.of(procedure, tables.codecs());
@@ -412,15 +418,10 @@ final class TableCalls<V> {
   }
 
   private <T> PreparedCall<Value, T> write(
-      String name, String procedure, Change change, Function<Value, T> decode) {
-    return write(name, procedure, change, null, decode);
-  }
-
-  private <T> PreparedCall<Value, T> write(
       String name,
       String procedure,
       Change change,
-      @Nullable Arguments arguments,
+      Arguments arguments,
       Function<Value, T> decode) {
     return PreparedWrite.of(gate, name, procedure, change, arguments, decode);
   }

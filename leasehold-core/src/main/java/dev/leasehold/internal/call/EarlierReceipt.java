@@ -25,6 +25,9 @@ public final class EarlierReceipt {
     OTHER,
     /** It is the same call on the same keys, with the same arguments. */
     RETRY,
+
+    /** It is a retry, but its procedure's result has another codec than the first one had. */
+    RETRY_WITH_OTHER_RESULT,
     /** Nothing: a retry and another request could both differ from it in this way. */
     UNCOMPARED
   }
@@ -34,6 +37,9 @@ public final class EarlierReceipt {
 
   /** The same for a receipt that does not keep its call. No digest is that short. */
   static final Result.ResultGone ONLY_SUMS = new Result.ResultGone(Value.of(new byte[1]));
+
+  /** Withholds a result that the caller would misread. */
+  static final Result.ResultGone OTHER_CODEC = new Result.ResultGone(Value.of(new byte[2]));
 
   private final Function<Receipt, Verdict> verdicts;
   private @Nullable Call search;
@@ -82,9 +88,11 @@ public final class EarlierReceipt {
       isProven = true;
       return reused;
     } else if (verdict == Verdict.UNCOMPARED && receipt.effect() == Receipt.Outcome.APPLIED) {
-      return receipt.call() == null && receipt.fingerprint() != Receipt.ERASED
-          ? ONLY_SUMS
-          : WITHHELD;
+      boolean hasSums = receipt.fingerprint() != Receipt.ERASED && !Fingerprints.isNone(receipt);
+      return receipt.call() == null && hasSums ? ONLY_SUMS : WITHHELD;
+    } else if (verdict == Verdict.RETRY_WITH_OTHER_RESULT
+        && receipt.effect() == Receipt.Outcome.APPLIED) {
+      return OTHER_CODEC;
     } else if (verdict == Verdict.UNCOMPARED && receipt.fingerprint() != Receipt.ERASED) {
       return unapplied(stamp, receipt);
     }

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.AlreadyAppliedException;
+import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.UnverifiedRetryException;
 import dev.leasehold.internal.peer.Result;
@@ -21,6 +22,9 @@ public final class Endings {
   private static final String REPLACED =
       "Its result is no longer kept, since the key has been changed";
 
+  private static final String OTHER_CODEC =
+      "Its result was written by another version of the procedure, with another codec";
+
   private Endings() {}
 
   /** Whether the result is one for {@link #tell}. */
@@ -32,9 +36,14 @@ public final class Endings {
    * Ends the call.
    *
    * @param sent the results that this call computed and sent itself, of which one may have landed
+   * @param mayHaveRun whether a copy that this call has sent may have run
    */
   public static void tell(
-      Completion<Value> caller, Change change, Result result, List<Value> sent) {
+      Completion<Value> caller,
+      Change change,
+      Result result,
+      List<Value> sent,
+      boolean mayHaveRun) {
     Stamp stamp = change.stamp();
     if (result instanceof Result.Reused reused) {
       caller.fail(new RequestIdReusedException(stamp.givenId(), Receipts.outcome(reused.first())));
@@ -43,9 +52,15 @@ public final class Endings {
     Result.ResultGone gone = (Result.ResultGone) result;
     // An erased receipt has no fingerprint, so a caller's name may stand for any other request.
     boolean isErased = gone.digest().bytes() == null;
-    if (gone.equals(EarlierReceipt.WITHHELD)
+    if (isErased && mayHaveRun && !stamp.hasOwnId()) {
+      // The receipt may be that copy's, or that of an earlier request under the name.
+      caller.fail(
+          new OutcomeUnknownException(
+              "The answer was lost, and the key has been erased since", stamp.givenId()));
+      return;
+    } else if (gone.equals(EarlierReceipt.WITHHELD)
         || gone.equals(EarlierReceipt.ONLY_SUMS)
-        || (isErased && !stamp.hasOwnId())) {
+        || (isErased && (!stamp.hasOwnId() || stamp.isUnproven()))) {
       String reason =
           isErased ? ERASED : gone.equals(EarlierReceipt.WITHHELD) ? UNCOMPARED : ONLY_SUMS;
       caller.fail(new UnverifiedRetryException(stamp.givenId(), reason));
@@ -59,10 +74,11 @@ public final class Endings {
       caller.succeed(known);
       return;
     }
+    String reason =
+        isErased ? ERASED : gone.equals(EarlierReceipt.OTHER_CODEC) ? OTHER_CODEC : REPLACED;
     caller.fail(
         new AlreadyAppliedException(
-            "Request " + stamp.givenId() + " took effect, once. " + (isErased ? ERASED : REPLACED),
-            null));
+            "Request " + stamp.givenId() + " took effect, once. " + reason, null));
   }
 
   /** Returns which of this call's own results the receipt stands for, if that can be told. */

@@ -411,7 +411,7 @@ public final class WriteCall extends PendingCall {
     } else {
       endWithOutcome();
       localRun().dropSwap();
-      Endings.tell(completion, change, result, localRun().sentInDoubt());
+      Endings.tell(completion, change, result, localRun().sentInDoubt(), isInDoubt());
     }
   }
 

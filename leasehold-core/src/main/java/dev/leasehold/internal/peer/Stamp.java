@@ -3,6 +3,7 @@ package dev.leasehold.internal.peer;
 import dev.leasehold.CodecException;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.codec.FieldRefusal;
+import dev.leasehold.internal.protocol.CarriedCalls;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.protocol.RecordedIds;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param timer null unless the write runs or postpones a timer.
  * @param proof see {@link Receipt#proof}
  * @param call see {@link Receipt#call}
- * @param mark empty unless the id is from another key's record; see {@link RecordedIds}. An owner
- *     is told only that there is one.
+ * @param mark the name in one of the library's ids, as its caller gave it; see {@link RecordedIds}
+ *     and {@link CarriedCalls}. An owner is told only whether it is from a record.
  */
 public record Stamp(
     RequestId id,
@@ -71,16 +72,21 @@ public record Stamp(
         timer,
         proof,
         call,
-        RecordedIds.isMarked(id) ? id.name() : "");
+        id.generated() ? id.name() : "");
   }
 
   /** Returns the id as its caller knows it, and must give it to a retry. */
   public RequestId givenId() {
-    return isFromRecord() ? RecordedIds.named(mark, id) : id;
+    return mark.isEmpty() ? id : RecordedIds.named(mark, id);
   }
 
   public boolean isFromRecord() {
-    return !mark.isEmpty();
+    return !mark.isEmpty() && !mark.startsWith(CarriedCalls.MARK);
+  }
+
+  /** Whether it has the id of an unknown outcome, but may be another call than that one. */
+  public boolean isUnproven() {
+    return RecordedIds.isUnproven(call, id);
   }
 
   /** Whether the library made the id for this very request, so that no other can have it. */

@@ -62,7 +62,7 @@ public final class Fingerprints {
   }
 
   /** Whether a receipt was stored with {@link #NONE}, and has not been erased since. */
-  static boolean isNone(Receipt receipt) {
+  public static boolean isNone(Receipt receipt) {
     return (receipt.fingerprint() & ~DIGEST) == NONE;
   }
 

@@ -29,6 +29,11 @@ public final class RecordedIds {
   /** No member numbers its requests that high. */
   private static final long BESIDE = 1L << 62;
 
+  // What ends a kept call under the library's id.
+  private static final byte FROM_RECORD = 0;
+  private static final byte ORIGINAL = 1;
+  private static final byte UNPROVEN = 2;
+
   private RecordedIds() {}
 
   /** Returns the id of a write that was applied to a key, as users may have it. */
@@ -48,7 +53,7 @@ public final class RecordedIds {
 
   /** Returns an id as it is sent and stored. */
   public static RequestId unmarked(RequestId id) {
-    return isMarked(id) ? named("", id) : id;
+    return id.generated() && !id.name().isEmpty() ? named("", id) : id;
   }
 
   /** Returns the id of a request's receipt on keys of which one has the recorded write's. */
@@ -59,15 +64,22 @@ public final class RecordedIds {
   /**
    * Returns a call as its receipt keeps it. Under the library's id, a last byte says whether it is
    * the retry of an unknown outcome, and not a request that has the id from a record.
+   *
+   * @param isUnproven whether such a retry may be another call than the one that the id was made
+   *     for
    */
-  public static byte[] kept(byte[] call, RequestId id) {
-    return id.generated() ? endingWith(call, !isMarked(id)) : call;
+  public static byte[] kept(byte[] call, RequestId id, boolean isUnproven) {
+    if (!id.generated()) {
+      return call;
+    }
+    byte[] longer = Arrays.copyOf(call, call.length + 1);
+    longer[call.length] = isMarked(id) ? FROM_RECORD : isUnproven ? UNPROVEN : ORIGINAL;
+    return longer;
   }
 
-  private static byte[] endingWith(byte[] call, boolean isOriginal) {
-    byte[] longer = Arrays.copyOf(call, call.length + 1);
-    longer[call.length] = (byte) (isOriginal ? 1 : 0);
-    return longer;
+  /** Returns what {@link #kept} was told. */
+  public static boolean isUnproven(byte @Nullable [] call, RequestId id) {
+    return call != null && id.generated() && call[call.length - 1] == UNPROVEN;
   }
 
   /** Whether a receipt is of the very request for which the library made its id. */
@@ -76,7 +88,7 @@ public final class RecordedIds {
       return false;
     }
     byte[] call = receipt.call();
-    return call == null ? Fingerprints.isNone(receipt) : call[call.length - 1] != 0;
+    return call == null ? Fingerprints.isNone(receipt) : call[call.length - 1] != FROM_RECORD;
   }
 
   /**
@@ -88,7 +100,7 @@ public final class RecordedIds {
   }
 
   public static boolean isMarked(RequestId id) {
-    return id.generated() && !id.name().isEmpty();
+    return id.generated() && !id.name().isEmpty() && !CarriedCalls.isCarrying(id);
   }
 
   /** Whether the id itself shows that its write was applied to one of these keys. */

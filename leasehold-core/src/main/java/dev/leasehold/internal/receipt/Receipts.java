@@ -66,8 +66,11 @@ public final class Receipts {
 
   /** If not, the caller compares the two, since only it has the argument's codec. */
   private static boolean asksAlike(Stamp stamp, Receipt receipt) {
-    return (stamp.call() != null && receipt.call() != null)
-        ? Arrays.equals(stamp.call(), receipt.call())
+    if (stamp.call() != null && receipt.call() != null) {
+      return Arrays.equals(stamp.call(), receipt.call());
+    }
+    return Fingerprints.isNone(receipt)
+        ? !stamp.isUnproven()
         : Fingerprints.match(stamp.fingerprint(), receipt.fingerprint());
   }
 

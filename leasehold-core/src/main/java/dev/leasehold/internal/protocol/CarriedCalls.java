@@ -1,0 +1,39 @@
+package dev.leasehold.internal.protocol;
+
+import dev.leasehold.RequestId;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The library's ids as {@link dev.leasehold.OutcomeUnknownException} shows them. The receipt of a
+ * call that had no id does not say what was asked, which spares every such write that work. So the
+ * id carries the digests that the receipt lacks, and a later call under it is compared with those.
+ */
+public final class CarriedCalls {
+  /** Starts the name that the library's ids otherwise lack. The digests follow. */
+  public static final String MARK = "-call-";
+
+  /** A write that makes its id's digests only when they are asked for. */
+  public interface Source {
+    /** Returns the id under which another process can repeat it. */
+    RequestId idForRetry();
+  }
+
+  private CarriedCalls() {}
+
+  public static RequestId carrying(byte[] digests, RequestId id) {
+    return RecordedIds.named(
+        MARK + Base64.getUrlEncoder().withoutPadding().encodeToString(digests), id);
+  }
+
+  public static boolean isCarrying(RequestId id) {
+    return id.generated() && id.name().startsWith(MARK);
+  }
+
+  /** Returns null if the id has none. It throws if they have been damaged. */
+  public static byte @Nullable [] digestsIn(RequestId id) {
+    return isCarrying(id)
+        ? Base64.getUrlDecoder().decode(id.name().substring(MARK.length()))
+        : null;
+  }
+}
