@@ -57,6 +57,14 @@ tests:
         exp_samples: [{labels: '{alertname="LeaseholdTimersFailing"}', value: 1}]
   - interval: 1m
     input_series:
+      - {series: 'leasehold_timers_refused_total', values: 0x30 1x29}
+    promql_expr_test:
+      - {eval_time: 30m, expr: 'ALERTS{alertstate="firing"}'}
+      - eval_time: 32m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="LeaseholdSentCommandRefused"}', value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'leasehold_store_stall_millis', values: 2000x30 15000x29}
     promql_expr_test:
       - {eval_time: 30m, expr: 'ALERTS{alertstate="firing"}'}

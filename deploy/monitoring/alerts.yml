@@ -47,6 +47,12 @@ groups:
         annotations:
           summary: Timers keep failing.
           description: "`leasehold timers --failing` lists them, with their errors."
+      - alert: LeaseholdSentCommandRefused
+        expr: sum by (namespace) (increase(leasehold_timers_refused_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A sent command has refused, so what it carries was not delivered.
+          description: "`leasehold timers --failing` lists it until you cancel it."
       - alert: LeaseholdStoreStalled
         expr: max by (namespace) (leasehold_store_stall_millis) > 10000
         labels: {severity: critical}

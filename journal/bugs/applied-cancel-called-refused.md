@@ -11,4 +11,4 @@
 
 **Cost.** None, and no message or format changes. A cancel that an owner of 0.9.1 committed still reads as refused.
 
-**Test.** `ReceiptOutcomesTest.aCancelWhoseAnswerWasLostIsAppliedAndLeavesNoRecord`.
+**Test.** `ReceiptOutcomesTest.aCancelWhoseAnswerWasLostIsAppliedOnce`.

@@ -73,7 +73,9 @@ public interface Cell<V> {
   /**
    * Has a command run on any key, once, soon after this run has committed. It is a {@linkplain
    * #schedule timer} of that key which is due now, and which no other replaces. This run does not
-   * wait for it, and is not undone if it refuses. Commands that are sent may run in any order.
+   * wait for it, and is not undone if it refuses. A command that has refused {@linkplain
+   * Timers.Entry#hasRefused stays listed} with its argument. Commands that are sent may run in any
+   * order.
    */
   default <A> void send(String table, String key, Command<?, A, ?> command, A argument) {
     throw notTheLibrarys();

@@ -226,7 +226,11 @@ public interface History<V> {
     COMPARE_AND_SET,
     /** An {@code update}. */
     UPDATE,
-    /** A command, a transfer or a transaction. */
+    /**
+     * A command, a transfer or a transaction. The end of a timer whose command has refused shows as
+     * the procedure {@code leasehold.timer-refused}, and {@link Timers#cancel} as {@code
+     * leasehold.timer-cancelled}. Their argument is the timer's name in UTF-8.
+     */
     PROCEDURE,
     /** The removal of a value whose time to live had run out. */
     EXPIRE,

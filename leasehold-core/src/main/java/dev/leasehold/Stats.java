@@ -33,6 +33,8 @@ package dev.leasehold;
  * @param feedGaps how often one was told that it may have {@linkplain Feed.Handler#missed missed}
  *     items
  * @param feedLagMillis how far this process's slowest subscription is behind
+ * @param timersRefused {@linkplain Cell#send sent commands} that this process has started, and that
+ *     have refused
  */
 public record Stats(
     long ownedKeys,
@@ -66,7 +68,78 @@ public record Stats(
     long feedHandled,
     long feedFailed,
     long feedGaps,
-    long feedLagMillis) {
+    long feedLagMillis,
+    long timersRefused) {
+  /** The counters of a member none of whose sent commands has refused. */
+  public Stats(
+      long ownedKeys,
+      long ownedBytes,
+      long inFlight,
+      long localReads,
+      long directReads,
+      long writes,
+      long forwards,
+      long served,
+      long lookups,
+      long claims,
+      long commits,
+      long moves,
+      long loans,
+      long evictions,
+      long renewals,
+      long expiries,
+      long notApplied,
+      long unknown,
+      long failed,
+      long undecodable,
+      long copyReads,
+      long storeStallMillis,
+      long historyRecords,
+      long historyBytes,
+      long timersRun,
+      long timersFailed,
+      long timersLateMillis,
+      long feedBytes,
+      long feedHandled,
+      long feedFailed,
+      long feedGaps,
+      long feedLagMillis) {
+    this(
+        ownedKeys,
+        ownedBytes,
+        inFlight,
+        localReads,
+        directReads,
+        writes,
+        forwards,
+        served,
+        lookups,
+        claims,
+        commits,
+        moves,
+        loans,
+        evictions,
+        renewals,
+        expiries,
+        notApplied,
+        unknown,
+        failed,
+        undecodable,
+        copyReads,
+        storeStallMillis,
+        historyRecords,
+        historyBytes,
+        timersRun,
+        timersFailed,
+        timersLateMillis,
+        feedBytes,
+        feedHandled,
+        feedFailed,
+        feedGaps,
+        feedLagMillis,
+        0);
+  }
+
   /** The counters of a member that has used no history, timer or feed. */
   public Stats(
       long ownedKeys,

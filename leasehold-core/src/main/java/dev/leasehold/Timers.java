@@ -1,5 +1,6 @@
 package dev.leasehold;
 
+import dev.leasehold.internal.value.TimerBody;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +20,15 @@ public interface Timers {
   /** Lists the timers that have never failed, the earliest first. It needs every shard. */
   Page<Entry> waiting(@Nullable String after, int limit);
 
-  /** Lists the timers whose last try failed, by their next try. It needs every shard. */
+  /**
+   * Lists the timers whose last try failed, by their next try, and then the sent commands that
+   * {@linkplain Entry#hasRefused have refused}. It needs every shard.
+   */
   Page<Entry> failing(@Nullable String after, int limit);
 
   /**
    * Removes a timer without running it, if the key has one by that name. It is a write of the key,
-   * with a write's outcomes, and leaves the value as it is.
+   * with a write's outcomes, and leaves the value as it is. The key's history records it.
    */
   default void cancel(String table, String key, String name) {
     cancel(table, key, name, null);
@@ -42,7 +46,7 @@ public interface Timers {
    * @param version its command's
    * @param argument as the command's codec encoded it; null if there is none
    * @param sender the table and key that sent it, as {@code guild/north}; null if it was scheduled
-   * @param problem why its last try failed; empty if none has
+   * @param problem why its last try failed or refused; empty if none has
    */
   record Entry(
       String table,
@@ -55,5 +59,13 @@ public interface Timers {
       byte @Nullable [] argument,
       @Nullable String sender,
       int failures,
-      String problem) {}
+      String problem) {
+    /**
+     * Whether it is a sent command that has refused. It is never tried again, and stays until it is
+     * cancelled or its key is erased.
+     */
+    public boolean hasRefused() {
+      return nextTry.toEpochMilli() == TimerBody.NEVER_MILLIS;
+    }
+  }
 }

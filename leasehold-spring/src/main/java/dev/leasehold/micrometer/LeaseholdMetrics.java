@@ -61,6 +61,7 @@ public final class LeaseholdMetrics implements MeterBinder {
           new Figure("feed.gaps", Stats::feedGaps, "Times that a handler may have missed items"),
           new Figure("timers.run", Stats::timersRun, "Timers that have returned or refused"),
           new Figure("timers.failed", Stats::timersFailed, "Tries of timers that have failed"),
+          new Figure("timers.refused", Stats::timersRefused, "Sent commands that have refused"),
           new Figure("moves", Stats::moves, "Keys handed to another member"),
           new Figure("loans", Stats::loans, "Keys lent for a transaction"),
           new Figure("evictions", Stats::evictions, "Keys evicted"),

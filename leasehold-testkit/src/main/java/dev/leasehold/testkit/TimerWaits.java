@@ -29,6 +29,7 @@ final class TimerWaits {
 
   Optional<Timers.Entry> next() {
     return Stream.concat(first(true).stream(), first(false).stream())
+        .filter(timer -> !timer.hasRefused())
         .min(Comparator.comparing(Timers.Entry::nextTry));
   }
 

@@ -50,6 +50,8 @@ class ManualTest {
             }
             System.out.println("> " + credit(owned, order));
             System.out.println("> " + credit(gold, new Order("order-2", Instant.now(), "bo", 1)));
+            Instant tomorrow = Instant.now().plusSeconds(86_400);
+            System.out.println("> " + credit(gold, new Order("order-3", tomorrow, "ada", 1)));
 
             Fault loss = cluster.loseRepliesTo(caller);
             caller.onCall((table, call, procedure, nanos, failure) -> {
@@ -85,6 +87,19 @@ class ManualTest {
   }
 
   @Test
+  void theFirstServiceMakesNoGoldOfANegativePrice() throws Exception {
+    String program =
+        groups(JAVA_BLOCK, read("docs/first-service.md"))
+            .get(0)
+            .replace("Offer(\"shield\", 50)", "Offer(\"shield\", -50)");
+
+    try (EmbeddedCluster cluster = EmbeddedCluster.start()) {
+      assertThat(run(program.replace("127.0.0.1:7400", cluster.coordinators())).lines())
+          .contains("BAD_PRICE");
+    }
+  }
+
+  @Test
   void eachKindOfRetryTakesEffectOnce() throws Exception {
     String methods = String.join("\n", groups(JAVA_BLOCK, read("docs/retries.md")));
 
@@ -93,6 +108,7 @@ class ManualTest {
             "send the same order again",
             "balance 15",
             "refused: NO_PLAYER",
+            "refused: set your clock",
             "unknown",
             "115",
             "true",

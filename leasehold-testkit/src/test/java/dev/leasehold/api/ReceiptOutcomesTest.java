@@ -123,7 +123,7 @@ class ReceiptOutcomesTest extends ClusterTest {
   }
 
   @Test
-  void aCancelWhoseAnswerWasLostIsAppliedAndLeavesNoRecord() {
+  void aCancelWhoseAnswerWasLostIsAppliedOnce() {
     a.banks().history().keepFor(DAY);
     a.banks().prefer("k");
     b.banks().apply("k", PROMISE, null);
@@ -137,7 +137,7 @@ class ReceiptOutcomesTest extends ClusterTest {
     }
     assertThat(a.leasehold().timers().of("bank", "k", null, 10).items()).isEmpty();
     assertThat(a.leasehold().outcomeOf(id, a.banks().key("k"))).isEqualTo(RequestOutcome.APPLIED);
-    assertThat(a.banks().history().list("k", null, 10).entries()).hasSize(1);
+    assertThat(a.banks().history().list("k", null, 10).entries()).hasSize(2);
 
     a.banks().apply("k", PROMISE, null);
     a.leasehold().timers().cancel("bank", "k", "payout", id);

@@ -298,7 +298,8 @@ public final class Client implements Leasehold {
         counters.get(Counter.FEED_HANDLED),
         counters.get(Counter.FEED_FAILED),
         counters.get(Counter.FEED_GAPS),
-        counters.get(Counter.FEED_LAG_MILLIS));
+        counters.get(Counter.FEED_LAG_MILLIS),
+        counters.get(Counter.TIMERS_REFUSED));
   }
 
   @Override

@@ -29,6 +29,7 @@ import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Sameness;
+import dev.leasehold.internal.value.SentArguments;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Text;
 import dev.leasehold.store.Key;
@@ -321,9 +322,11 @@ final class TableCalls<V> {
       A argument,
       @Nullable RequestId id) {
     Value encoded = Value.encode(procedure.argument(), argument);
+    String text = id == null ? null : SentArguments.textOf(argument);
+    Codec<?> compared = text == null ? procedure.argument() : Codecs.string();
+    Value identity = text == null ? encoded : Value.encode(Codecs.string(), text);
     Arguments arguments =
-        new Arguments(
-            procedure.name(), keys, procedure.argument(), List.of(encoded), lives, procedure);
+        new Arguments(procedure.name(), keys, compared, List.of(identity), lives, procedure);
     Stamp stamp = gate.stamp(id, arguments);
     OwnProcedures.Standing standing = gate.procedures.standingOf(procedure);
     Terms terms = standing.hasNamesake() ? null : Terms.of(procedure, tables.codecs());

@@ -14,6 +14,7 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -80,12 +81,15 @@ public final class TableHistory<V> implements History<V> {
     Key key = calls.key(name);
     long millis = millis(time);
     KeyPast.Moment moment = past(key).at(millis);
-    boolean expired = moment.value().expiresMillis() <= Math.min(millis, gate.clock.expiryMillis());
-    // As for any read, a value counts as expired only once its removal is committed.
-    if (expired
-        && !hasRecordFrom(moment.end(), newestPage(key))
-        && gate.await(gate.begin(calls.get(name))).bytes() != null) {
-      return at(name, time);
+    long expiresMillis = moment.value().expiresMillis();
+    boolean expired = expiresMillis <= millis;
+    // As for any read, the key's present value counts as expired only once its removal is
+    // committed.
+    if (expired && Arrays.equals(row(newestPage(key)).value(), moment.value().bytes())) {
+      expired = expiresMillis <= gate.clock.expiryMillis();
+      if (expired && gate.await(gate.begin(calls.get(name))).bytes() != null) {
+        return at(name, time);
+      }
     }
     return new PastState<>(
         calls, key, expired ? Value.ABSENT : moment.value(), moment.end(), "at " + time);
@@ -211,10 +215,6 @@ public final class TableHistory<V> implements History<V> {
       throw new IllegalArgumentException(state + " is not from the history of " + key);
     }
     return past;
-  }
-
-  private static boolean hasRecordFrom(Id id, HistoryQuery.Page newest) {
-    return newest.records().stream().anyMatch(record -> record.id().compareTo(id) >= 0);
   }
 
   private static Row row(HistoryQuery.Page newest) {

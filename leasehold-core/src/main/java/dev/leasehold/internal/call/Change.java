@@ -50,7 +50,7 @@ public record Change(
         List.of(key), codec, stamp, swap, null, value, null, Value.ABSENT, null, List.of(), cause);
   }
 
-  /** Changes a timer alone. To the key's value and its history it is a write that was refused. */
+  /** Changes a timer alone. To the key's value it is a write that was refused. */
   public static Change intending(Key key, Stamp stamp, Intent intent) {
     Value none = Value.ABSENT;
     Ask.Swap swap =

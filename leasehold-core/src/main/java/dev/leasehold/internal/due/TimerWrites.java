@@ -29,6 +29,8 @@ import dev.leasehold.internal.value.Intent;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.TimerBody;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.store.Key;
 import dev.leasehold.store.Timer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -96,11 +98,12 @@ final class TimerWrites {
     Logic logic =
         Logic.ofRegistered(command, body.argument())
             .asTimer(body.setForMillis(), dropping == null ? Source.ONLY_COPY : dropping);
+    Key sender = keepsRefused() ? body.sender() : null;
     Change change =
         Change.running(
                 List.of(timer.key()),
                 codecs.get(0),
-                stamp(timer, body),
+                stamp(timer, body, sender),
                 signature,
                 body.argument(),
                 table.settingNoHeldField(logic))
@@ -112,6 +115,9 @@ final class TimerWrites {
         failure -> {
           if (failure == null || failure instanceof RefusedException) {
             context.count(Counters.Counter.TIMERS_RUN);
+            if (failure != null && body.sender() != null) {
+              noteRefusal(timer, body, failure);
+            }
             ended.run();
           } else if (dropping == null
               && failure.getCause() instanceof CodecException
@@ -129,6 +135,30 @@ final class TimerWrites {
             ended.run();
           }
         });
+  }
+
+  private boolean keepsRefused() {
+    return router.host.keys.clusterLevel.has(Level.V0_13);
+  }
+
+  private void noteRefusal(Timer timer, TimerBody body, RuntimeException refusal) {
+    context.count(Counters.Counter.TIMERS_REFUSED);
+    if (mayWarn()) {
+      LOG.warn(
+          "The command '{}' that {} sent to {} has refused: {}",
+          timer.command(),
+          body.sender(),
+          timer.key(),
+          refusal.getMessage());
+    }
+  }
+
+  private boolean mayWarn() {
+    if (context.now() < nextWarningNanos) {
+      return false;
+    }
+    nextWarningNanos = context.now() + Tuning.LOG_GAP_NANOS;
+    return true;
   }
 
   /**
@@ -190,21 +220,24 @@ final class TimerWrites {
             timer.command(),
             body.failedWith(problem).toBytes());
     context.count(Counters.Counter.TIMERS_FAILED);
-    if (context.now() >= nextWarningNanos) {
-      nextWarningNanos = context.now() + Tuning.LOG_GAP_NANOS;
+    if (mayWarn()) {
       LOG.warn("The timer '{}' of {} will be tried again: {}", timer.name(), timer.key(), problem);
     }
-    write(Change.intending(timer.key(), stamp(timer, body), later), THREAD, unused -> ended.run());
+    write(
+        Change.intending(timer.key(), stamp(timer, body, null), later),
+        THREAD,
+        unused -> ended.run());
   }
 
-  private Stamp stamp(Timer timer, TimerBody body) {
+  private Stamp stamp(Timer timer, TimerBody body, @Nullable Key sender) {
     RequestId id =
         new RequestId("", member, context.nextNumber(), context.env.clock().issueMillis());
     return new Stamp(
         id,
         false,
         0,
-        new Stamp.DueTimer(timer.name(), timer.token(), body.setForMillis(), body.hasHung()));
+        new Stamp.DueTimer(
+            timer.name(), timer.token(), body.setForMillis(), body.hasHung(), sender));
   }
 
   /** Hears the id from which requests' ids are made, also while the member is between leases. */

@@ -82,6 +82,11 @@ public final class Recorder {
     return add(open, cause, receipt.id(), partners(open, all), usedTimers, before, after);
   }
 
+  /** As {@link #record}, for the end of a timer that has left the key with this value. */
+  public long recordTimersEnd(OpenRecords open, Cause cause, RequestId request, Value value) {
+    return add(open, cause, request, List.of(), true, value, value);
+  }
+
   /** Whether a write sends a command from one of its keys, or sets or cancels a timer of it. */
   private static boolean usesTimers(List<Intent> intents, int cell) {
     for (Intent intent : intents) {

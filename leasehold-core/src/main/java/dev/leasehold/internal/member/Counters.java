@@ -27,6 +27,7 @@ public final class Counters {
     FEED_LAG_MILLIS,
     TIMERS_RUN,
     TIMERS_FAILED,
+    TIMERS_REFUSED,
     TIMERS_LATE_MILLIS,
     MOVES,
     LOANS,

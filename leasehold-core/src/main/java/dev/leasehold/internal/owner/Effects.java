@@ -4,11 +4,13 @@ import dev.leasehold.internal.history.OpenRecords;
 import dev.leasehold.internal.history.Recorder;
 import dev.leasehold.internal.key.Draft;
 import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Cause;
 import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.receipt.Receipts;
 import dev.leasehold.internal.timer.TimerChanges;
+import dev.leasehold.internal.timer.TimerEnds;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Intent;
 import dev.leasehold.internal.value.Value;
@@ -40,8 +42,9 @@ final class Effects {
    *
    * @param filed the stamp under which its receipt is kept; null if it leaves none
    */
-  long apply(Forward call, List<Draft> drafts, Effect effect, @Nullable Stamp filed) {
+  long apply(Forward call, List<Draft> drafts, Effect ran, @Nullable Stamp filed) {
     Ask.Write write = (Ask.Write) call.ask();
+    Effect effect = TimerEnds.keepingRefused(call.key(), write, ran);
     Stamp stamp = write.stamp();
     if (hasIntents(stamp, effect)) {
       timers.add(stamp.timer(), effect, i -> drafts.get(i).openTimers());
@@ -53,8 +56,8 @@ final class Effects {
     }
     Receipt receipt = stamp.receipt(effect.outcome(), Receipts.keptResult(write, effect.result()));
     long historyBytes = addToHistory(write, drafts, effect, receipt);
-    if (effect.outcome() == Receipt.Outcome.REFUSED && !effect.intents().isEmpty()) {
-      // It changes a timer alone. The value and its history stay, but the request takes effect.
+    if (ran.outcome() == Receipt.Outcome.REFUSED && !ran.intents().isEmpty()) {
+      // It changes a timer alone. The value stays, but the request takes effect.
       receipt = stamp.receipt(Receipt.Outcome.APPLIED, null);
     }
     if (filed != null && stamp.isFromRecord()) {
@@ -93,6 +96,11 @@ final class Effects {
                 effect.intents(),
                 draft.value,
                 effect.values().get(i));
+        Cause end = TimerEnds.causeOf(write.stamp().timer(), effect);
+        if (end != null) {
+          bytes +=
+              recorder.recordTimersEnd(draft.records, end, receipt.id(), effect.values().get(i));
+        }
       }
     }
     return bytes;

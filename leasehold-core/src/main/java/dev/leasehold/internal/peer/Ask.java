@@ -143,7 +143,7 @@ public sealed interface Ask {
       implements Write {
     static final int KIND = 65;
 
-    /** It ends with its cause, since its values imply another. */
+    /** It ends with its cause, since its values imply another, or its timer may be kept. */
     static final int CAUSED_KIND = 69;
 
     /** It ends with its cause and its intents. */
@@ -198,7 +198,9 @@ public sealed interface Ask {
     @Override
     public void put(Buffer out) {
       boolean caused =
-          outcome == Receipt.Outcome.APPLIED && cause.kind() != implied(value, result).kind();
+          outcome == Receipt.Outcome.APPLIED
+              ? cause.kind() != implied(value, result).kind()
+              : stamp.timer() != null && stamp.timer().sender() != null;
       int kind = !intents.isEmpty() ? INTENTS_KIND : caused ? CAUSED_KIND : KIND;
       Stamp.put(out.writeByte(kind), stamp);
       out.writeLong(after).writeBoolean(endsReservation).writeByte(outcome.ordinal());

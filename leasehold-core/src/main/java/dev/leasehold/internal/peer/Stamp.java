@@ -9,6 +9,7 @@ import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import org.jspecify.annotations.Nullable;
 
@@ -37,15 +38,41 @@ public record Stamp(
   private static final int HAS_HUNG_TIMER = 4;
   private static final int HAS_CALL = 5;
   private static final int HAS_CALL_AND_MARK = 6;
+  private static final int HAS_SENT_TIMER = 7;
 
   /**
    * A timer of the write's key. The write commits only while the store has it, with this token.
    *
    * @param hasHung whether an earlier try, on any member, did not return
+   * @param sender the key that sent it, if it is to be kept when its command refuses. An owner of
+   *     release 0.12.0 cannot read one
    */
-  public record DueTimer(String name, long token, long setForMillis, boolean hasHung) {
+  public record DueTimer(
+      String name, long token, long setForMillis, boolean hasHung, @Nullable Key sender) {
+    /** One that a refusal ends. */
+    public DueTimer(String name, long token, long setForMillis, boolean hasHung) {
+      this(name, token, setForMillis, hasHung, null);
+    }
+
     private int form() {
-      return hasHung ? HAS_HUNG_TIMER : HAS_TIMER;
+      return sender != null ? HAS_SENT_TIMER : hasHung ? HAS_HUNG_TIMER : HAS_TIMER;
+    }
+
+    private void put(Buffer out) {
+      Wire.putString(out, name);
+      Wire.putNumber(out.writeLong(token), setForMillis);
+      if (sender != null) {
+        Encodings.putKey(out.writeBoolean(hasHung), sender);
+      }
+    }
+
+    private static DueTimer get(Buffer in, int form) {
+      return new DueTimer(
+          Wire.getString(in),
+          in.readLong(),
+          Wire.getNumber(in),
+          form == HAS_SENT_TIMER ? in.readBoolean() : form == HAS_HUNG_TIMER,
+          form == HAS_SENT_TIMER ? Encodings.getKey(in) : null);
     }
   }
 
@@ -136,8 +163,7 @@ public record Stamp(
     out.writeByte(stamp.form());
     Wire.putNumber(out, stamp.fingerprint);
     if (timer != null) {
-      Wire.putString(out, timer.name);
-      Wire.putNumber(out.writeLong(timer.token), timer.setForMillis);
+      timer.put(out);
     } else if (stamp.call != null) {
       Wire.putBytes(out.writeLong(stamp.proof), stamp.call);
     } else if (stamp.proof != 0) {
@@ -153,9 +179,8 @@ public record Stamp(
         id,
         form == SUPPLIED || form == HAS_PROOF || hasCall,
         Wire.getNumber(in),
-        form == HAS_TIMER || form == HAS_HUNG_TIMER
-            ? new DueTimer(
-                Wire.getString(in), in.readLong(), Wire.getNumber(in), form == HAS_HUNG_TIMER)
+        form == HAS_TIMER || form == HAS_HUNG_TIMER || form == HAS_SENT_TIMER
+            ? DueTimer.get(in, form)
             : null,
         (form == HAS_PROOF || hasCall) ? in.readLong() : 0,
         hasCall ? Wire.getBytes(in) : null,

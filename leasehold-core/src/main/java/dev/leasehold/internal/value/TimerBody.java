@@ -5,6 +5,7 @@ import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,11 @@ public record TimerBody(
     int version, long setForMillis, Value argument, @Nullable Key sender, String problem) {
   /** How a timer's problem starts, from the try that is found hanging until one that returns. */
   public static final String HUNG = "Its command does not return";
+
+  /**
+   * The next try of a sent command that has refused. No clock gets there, and no timer is set so.
+   */
+  public static final long NEVER_MILLIS = Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
 
   private static final int FORMAT = 1;
   private static final int MOST_PROBLEM_CHARS = 500;

@@ -7,6 +7,7 @@ import dev.leasehold.internal.peer.Stamp.DueTimer;
 import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Key;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +49,13 @@ class StampTest {
     check(
         new Stamp(ID, false, 0, new DueTimer("end", 7, 300, true)),
         "010203040003656e640000000000000007ac02");
+  }
+
+  @Test
+  void theRunOfASentCommand() {
+    check(
+        new Stamp(ID, false, 0, new DueTimer("end", 7, 300, true, new Key("a", "b"))),
+        "010203070003656e640000000000000007ac020101610162");
   }
 
   private static void check(Stamp stamp, String hex) {

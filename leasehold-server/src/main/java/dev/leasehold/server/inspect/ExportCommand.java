@@ -1,11 +1,14 @@
 package dev.leasehold.server.inspect;
 
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
 import dev.leasehold.Page;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.api.LongScan;
 import dev.leasehold.internal.api.RepairCheck;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.value.TableNames;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.store.Scan;
 import java.io.BufferedOutputStream;
@@ -18,9 +21,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -45,7 +50,21 @@ public final class ExportCommand extends MemberCommand {
       description = "Only the keys that start with this.")
   String prefix = "";
 
-  record Exported(long keys, String file) implements Report {
+  @Option(
+      names = "--without-timers",
+      description = "Does not look for timers of these keys, which no export holds.")
+  boolean withoutTimers;
+
+  record Exported(long keys, String file, long timersLeft) implements Report {
+    @Override
+    public List<String> problems() {
+      return timersLeft == 0
+          ? List.of()
+          : List.of(
+              "The file does not hold the timers of these keys, which number %d. A copy would lose them, and all that they carry. Let them run, or move the cluster with backup and restore. If you want only the values, add --without-timers."
+                  .formatted(timersLeft));
+    }
+
     @Override
     public void print(Terminal terminal) {
       terminal.line("Wrote " + keys + " keys to " + file + ".");
@@ -74,7 +93,7 @@ public final class ExportCommand extends MemberCommand {
         channel.truncate(0);
         // Release 0.4.0 kept this file, which names a key.
         Files.deleteIfExists(file.resolveSibling(partial.getFileName() + ".progress"));
-        Report report = withTable(inquiry, name, table -> copy(table, start, channel));
+        Report report = withMember(inquiry, member -> export(member, name, start, channel));
         Files.move(partial, file);
         Folders.sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
         return report;
@@ -84,7 +103,20 @@ public final class ExportCommand extends MemberCommand {
     }
   }
 
-  private Report copy(Table<byte[]> table, String start, FileChannel channel)
+  /** Timers come first, since one that ran between the two steps would otherwise be in neither. */
+  private Report export(Leasehold member, String name, String start, FileChannel channel)
+      throws IOException, InterruptedException {
+    LongAdder timers = new LongAdder();
+    if (!withoutTimers && !TableNames.isReserved(name)) {
+      TimersCommand.visitEach(
+          member.timers(),
+          timer -> timers.add(timer.table().equals(name) && timer.key().startsWith(start) ? 1 : 0));
+    }
+    long keys = copy(member.table(name, Codecs.raw()), start, channel);
+    return new Exported(keys, file.toString(), timers.sum());
+  }
+
+  private long copy(Table<byte[]> table, String start, FileChannel channel)
       throws IOException, InterruptedException {
     OutputStream out = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 20);
     long keys = 0;
@@ -113,7 +145,7 @@ public final class ExportCommand extends MemberCommand {
     out.flush();
     channel.force(false);
     scan.holdBack();
-    return new Exported(keys, file.toString());
+    return keys;
   }
 
   /** Reads a page while the one before is written. It completes with null if that fails. */

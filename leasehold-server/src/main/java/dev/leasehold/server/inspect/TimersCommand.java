@@ -28,7 +28,9 @@ public final class TimersCommand extends MemberCommand {
   @Parameters(arity = "0..1", paramLabel = "TABLE/KEY", description = "Only this key's timers.")
   @Nullable String name;
 
-  @Option(names = "--failing", description = "Only those whose last try failed.")
+  @Option(
+      names = "--failing",
+      description = "Only those whose last try failed, and sent commands that have refused.")
   boolean failing;
 
   @Option(names = "--limit", paramLabel = "N", description = "The most to list. Default: 100.")
@@ -55,7 +57,8 @@ public final class TimersCommand extends MemberCommand {
       @Nullable String sender,
       int failures,
       String nextTry,
-      @Nullable String problem) {
+      @Nullable String problem,
+      boolean refused) {
     static Shown of(Timers.Entry timer) {
       return new Shown(
           Names.of(new Key(timer.table(), timer.key())),
@@ -67,7 +70,8 @@ public final class TimersCommand extends MemberCommand {
           timer.sender(),
           timer.failures(),
           timer.nextTry().toString(),
-          timer.failures() == 0 ? null : timer.problem());
+          timer.failures() == 0 ? null : timer.problem(),
+          timer.hasRefused());
     }
 
     String sentence() {
@@ -76,7 +80,9 @@ public final class TimersCommand extends MemberCommand {
           + (sender == null ? "" : ", from " + sender)
           + (failures == 0
               ? ""
-              : "; try %d failed, next at %s: %s".formatted(failures, nextTry, problem));
+              : refused
+                  ? "; refused, and kept until it is cancelled: " + problem
+                  : "; try %d failed, next at %s: %s".formatted(failures, nextTry, problem));
     }
   }
 

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
+import dev.leasehold.RefusedException;
 import dev.leasehold.Table;
 import dev.leasehold.server.config.Protection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -77,6 +79,39 @@ class TimersCommandTest {
     assertThat(cluster.run("timers", "shop/north", "--cancel", "restock").status()).isZero();
     assertThat(cluster.json("timers", "shop/north").get("timers")).isEmpty();
     assertThat(cluster.json("timers", "bag/ada").get("timers")).hasSize(1);
+  }
+
+  @Test
+  void itShowsASentCommandThatHasRefused() {
+    Command<String, String, String> refusing =
+        new Command<>(
+            "deliver",
+            1,
+            Codecs.string(),
+            Codecs.string(),
+            (cell, item) -> {
+              throw new RefusedException("The bag is full");
+            });
+    Leasehold game = cluster.member(builder -> builder.register(refusing));
+    game.table("bag", Codecs.string());
+    until(() -> game.timers().of("bag", "ada", null, 1).items().get(0).hasRefused());
+
+    assertThat(cluster.run("timers", "--failing").out())
+        .contains(
+            "sword, from shop/north; refused, and kept until it is cancelled: The bag is full");
+  }
+
+  @Test
+  void anExportSaysThatItLeavesTimersBehind(@TempDir Path folder) {
+    for (String table : List.of("shop", "bag")) {
+      var export = cluster.run("export", table, folder.resolve(table).toString());
+      assertThat(export.status()).isEqualTo(3);
+      assertThat(export.out()).contains("timers of these keys, which number 1.");
+      assertThat(folder.resolve(table)).exists();
+    }
+    assertThat(cluster.run("export", "guild", folder + "/1").status()).isZero();
+    assertThat(cluster.run("export", "shop", folder + "/2", "--prefix", "s").status()).isZero();
+    assertThat(cluster.run("export", "shop", folder + "/3", "--without-timers").status()).isZero();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 
 import dev.leasehold.AlreadyAppliedException;
+import dev.leasehold.Codecs;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.Table;
 import dev.leasehold.internal.protocol.RangeMap;
@@ -146,7 +147,7 @@ final class TimerPlayers {
   void check(Service reader) {
     Table<String> table = TimerRules.open(reader.leasehold());
     long lastMillis =
-        stored(reader, Long.MAX_VALUE).stream()
+        toRun(reader, Long.MAX_VALUE).stream()
             .mapToLong(Timer::dueMillis)
             .reduce(highestMillis(cluster.machines()), Math::max);
     cluster.machines().forEach(each -> each.jumpWallClock(lastMillis - each.peekWallMillis()));
@@ -157,7 +158,11 @@ final class TimerPlayers {
     for (String key : TimerRules.KEYS) {
       logs.read(key, logOf(table, key));
     }
-    logs.finish(applied, notApplied);
+    for (Timer kept : stored(reader, Long.MAX_VALUE)) {
+      String argument = TimerBody.of(kept.body()).argument().decode(Codecs.string());
+      logs.kept(String.valueOf(argument).split(" ", -1)[0], kept.key().name());
+    }
+    logs.finish(applied, notApplied, cluster.mix.inherited());
     cluster.count("timers run", logs.runs());
   }
 
@@ -175,9 +180,9 @@ final class TimerPlayers {
 
   private void awaitNone(Service reader, long untilMillis, long patienceNanos) {
     long deadlineNanos = world.now() + patienceNanos;
-    for (List<Timer> left = stored(reader, untilMillis);
+    for (List<Timer> left = toRun(reader, untilMillis);
         !left.isEmpty();
-        left = stored(reader, untilMillis)) {
+        left = toRun(reader, untilMillis)) {
       Timer first = left.get(0);
       world.require(
           world.now() < deadlineNanos,
@@ -185,6 +190,12 @@ final class TimerPlayers {
           () -> first + " does not run: " + TimerBody.of(first.body()));
       world.runFor(200 * MILLISECOND);
     }
+  }
+
+  private List<Timer> toRun(Service reader, long untilMillis) {
+    return stored(reader, untilMillis).stream()
+        .filter(timer -> timer.dueMillis() != TimerBody.NEVER_MILLIS)
+        .toList();
   }
 
   @SuppressWarnings("NullAway") // It misses that a record of another module takes a null array.

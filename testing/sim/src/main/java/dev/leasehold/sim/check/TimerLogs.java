@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the logs of {@link TimerRules} once no timer is left. */
+/** Checks the logs of {@link TimerRules} once no timer is left to run. */
 public final class TimerLogs {
   private static final String PROMISE = "timers";
 
@@ -48,13 +48,26 @@ public final class TimerLogs {
     world.require(idsByName.isEmpty(), PROMISE, () -> key + " has lost " + idsByName + ": " + log);
   }
 
-  /** Compares all logs with each other, and with what callers were told of their words. */
-  public void finish(Collection<String> applied, Collection<String> notApplied) {
-    sent.removeIf(id -> id.startsWith(TimerRules.REFUSES));
+  /** Takes a sent command that has refused, and that the store still holds. */
+  public void kept(String id, String key) {
+    world.require(
+        id.startsWith(TimerRules.REFUSES) && received.add(id + " at " + key),
+        PROMISE,
+        () -> key + " keeps " + id + " twice, or though it has not refused");
+  }
+
+  /**
+   * Compares all logs with each other, and with what callers were told of their words.
+   *
+   * @param wasUpgraded whether the cluster began at level 0.12, which drops refused commands
+   */
+  public void finish(
+      Collection<String> applied, Collection<String> notApplied, boolean wasUpgraded) {
+    sent.removeIf(id -> wasUpgraded && id.startsWith(TimerRules.REFUSES) && !received.contains(id));
     world.require(
         sent.equals(received),
         PROMISE,
-        () -> sent + " were sent, but " + received + " ran without being scheduled");
+        () -> sent + " were sent, but " + received + " ran without being scheduled, or are kept");
     for (String word : applied) {
       world.require(words.contains(word), "P1", () -> word + " was acknowledged, and is lost");
     }
