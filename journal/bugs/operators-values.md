@@ -15,3 +15,5 @@ During the roll, a member of 0.12.0 only reads, so the bytes that it passes stay
 **Left.** A line of another declared version is first converted as if it were stored, so it can still teach that member a computed getter's name. That is from reading.
 
 **Tests.** `OperatorsValuesTest`, whose four cases fail without the fix.
+
+A model-run test of the servers and tools then showed on the old code that an import stopped checking once the members that it had first found were replaced (`ImportStopsCheckingAfterDeploy`). The command now looks for members again when the last has gone, and stops if there is none.

@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * their commits.
  */
 public final class Recorder {
+  /**
+   * The transaction by which an import writes. Its keys share only a commit, and are no partners.
+   */
+  public static final String IMPORT = "leasehold.import";
 
   private static final byte[] NO_CHANGE = {};
 
@@ -79,7 +83,9 @@ public final class Recorder {
       return add(open, cause, receipt.id(), List.of(), false, Value.ABSENT, after);
     }
     boolean usedTimers = ranTimer || usesTimers(intents, all.indexOf(open));
-    return add(open, cause, receipt.id(), partners(open, all), usedTimers, before, after);
+    List<Partner> partners =
+        cause.procedure().name().equals(IMPORT) ? List.of() : partners(open, all);
+    return add(open, cause, receipt.id(), partners, usedTimers, before, after);
   }
 
   /** As {@link #record}, for the end of a timer that has left the key with this value. */

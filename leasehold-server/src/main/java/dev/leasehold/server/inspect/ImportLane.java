@@ -11,6 +11,7 @@ import dev.leasehold.TableKey;
 import dev.leasehold.Transaction;
 import dev.leasehold.internal.api.FarKeys;
 import dev.leasehold.internal.api.LocalTables;
+import dev.leasehold.internal.history.Recorder;
 import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.value.ScratchCells;
 import dev.leasehold.store.Key;
@@ -182,7 +183,7 @@ final class ImportLane {
     // No member registers it, so it runs in this process, which has the lines.
     Transaction<byte[], byte[]> write =
         new Transaction<>(
-            "leasehold.import",
+            Recorder.IMPORT,
             1,
             Codecs.bytes(),
             Codecs.bytes(),

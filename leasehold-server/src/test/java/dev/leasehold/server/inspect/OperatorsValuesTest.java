@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
+import dev.leasehold.History;
 import dev.leasehold.Leasehold;
+import dev.leasehold.RequestId;
 import dev.leasehold.Table;
 import dev.leasehold.server.config.Protection;
 import dev.leasehold.server.inspect.TestCluster.Outcome;
@@ -115,6 +117,23 @@ class OperatorsValuesTest {
     assertThat(cluster.run("import", "copy", earlierExport, "--force").status()).isZero();
 
     assertThat(List.of(copy.get("ada"), copy.get("bo"))).containsOnly(id);
+  }
+
+  @Test
+  void anImportedKeyHasNoPartnersAndCanBePutBack() throws IOException {
+    Table<Long> gold = game.table("kept", Codecs.int64());
+    gold.history().keepFor(Duration.ofDays(1));
+    gold.put("ada", 500L);
+
+    assertThat(cluster.run("import", "kept", file("{\"key\":\"ada\",\"int64\":1}")).status())
+        .isZero();
+
+    History.Listing<Long> listing = gold.history().list("ada", null, 1);
+    History.Entry<Long> write = listing.entries().get(0);
+    assertThat(write.partners()).isEmpty();
+    RequestId ticket = RequestId.of("ticket", Instant.now());
+    assertThat(gold.history().restore("ada", write.before(), listing.version(), ticket)).isTrue();
+    assertThat(gold.get("ada")).isEqualTo(500);
   }
 
   @Test
