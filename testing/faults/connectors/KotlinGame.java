@@ -27,10 +27,13 @@ class KotlinGame {
       }
       """;
 
+  private static int nextPort = 7480;
+
   final Served http;
   private int answers;
 
   KotlinGame(Rig rig, String source) throws Exception {
+    int port = nextPort++;
     Path folder = Files.createTempDirectory("build");
     Path file = Files.writeString(folder.resolve("Game.kt"), HEAD + source + MAIN);
     Path library = jar("kotlin-stdlib-2.1.0");
@@ -50,7 +53,7 @@ class KotlinGame {
     command.addAll(List.of("-no-stdlib", "-nowarn", "-jvm-target", "17"));
     command.addAll(List.of("-cp", path, "-d", "" + folder, "" + file));
     Served.need(new ProcessBuilder(command).inheritIO().start().waitFor() == 0, "it compiles");
-    http = new Served(rig, folder + ":" + path, "Game", 7480, "-Xmx512m");
+    http = new Served(rig, folder + ":" + path, "Game", port, "-Xmx512m");
   }
 
   /** Uses the compiler that building testing/compatibility puts in Maven's local repository. */
