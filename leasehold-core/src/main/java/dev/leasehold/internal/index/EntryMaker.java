@@ -215,9 +215,9 @@ public final class EntryMaker {
       SortKeys.putBoolean(found, token == JsonToken.VALUE_TRUE);
     } else if (token == JsonToken.VALUE_NUMBER_INT
         && json.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
-      SortKeys.putNumber(found, json.getLongValue());
+      route.type.put(found, json.getLongValue());
     } else {
-      SortKeys.putNumber(found, json.getDecimalValue());
+      route.type.put(found, json.getDecimalValue());
     }
     return true;
   }

@@ -47,11 +47,11 @@ public final class FieldCheck {
           throw new IllegalArgumentException(
               "%s has no field '%s' that is stored by name, and is a number, a text, a boolean, an enum, a date or a time"
                   .formatted(json.type().getTypeName(), field));
-        } else if (new FieldSurvey(json, field).isStoredAsList()) {
+        }
+        String obstacle = new FieldSurvey(json, field).obstacle();
+        if (obstacle != null) {
           throw new IllegalArgumentException(
-              ("The field '%s' cannot be sorted, since it is not stored as a number or a text. Turn"
-                      + " off the mapper's WRITE_DATES_AS_TIMESTAMPS")
-                  .formatted(field));
+              "The field '%s' cannot be sorted, since %s".formatted(field, obstacle));
         }
       }
     }

@@ -38,6 +38,7 @@ public final class FieldSurvey {
   private final SortedMap<Gap, String> missing = new TreeMap<>();
 
   private boolean isStoredAsList;
+  private boolean isDuration;
 
   FieldSurvey(JsonCodec<?> codec, Definition.Field field) {
     this.codec = codec;
@@ -58,8 +59,12 @@ public final class FieldSurvey {
         : index;
   }
 
-  boolean isStoredAsList() {
-    return isStoredAsList;
+  /** Says why the field cannot be sorted although its kind could be, or returns null. */
+  @Nullable String obstacle() {
+    if (isStoredAsList) {
+      return "it is not stored as a number or a text. Turn off the mapper's WRITE_DATES_AS_TIMESTAMPS";
+    }
+    return isDuration ? "it is a Duration. Store its milliseconds" : null;
   }
 
   private void visit(Outline holder, Gap at) {
@@ -84,7 +89,11 @@ public final class FieldSurvey {
       if (at.depth() + 1 < path.size()) {
         visit(member.value(), new Gap(at.path(), at.depth() + 1, at.subtypes()));
       } else {
-        types.add(typeOf(FieldValues.sampleOf(codec, holder, member)));
+        String valueClass = FieldValues.valueClassOf(member);
+        isDuration |= valueClass.equals("kotlin.time.Duration");
+        FieldType unsigned = FieldType.ofUnsigned(valueClass);
+        types.add(
+            unsigned != null ? unsigned : typeOf(FieldValues.sampleOf(codec, holder, member)));
         for (EnumConstant constant : member.value().constants()) {
           constant.aliases().forEach(alias -> synonyms.put(alias, constant.text()));
         }

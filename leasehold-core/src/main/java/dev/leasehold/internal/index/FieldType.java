@@ -2,6 +2,7 @@ package dev.leasehold.internal.index;
 
 import dev.leasehold.internal.wire.Buffer;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -13,6 +14,8 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.Date;
 import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an indexed field holds, which decides what a text in the JSON stands for. The ordinals are
@@ -28,7 +31,19 @@ enum FieldType {
   INSTANT("an instant"),
   DATE("a LocalDate"),
   DATE_TIME("a LocalDateTime"),
-  TIME("a LocalTime");
+  TIME("a LocalTime"),
+  /** Kotlin's unsigned numbers are stored as the signed ones with the same bits. */
+  UNSIGNED_BYTE("a number"),
+  UNSIGNED_SHORT("a number"),
+  UNSIGNED_INT("a number"),
+  UNSIGNED_LONG("a number");
+
+  private static final Map<String, FieldType> UNSIGNED =
+      Map.of(
+          "kotlin.UByte", UNSIGNED_BYTE,
+          "kotlin.UShort", UNSIGNED_SHORT,
+          "kotlin.UInt", UNSIGNED_INT,
+          "kotlin.ULong", UNSIGNED_LONG);
 
   /** A longer number counts as missing, since the time to parse one grows with the square. */
   static final int LONGEST_NUMBER = 1000;
@@ -57,7 +72,7 @@ enum FieldType {
       case BOOLEAN -> {
         return putBoolean(out, text.strip());
       }
-      case NUMBER -> {
+      case NUMBER, UNSIGNED_BYTE, UNSIGNED_SHORT, UNSIGNED_INT, UNSIGNED_LONG -> {
         return putNumber(out, text.strip());
       }
       case TEXT -> SortKeys.putPlainText(out, text);
@@ -78,12 +93,12 @@ enum FieldType {
     return true;
   }
 
-  private static boolean putNumber(Buffer out, String text) {
+  private boolean putNumber(Buffer out, String text) {
     if (text.length() > LONGEST_NUMBER) {
       return false;
     }
     try {
-      SortKeys.putNumber(
+      put(
           out,
           switch (text) {
             case "Infinity", "INF" -> INFINITY;
@@ -94,6 +109,42 @@ enum FieldType {
     } catch (NumberFormatException noNumber) {
       return false;
     }
+  }
+
+  void put(Buffer out, long number) {
+    if (number < 0 && isUnsigned()) {
+      put(out, BigDecimal.valueOf(number));
+    } else {
+      SortKeys.putNumber(out, number);
+    }
+  }
+
+  void put(Buffer out, BigDecimal number) {
+    if (number.signum() < 0 && isUnsigned() && Math.abs((long) number.scale()) < Long.SIZE) {
+      int bits =
+          switch (this) {
+            case UNSIGNED_BYTE -> Byte.SIZE;
+            case UNSIGNED_SHORT -> Short.SIZE;
+            case UNSIGNED_INT -> Integer.SIZE;
+            default -> Long.SIZE;
+          };
+      SortKeys.putNumber(out, number.add(new BigDecimal(BigInteger.ONE.shiftLeft(bits))));
+    } else {
+      SortKeys.putNumber(out, number);
+    }
+  }
+
+  private boolean isUnsigned() {
+    return compareTo(UNSIGNED_BYTE) >= 0;
+  }
+
+  boolean isNumber() {
+    return this == NUMBER || isUnsigned();
+  }
+
+  /** Returns the type of Kotlin's unsigned class of this name, or null for any other class. */
+  static @Nullable FieldType ofUnsigned(String className) {
+    return UNSIGNED.get(className);
   }
 
   /** Most instants are stored in UTC with their seconds, and need no parsing. */
@@ -126,14 +177,17 @@ enum FieldType {
 
   /** Whether a query may name such a value, which is no text, for a field of this type. */
   boolean isComparableWith(FieldType value) {
-    return this == ANY || this == value || (this == TEXT && value == UUID);
+    return this == ANY
+        || this == value
+        || (isNumber() && value == NUMBER)
+        || (this == TEXT && value == UUID);
   }
 
   /** Returns the type of a value that a query may name, or {@link #ANY} for any other. */
   static FieldType of(Object value) {
     if (value instanceof Boolean) {
       return BOOLEAN;
-    } else if (value instanceof Number) {
+    } else if (value instanceof Number || ofUnsigned(value.getClass().getName()) != null) {
       return NUMBER;
     } else if (value instanceof CharSequence
         || value instanceof Character

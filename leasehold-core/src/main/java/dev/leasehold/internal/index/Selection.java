@@ -62,7 +62,7 @@ public record Selection(
   /** Keeps the entries whose next field is a text with this start. */
   public Selection startingWith(String text) {
     FieldType held = next().filing().type();
-    if (held == FieldType.NUMBER || held == FieldType.BOOLEAN) {
+    if (held.isNumber() || held == FieldType.BOOLEAN) {
       throw misfit(held, "the start of a text");
     }
     Buffer out = new Buffer(Long.BYTES);
@@ -90,7 +90,7 @@ public record Selection(
       return value;
     }
     FieldType held = next().filing().type();
-    FieldType sortedAs = held == FieldType.TEXT || held == FieldType.NUMBER ? FieldType.ANY : held;
+    FieldType sortedAs = held == FieldType.TEXT || held.isNumber() ? FieldType.ANY : held;
     byte[] usual = encode(value, sortedAs);
     Object given = Objects.requireNonNull(value);
     Object stored =

@@ -1,6 +1,8 @@
 package dev.leasehold.internal.codec.json;
 
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.Structure;
+import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.ZonedDateTime;
@@ -61,6 +63,36 @@ public final class FieldValues {
       return json == null ? null : new Sample(value, json.toJson());
     } catch (CodecException refusedByItsSerializer) {
       return null;
+    }
+  }
+
+  /**
+   * Returns the name of the Kotlin value class whose bare bits a member holds, or "". Of one that
+   * wraps another, it is the innermost.
+   */
+  public static String valueClassOf(Outline.Member member) {
+    FieldDefault read = member.missing();
+    return read == null || read.property.backing.size() != 1
+        ? ""
+        : valueClassOf(read.property.backing.get(0));
+  }
+
+  private static String valueClassOf(Field field) {
+    KotlinMetadata.Declaration declared =
+        field.getType().isPrimitive() ? KotlinMetadata.of(field) : null;
+    String name = declared == null ? null : declared.className();
+    if (name == null) {
+      return "";
+    }
+    try {
+      Class<?> type = Class.forName(name, false, field.getDeclaringClass().getClassLoader());
+      return Structure.of(type).declared().stream()
+          .map(FieldValues::valueClassOf)
+          .filter(inner -> !inner.isEmpty())
+          .findAny()
+          .orElse(name);
+    } catch (ClassNotFoundException | LinkageError removedByAShrinker) {
+      return name;
     }
   }
 
