@@ -107,17 +107,35 @@ class RetryIdentityTest extends ClusterTest {
   }
 
   @Test
-  void norUnderAnIdThatHasLostItsEnding() {
-    RequestId whole = unansweredDeposit().requestId();
-    String cut = whole.name().substring(0, 16);
+  void norUnderAnIdWhoseTextHasBeenCutShort() {
+    String text = unansweredDeposit().requestId().toString();
+    RequestId id = RequestId.parse(text.substring(0, text.indexOf("-call-") + 14));
 
-    for (String name : List.of("", cut)) {
-      RequestId id = new RequestId(name, whole.member(), whole.sequence(), whole.issuedAtMillis());
-      for (ThrowingCallable other : otherCalls(id)) {
-        assertThatThrownBy(other).isInstanceOf(UnverifiedRetryException.class);
-      }
+    for (ThrowingCallable other : otherCalls(id)) {
+      assertThatThrownBy(other).isInstanceOf(UnverifiedRetryException.class);
     }
     assertThat(a.banks().get("ada")).isEqualTo(110);
+  }
+
+  @Test
+  void anUpdateIsComparedOnlyIfItHadAText() {
+    RequestId named = unanswered(() -> b.banks().update("ada", "add 1", gold -> gold + 1, null));
+    RequestId unnamed = unanswered(() -> b.banks().update("ada", gold -> gold + 1));
+
+    assertThat(a.banks().update("ada", "add 1", gold -> gold + 1, named)).isEqualTo(101);
+    for (String text : List.of("add 1", "update")) {
+      assertThatThrownBy(() -> a.banks().update("ada", text, gold -> gold + 1, unnamed))
+          .isInstanceOf(UnverifiedRetryException.class);
+    }
+    assertThat(a.banks().get("ada")).isEqualTo(102);
+  }
+
+  private RequestId unanswered(ThrowingCallable write) {
+    b.banks().prefer("ada");
+    b.banks().apply("ada", ADD, 0L);
+    try (var unused = cluster.loseRepliesTo(b.leasehold())) {
+      return catchThrowableOfType(OutcomeUnknownException.class, write).requestId();
+    }
   }
 
   @Test

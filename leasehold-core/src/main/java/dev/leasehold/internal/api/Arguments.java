@@ -42,25 +42,13 @@ record Arguments(
     this(call, keys, codec, values, livesMillis, null);
   }
 
-  /** Returns the stamp of this request under a caller's id, or under one that was made for it. */
+  /** Returns the stamp of this request under an id that its caller has given. */
   Stamp stamp(RequestId id) {
-    return stamp(id, false);
-  }
-
-  /**
-   * Returns the stamp of this request under an id that its caller has given.
-   *
-   * @param mustCarry whether one of the library's ids counts only for the call that it {@linkplain
-   *     CarriedCalls carries}, even if it carries none
-   */
-  Stamp stamp(RequestId id, boolean mustCarry) {
     ArgumentForm form = form();
     KeptCall kept = KeptCall.of(this, form);
     long fingerprint = new ArgumentSums(this, form).fingerprint();
     boolean isUnproven =
-        CarriedCalls.isCarrying(id)
-            ? !id.name().equals(carrying(kept, fingerprint, id).name())
-            : mustCarry;
+        CarriedCalls.isCarrying(id) && !id.name().equals(carrying(kept, fingerprint, id).name());
     byte[] call = RecordedIds.kept(kept.toBytes(), id, isUnproven);
     return new Stamp(id, true, fingerprint, null, 0, call);
   }
@@ -76,16 +64,9 @@ record Arguments(
     return CarriedCalls.carrying(out.writeBytes(kept.withoutValues().toBytes()).toArray(), id);
   }
 
-  /**
-   * Returns the receipt of a call that had no id, with what its id says was asked. Returns null if
-   * the id does not say.
-   */
-  static @Nullable Receipt withCallIn(RequestId id, Receipt receipt) {
-    byte[] digests = CarriedCalls.digestsIn(id);
-    if (digests == null) {
-      return null;
-    }
-    Buffer in = new Buffer(digests);
+  /** Returns the receipt of a call that had no id, with what its id says was asked. */
+  static Receipt withCallIn(RequestId id, Receipt receipt) {
+    Buffer in = new Buffer(CarriedCalls.digestsIn(id));
     long fingerprint = in.readLong();
     byte[] call = in.readBytes(in.readableBytes());
     return new Receipt(receipt.id(), fingerprint, receipt.outcome(), receipt.result(), 0, call);

@@ -13,12 +13,10 @@ import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Stamp;
-import dev.leasehold.internal.protocol.CarriedCalls;
 import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.value.UserCode;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.watch.Watches;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import java.time.Duration;
 import java.util.List;
@@ -192,12 +190,7 @@ public final class Gate {
               + id
               + " is that of a recorded write to this key, which took effect. This call cannot be compared with it, and has not run");
     }
-    return arguments.stamp(id, id.generated() && idsCarryCalls());
-  }
-
-  /** A process of release 0.12.0 cannot read an id that {@linkplain CarriedCalls does}. */
-  boolean idsCarryCalls() {
-    return entrance.keys().clusterLevel.has(Level.V0_13);
+    return arguments.stamp(id);
   }
 
   <A, T> CompletableFuture<T> async(PreparedCall<A, T> call) {

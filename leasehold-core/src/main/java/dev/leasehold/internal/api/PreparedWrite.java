@@ -19,6 +19,7 @@ import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.CarriedCalls;
 import dev.leasehold.internal.protocol.RecordedIds;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import java.util.List;
@@ -107,18 +108,18 @@ record PreparedWrite<T>(
   public RequestId idForRetry() {
     Stamp stamp = change.stamp();
     Arguments asked = arguments;
+    // A process of release 0.12.0 cannot read an id that carries its call.
     if (asked == null
         || !stamp.id().generated()
         || !stamp.mark().isEmpty()
-        || stamp.isUnproven()
-        || !gate.idsCarryCalls()) {
+        || !gate.entrance.keys().clusterLevel.has(Level.V0_13)) {
       return stamp.givenId();
     }
     try {
       return OutdatedTypes.excusing(Excuse.ALL, () -> asked.carriedBy(stamp.id()));
     } catch (RuntimeException ofTheCodec) {
       // The exception's message needs the id. No call under this one can be compared.
-      return stamp.id();
+      return CarriedCalls.carrying(new byte[1], stamp.id());
     }
   }
 

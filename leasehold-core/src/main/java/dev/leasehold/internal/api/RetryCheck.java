@@ -51,14 +51,11 @@ final class RetryCheck {
         stamp.isUnproven() && Fingerprints.isNone(stored)
             ? Arguments.withCallIn(stamp.givenId(), stored)
             : stored;
-    if (receipt == null) {
-      return Verdict.UNCOMPARED;
-    }
     Verdict verdict = compareWith(receipt);
     return verdict == Verdict.OTHER && isOfUnnamedUpdate(receipt) ? Verdict.UNCOMPARED : verdict;
   }
 
-  /** The receipts of releases before 0.12.0 say nothing of an update's function. */
+  /** An update with no text says nothing of its function, and none did before release 0.12.0. */
   private boolean isOfUnnamedUpdate(Receipt receipt) {
     if (!arguments.call().equals(Arguments.UPDATE)) {
       return false;

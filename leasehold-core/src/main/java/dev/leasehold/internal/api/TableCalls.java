@@ -260,7 +260,11 @@ final class TableCalls<V> {
     Objects.requireNonNull(update, "update");
     Key key = key(name);
     Text.check("An update's change", change, Limits.MAX_KEY_BYTES);
-    List<Value> text = List.of(Value.of(change.getBytes(StandardCharsets.UTF_8)));
+    // The short form of the call passes this word, which says nothing of its function.
+    List<Value> text =
+        id == null && change.equals("update")
+            ? List.of()
+            : List.of(Value.of(change.getBytes(StandardCharsets.UTF_8)));
     Arguments arguments =
         new Arguments(Arguments.UPDATE, List.of(key), Codecs.string(), text, lives());
     Stamp stamp = gate.stamp(id, arguments);

@@ -2,7 +2,6 @@ package dev.leasehold.internal.protocol;
 
 import dev.leasehold.RequestId;
 import java.util.Base64;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The library's ids as {@link dev.leasehold.OutcomeUnknownException} shows them. The receipt of a
@@ -30,10 +29,8 @@ public final class CarriedCalls {
     return id.generated() && id.name().startsWith(MARK);
   }
 
-  /** Returns null if the id has none. It throws if they have been damaged. */
-  public static byte @Nullable [] digestsIn(RequestId id) {
-    return isCarrying(id)
-        ? Base64.getUrlDecoder().decode(id.name().substring(MARK.length()))
-        : null;
+  /** Throws if they have been damaged. */
+  public static byte[] digestsIn(RequestId id) {
+    return Base64.getUrlDecoder().decode(id.name().substring(MARK.length()));
   }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -146,12 +147,24 @@ public final class TimersCommand extends MemberCommand {
   }
 
   private Report list(Timers timers, @Nullable Key key) {
-    List<Timers.Entry> found = new ArrayList<>();
-    visit(timers, key, timer -> found.add(timer) && found.size() <= limit);
-    found.sort(
+    Comparator<Timers.Entry> order =
         Comparator.comparing((Timers.Entry timer) -> timer.failures() == 0)
-            .thenComparing(Timers.Entry::nextTry));
-    return new Listing(found.stream().limit(limit).map(Shown::of).toList(), found.size() > limit);
+            .thenComparing(Timers.Entry::nextTry)
+            .thenComparing(Timers.Entry::name);
+    PriorityQueue<Timers.Entry> found = new PriorityQueue<>(order.reversed());
+    visit(
+        timers,
+        key,
+        timer -> {
+          found.add(timer);
+          if (found.size() - 1 > limit) {
+            found.remove();
+          }
+          // The store has one key's timers in another order, so all of those must be read.
+          return key != null || found.size() <= limit;
+        });
+    return new Listing(
+        found.stream().sorted(order).limit(limit).map(Shown::of).toList(), found.size() > limit);
   }
 
   private Report count(Timers timers, @Nullable Key key) {
@@ -160,9 +173,7 @@ public final class TimersCommand extends MemberCommand {
             Comparator.comparing(Count::table)
                 .thenComparing(Count::command)
                 .thenComparingInt(Count::version));
-    visit(
-        timers,
-        key,
+    Consumer<Timers.Entry> counter =
         timer -> {
           Count one =
               new Count(
@@ -172,8 +183,12 @@ public final class TimersCommand extends MemberCommand {
                   1,
                   Math.min(1, timer.failures()));
           counts.merge(one, one, Count::plus);
-          return true;
-        });
+        };
+    if (key == null && !failing) {
+      visitEach(timers, counter);
+    } else {
+      visit(timers, key, always(counter));
+    }
     return new Counts(List.copyOf(counts.values()));
   }
 
@@ -201,13 +216,15 @@ public final class TimersCommand extends MemberCommand {
 
   /** The failing ones come last, so that one which fails meanwhile is not missed. */
   static void visitEach(Timers timers, Consumer<Timers.Entry> visitor) {
-    Predicate<Timers.Entry> all =
-        timer -> {
-          visitor.accept(timer);
-          return true;
-        };
-    visitPages(after -> timers.waiting(after, TimerQuery.MOST_TIMERS), all);
-    visitPages(after -> timers.failing(after, TimerQuery.MOST_TIMERS), all);
+    visitPages(after -> timers.waiting(after, TimerQuery.MOST_TIMERS), always(visitor));
+    visitPages(after -> timers.failing(after, TimerQuery.MOST_TIMERS), always(visitor));
+  }
+
+  private static Predicate<Timers.Entry> always(Consumer<Timers.Entry> visitor) {
+    return timer -> {
+      visitor.accept(timer);
+      return true;
+    };
   }
 
   private interface Pages {

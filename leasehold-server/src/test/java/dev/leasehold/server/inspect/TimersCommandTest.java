@@ -82,6 +82,28 @@ class TimersCommandTest {
   }
 
   @Test
+  void aKeysTimersAreSortedBeforeTheyAreCutOff() {
+    Command<String, String, String> plan =
+        new Command<>(
+            "plan",
+            1,
+            Codecs.string(),
+            Codecs.string(),
+            (cell, item) -> {
+              for (int i = 0; i < 20; i++) {
+                cell.schedule("dues-" + i, Instant.parse("2999-01-01T00:00:00Z"), DELIVER, item);
+              }
+              cell.schedule("war-starts", Instant.parse("2998-01-01T00:00:00Z"), DELIVER, item);
+              return "";
+            });
+    cluster.member(builder -> builder).table("bag", Codecs.string()).apply("ada", plan, "axe");
+
+    assertThat(cluster.run("timers", "bag/ada", "--limit", "2").out())
+        .containsSubsequence("sent-", "war-starts", "There are more")
+        .doesNotContain("dues-");
+  }
+
+  @Test
   void itShowsASentCommandThatHasRefused() {
     Command<String, String, String> refusing =
         new Command<>(

@@ -80,7 +80,9 @@ class ReadOrderTest extends Stage {
     holdBackVerdicts(300 * MILLISECOND);
     Table<String> hasty = profiles(a).withTimeout(Duration.ofMillis(200));
     Throwable failure =
-        catchThrowable(finished(hasty.async().update("ada", ReadOrderTest::addAddress))::join);
+        catchThrowable(
+            finished(hasty.async().update("ada", "add address", ReadOrderTest::addAddress, null))
+                ::join);
     world.runFor(SECOND);
     return ((OutcomeUnknownException) failure.getCause()).requestId();
   }
